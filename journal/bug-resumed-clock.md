@@ -29,12 +29,15 @@ Each such read also reads the wall clock once.
 
 ## What cannot be detected
 
-- **A pause that stops the wall clock too,** until an answer to a heartbeat arrives. The node's state and clocks equal those of a node that was not paused. Only a round trip to a majority per read would tell, which is a strong read.
-- **A sleep of all machines at once.** All monotonic clocks agree, and all wall clocks have stepped. That is also what a wrong time server causes, and following it at once moves the time for good. So the step still takes a minute.
-  Linux's boot clock would tell a sleep from a step, though not every pause of a virtual machine. I did not build that, and could not have tested it on a real sleep.
+A pause that stops the wall clock too, until an answer to a heartbeat arrives. Take two executions. In both, a node is cut off, and gets a 3 s read one second later by all of its clocks.
+In the second, it was also paused for a minute, while the others took writes. Its memory, disk, clocks and messages are the same in both, so its answer is.
+In the first it must serve the read, because such reads continue for 3 s in a cut-off region. Linux's boot clock does not help: the kernel adds a sleep to it and to the wall clock together.
+Only a round trip to a majority per read would tell, which is a strong read.
+
+[A pause of all machines](bug-pause-of-all-machines.md) is detected if their wall clocks show it.
 
 ## Tests
 
 `TestAnswerFromWithinASuspensionConfirmsNoClock` (91009887), `TestSampleThatWasHeldLongerThanItsRoundTripConfirmsNoClock` (90042950), `TestResumedNodeFollowsANewEraWhileAStepIsAnnounced` (94014406)
 and `TestResumedNodeWhoseWallClockHasRunMeasuresNoStaleness`, each with a mutation. Random seeds now fail if a node measures staleness right after a pause that its wall clock shows.
-The two remaining cases have tests that are expected to fail.
+`TestKnownIssuePauseThatNoClockShowsHidesWrites` is expected to fail.

@@ -28,18 +28,17 @@ Without a majority that agreed, it took the lower median, even if that clock was
 
 After such a start, `staleness=D` fails for about D minus 3 s if the clocks are behind the last heartbeat, and for up to D plus 3 s if they only disagree.
 
-## What cannot be detected
+## Clocks that have lost only the downtime
 
-Clocks that agree, and have lost no more than the downtime. The disks and clocks then equal those after a shorter downtime.
-`export --max-staleness` also still compares its snapshot with the node's estimate, whatever that is worth: it is the last way to the data.
+A machine without a battery-backed clock resumes at its last saved time. Such clocks agree, and are not behind the last heartbeat, so a staleness of 30 s missed a write from before a downtime of a minute.
+Now every start that only wall clocks have measured begins an era with a floor, marked by its second bit. `staleness` is refused below it.
+The cost is that `staleness=D` also fails after a reboot of all nodes on correct clocks, until D plus 3 s after they went down. Outside Linux, that holds for every restart of all nodes.
+
+That floor does not apply to `max_staleness`, and no fix is possible there. A node that has lost the downtime has the disk and clocks of one that was down briefly.
+That one must serve bounded reads from what it had closed, also without a majority. A range with a majority closes the present again soon after the start, and its bounded reads are then current.
 
 ## Tests
 
 `TestRebootWithAllClocksSetBackHidesNoWrite`, `TestRebootOfAMajorityWithHalfOfTheClocksSlowHidesNoWrite` and `TestStalenessAcrossARebootWithASlowClockIsRefused`, each with a mutation, and `TestStartWithTwoOfThreeClocks`.
 The simulation no longer lets a clock that is behind the last heartbeat explain a start without a floor.
-
-## Still open
-
-- The fix also refuses `staleness` after a restart without a reboot, if no majority of the wall clocks agrees. An independent tester (a model) found this regression on two nodes, with one clock 1 s fast.
-  A clock report does not say that the node's time anchor is from the same boot (`TestKnownIssueRestartWithoutARebootCountsAsUnknownDowntime`).
-- After a downtime of 10 s, on a clock that is an hour slow, `export --max-staleness` took its snapshot to be under 0.1 s old (`TestKnownIssueExportUnderstatesTheAgeAfterARebootWithASlowClock`).
+`TestRebootOnClocksThatLostTheDowntimeHidesNoWrite`, with a mutation, and `TestOnlyABoundedReadReachesAcrossAReboot` cover the lost downtime. `TestKnownIssueBoundTrustsAClockThatLostTheDowntime` is expected to fail.

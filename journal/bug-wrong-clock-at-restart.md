@@ -19,7 +19,7 @@ The filter starts from the cluster time, and follows a return to it at once. A c
 A majority that stays ahead for a minute still moves the time, as [a sleep must](cluster-time.md). So HTTP and the commands refuse a read at an RFC 3339 time while the node's wall clock is off the cluster time by more than the clock bound.
 The node cannot tell which of the two is wrong. A verdict of the majority would have spared a node whose own clock is wrong, but is missing after a restart and in a cut-off region.
 
-Unix nanoseconds are not checked, because they cannot be told from a timestamp of a reply. Neither is a past time at which the cluster time was off, once it is right again.
+Unix nanoseconds are not checked, because they cannot be told from a timestamp of a reply. A past time at which the cluster time was off is [another bug](bug-past-time-of-day.md).
 
 ## The cost
 
@@ -29,8 +29,3 @@ A node whose own wall clock is wrong refuses such reads. After a start on slow c
 
 `TestClocksThatAreWrongAtTheirRestartDoNotMoveTheClusterTime`, `TestWallFilterFollowsACorrectionAtOnce`, `TestUnfilteredWallClocksDoNotStepTheTime` and `TestReadAtATimeOfDayIsRefusedAfterTheClocksHaveBeenAhead`,
 each with a mutation, and `TestCommandsRefuseATimeOfDayWhileTheClusterTimeIsOff`.
-
-## Still open
-
-The check uses only the present offset. In `TestKnownIssueReadAtAPastTimeIgnoresTheFormerClusterTimeOffset`, a node runs an hour slow, and restarts with a correct clock.
-A get at an RFC 3339 time between two earlier puts then returns the later one.

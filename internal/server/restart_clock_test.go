@@ -30,52 +30,113 @@ func TestRestartWithoutARebootHasAKnownDowntime(t *testing.T) {
 	n.waitForHTTP("/v1/get?key=a&staleness=9m", "", "read_timestamp")
 }
 
-func TestKnownIssueReadAtAPastTimeIgnoresTheFormerClusterTimeOffset(t *testing.T) {
-	t.Parallel()
-	n := startNodes(t, 1, func(config *Config) { config.ClockOffset = -time.Hour })[0]
+// putAroundATimeOfDay starts a node whose clock is an hour slow, puts two values, and stops it. It returns a true time between the puts.
+func putAroundATimeOfDay(t *testing.T) (n *testNode, readTime string) {
+	t.Helper()
+	n = startNodes(t, 1, func(config *Config) { config.ClockOffset = -time.Hour })[0]
 	testkit.RequireNoError(t, n.requestInit(1))
 	waitUntilReady(n)
 	n.putValue("a", "in transit")
-	readTime := time.Now().UTC().Format(time.RFC3339Nano)
+	readTime = time.Now().UTC().Format(time.RFC3339Nano)
 	n.putValue("a", "delivered")
+	waitForTimeAnchors(t, n)
 	stopNodes(n)
 	n.config.ClockOffset = 0
-	waitUntilReady(n.startNode())
-	n.waitForHTTP("/v1/get?key=a", "", "delivered")
-	var violation error
-	if status, reply := n.callHTTP("/v1/get?key=a&timestamp="+readTime, ""); status == http.StatusOK && strings.Contains(reply, "delivered") {
-		violation = fmt.Errorf("the read at %s returns a write that started later: %s", readTime, reply)
+	return n, readTime
+}
+
+func TestReadAtATimeOfDayBeforeACorrectionIsRefused(t *testing.T) {
+	t.Parallel()
+	skipWithoutBootClock(t)
+	n, readTime := putAroundATimeOfDay(t)
+	for range 2 {
+		waitUntilReady(n.startNode())
+		n.waitForHTTP("/v1/get?key=a&timestamp="+readTime, "", "the cluster time was corrected")
+		n.waitForHTTP("/v1/get?key=a&min_timestamp="+readTime, "", "delivered")
+		n.waitForHTTP("/v1/get?key=a&timestamp="+time.Now().UTC().Format(time.RFC3339Nano), "", "delivered")
+		testkit.WaitUntil(t, testTimeout, "the saved floor", func() bool {
+			content, err := os.ReadFile(n.getTimeAnchorPath())
+			return err == nil && !strings.Contains(string(content), `"time_of_day_floor":0`)
+		})
+		stopNodes(n)
 	}
+}
+
+func TestKnownIssueCorrectionDuringARebootPassesForADowntime(t *testing.T) {
+	t.Parallel()
+	n, readTime := putAroundATimeOfDay(t)
+	// Without the anchor, as after a reboot, only the wall clock measures the downtime.
+	testkit.RequireNoError(t, os.Remove(n.getTimeAnchorPath()))
+	waitUntilReady(n.startNode())
+	var violation error
+	testkit.WaitUntil(t, testTimeout, "an answer or a lasting refusal", func() bool {
+		status, reply := n.callHTTP("/v1/get?key=a&timestamp="+readTime, "")
+		if strings.Contains(reply, "delivered") {
+			violation = fmt.Errorf("the read at %s returns a write that started later: %s", readTime, reply)
+		}
+		return status == http.StatusOK || strings.Contains(reply, "the cluster time was corrected")
+	})
 	testkit.RequireKnownIssue(t, violation)
 }
 
-func TestKnownIssueExportUnderstatesTheAgeAfterARebootWithASlowClock(t *testing.T) {
-	const downtime = 10 * time.Second
+func TestExportClaimsNoAgeAfterARebootWithASlowClock(t *testing.T) {
 	nodes := startCluster(t, 3)
 	n := nodes[0]
 	n.putValue("a", "in transit")
 	n.waitForLocalValue("a", "in transit")
 	stopNodes(n)
-	stoppedAt := time.Now()
 	stopNodes(nodes[1:]...)
-	// Without the anchor, as after a reboot, only the wall clock measures the downtime.
-	testkit.RequireNoError(t, os.RemoveAll(filepath.Join(n.config.DataDirectory, "store", "time-anchor")))
-	time.Sleep(downtime - time.Since(stoppedAt))
+	testkit.RequireNoError(t, os.RemoveAll(n.getTimeAnchorPath()))
 	n.config.ClockOffset = -time.Hour
 	n.startNode().waitForHTTP("/v1/get?key=a&min_timestamp=1&route=local", "", "read_timestamp")
-	ctx, address := newContext(t), n.config.ListenAddress
-	database, err := client.Dial(ctx, client.Config{Addresses: []string{address}})
+	n.waitForExport(10*time.Second, "is unknown")
+	n.waitForExport(1_000_000*time.Hour, "<nil>")
+	stopNodes(n)
+	n.config.ClockOffset = 0
+	n.startNode().waitForExport(time.Hour, "<nil>")
+}
+
+// waitForExport repeats an export with maxStaleness until the text of its error contains expectedText. An unexpected success fails the test.
+func (n *testNode) waitForExport(maxStaleness time.Duration, expectedText string) {
+	n.t.Helper()
+	address := n.config.ListenAddress
+	testkit.WaitUntil(n.t, testTimeout, "an export that ends with "+expectedText, func() bool {
+		database, err := client.Dial(n.t.Context(), client.Config{Addresses: []string{address}})
+		if err != nil {
+			return false
+		}
+		defer database.Close()
+		options := bulk.ReachableOptions{Prefix: []byte("a"), MaxStaleness: maxStaleness, Node: rpcclient.Config{Address: address}}
+		_, err = bulk.ExportReachable(n.t.Context(), database, io.Discard, options)
+		isExpected := strings.Contains(fmt.Sprint(err), expectedText)
+		if err == nil && !isExpected {
+			n.t.Fatalf("the export with MaxStaleness %v succeeds, expected %q", maxStaleness, expectedText)
+		}
+		return isExpected
+	})
+}
+
+func TestNewClientOfACutOffNodeGetsBoundedReadsAfterAClockStep(t *testing.T) {
+	t.Parallel()
+	nodes := startNodes(t, 3, func(config *Config) { config.HasFaultInjection = true })
+	n := nodes[0]
+	testkit.RequireNoError(t, n.requestInit(3))
+	waitUntilReady(nodes...)
+	n.putValue("a", "in transit")
+	n.waitForLocalValue("a", "in transit")
+	n.waitForHTTP("/v1/faults", `{"blocked_nodes":[1,2,3]}`, "blocked_nodes")
+	n.waitForHTTP("/metrics", "", "tidemark_live 0")
+	n.waitForHTTP("/v1/faults", `{"blocked_nodes":[1,2,3],"clock_offset":"20m"}`, "blocked_nodes")
+	database, err := client.Dial(newContext(t), client.Config{Addresses: []string{n.config.ListenAddress}})
 	testkit.RequireNoError(t, err)
 	defer database.Close()
-	options := bulk.ReachableOptions{Prefix: []byte("a"), MaxStaleness: downtime, Node: rpcclient.Config{Address: address}}
-	var violation error
-	if result, err := bulk.ExportReachable(ctx, database, io.Discard, options); err != nil {
-		t.Logf("ExportReachable returned %v", err)
-	} else {
-		violation = fmt.Errorf("the export accepts a snapshot that is older than MaxStaleness %v, with a measured age of %v",
-			downtime, database.ReadClock().Sub(result.Timestamp))
+	result, err := database.Get(newContext(t), []byte("a"), client.ReadOptions{MaxStaleness: time.Hour, Route: client.RouteLocal})
+	if err != nil || string(result.Value) != "in transit" {
+		t.Errorf("the read returns %q and %v, expected the value", result.Value, err)
 	}
-	testkit.RequireKnownIssue(t, violation)
+	if _, err := database.Get(newContext(t), []byte("a"), client.ReadOptions{MaxStaleness: 20 * time.Minute, Route: client.RouteLocal}); err == nil {
+		t.Error("the read with a MaxStaleness of the step succeeds, expected a refusal")
+	}
 }
 
 func (n *testNode) getTimeAnchorPath() string {

@@ -65,6 +65,7 @@ func (p *process) loadEra() hlc.Era {
 // restoreClock gives clock what the anchor says beyond the era. It precedes the node's threads.
 func (p *process) restoreClock(clock *hlc.ClusterClock) {
 	saved, _ := p.directory.ReadTimeAnchor()
+	clock.SetTimeOfDayFloor(saved.TimeOfDayFloor)
 	if present := p.readMachineClocks(); isSameBoot(saved, present) {
 		clock.SetResumedOrigin(estimateClusterTime(saved, present).Add(-clock.ReadMonotonic().Sub(0)))
 	}
@@ -78,11 +79,12 @@ func (p *process) maintainTimeAnchor(ctx context.Context, clock hlc.ClusterSourc
 		now := clock.ReadMonotonic()
 		reading := clock.GetReading(now)
 		origin := reading.Time.Add(-now.Sub(0))
-		if reading.Era == 0 || origin.Sub(savedOrigin).Abs() < maxTimeAnchorError && reading.Era == anchor.Era {
+		if reading.Era == 0 || origin.Sub(savedOrigin).Abs() < maxTimeAnchorError && reading.Era == anchor.Era && reading.TimeOfDayFloor == anchor.TimeOfDayFloor {
 			continue
 		}
 		p.time.ClearWallFloor()
 		anchor = p.readMachineClocks()
+		anchor.TimeOfDayFloor = reading.TimeOfDayFloor
 		anchor.ClusterTime, anchor.Era, savedOrigin, interval = reading.Time, reading.Era, origin, timeAnchorCheckInterval
 		if err := p.directory.WriteTimeAnchor(anchor); err != nil {
 			p.config.Logger.Warn("cannot persist the time anchor", "error", err)

@@ -34,6 +34,8 @@ type ClusterClock struct {
 	state atomic.Pointer[clockState]
 	// lastWall is replaced under mutex, at each sample and by RenewWallMark.
 	lastWall atomic.Pointer[wallMark]
+	// timeOfDayFloor is Reading.TimeOfDayFloor.
+	timeOfDayFloor atomic.Int64
 
 	// mutex serializes changes of state, and guards the fields below.
 	mutex             sync.Mutex
@@ -104,6 +106,9 @@ func (c *ClusterClock) GetResumedTime(now Instant) Timestamp {
 	return c.resumedOrigin.Add(now.Sub(0))
 }
 
+// SetTimeOfDayFloor sets Reading.TimeOfDayFloor, until the next sample. It is for a saved value, and for the system group's leader.
+func (c *ClusterClock) SetTimeOfDayFloor(floor Timestamp) { c.timeOfDayFloor.Store(int64(floor)) }
+
 // GetLastEra returns the present era, or else the saved one.
 func (c *ClusterClock) GetLastEra() Era {
 	if state := c.state.Load(); state != nil && state.era != 0 {
@@ -119,9 +124,9 @@ func (c *ClusterClock) ReadMonotonic() Instant { return c.source.ReadMonotonic()
 func (c *ClusterClock) GetReading(now Instant) Reading {
 	state := c.state.Load()
 	if state == nil {
-		return c.getEstimate(now)
+		return c.getEstimate(now, estimateDelay)
 	}
-	reading := Reading{Time: state.getTime(now), Quality: state.quality}
+	reading := Reading{Time: state.getTime(now), Quality: state.quality, TimeOfDayFloor: Timestamp(c.timeOfDayFloor.Load())}
 	if state.quality == QualitySynchronized {
 		reading.Era, reading.Notice, reading.MayLag, reading.Pause = state.era, state.steadyUntil.Sub(now), state.mayLag, state.pause
 		if state.mayLag {
@@ -131,15 +136,30 @@ func (c *ClusterClock) GetReading(now Instant) Reading {
 	return reading
 }
 
-func (c *ClusterClock) getEstimate(now Instant) Reading {
+func (c *ClusterClock) getEstimate(now Instant, minUptime time.Duration) Reading {
 	present := c.source.ReadMonotonic()
 	wall, uptime := c.source.ReadWall().Add(now.Sub(present)), present.Sub(c.startedAt)
-	reading := Reading{Time: max(wall, c.savedTime.Add(now.Sub(c.startedAt)))}
+	reading := Reading{Time: max(wall, c.savedTime.Add(now.Sub(c.startedAt))), TimeOfDayFloor: Timestamp(c.timeOfDayFloor.Load())}
 	// A wall clock that is behind the saved time says nothing about the downtime. Each may be off by the clock bound.
-	if uptime >= estimateDelay && reading.Time.Sub(wall) <= 2*c.maxOffset {
+	if uptime >= minUptime && reading.Time.Sub(wall) <= 2*c.maxOffset {
 		reading.Quality = QualityEstimated
 	}
 	return reading
+}
+
+// ReadAgeClock returns the cluster time plus any time for which it may have stood still, or zero if the length of that is unknown.
+// Unlike a reading, it relies on a plausible wall clock from the start of the process.
+func (c *ClusterClock) ReadAgeClock() Timestamp {
+	now := c.ReadMonotonic()
+	c.DetectSuspension(now)
+	reading := c.GetReading(now).AddWallJump()
+	if reading.Era == 0 {
+		reading = c.getEstimate(now, 0)
+	}
+	if reading.MayLag || reading.Quality == QualityUnknown {
+		return 0
+	}
+	return reading.Time.Add(reading.Pause.Duration)
 }
 
 // GetOneWayDelay returns half of the shortest round trip of a sample, or zero before the first.
@@ -194,6 +214,7 @@ func (c *ClusterClock) Synchronize(sample Sample, now Instant) {
 	} else if previous != nil && sample.Quality < previous.quality {
 		return
 	}
+	c.SetTimeOfDayFloor(sample.TimeOfDayFloor)
 	// A step can hide in a long round trip, unless the sample says that there was none.
 	isAccurate := !next.mayLag && sample.Era == next.era || latest.Sub(next.getTime(now)) <= MaxSampleError
 	if !isAccurate && c.mayRunAhead {

@@ -81,6 +81,8 @@ type Reading struct {
 	WallJump time.Duration
 	// Pause is zero unless most wall clocks are ahead of the cluster time.
 	Pause Pause
+	// TimeOfDayFloor is the end of the last correction of the cluster time by more than the clock bound, or zero. A lower timestamp does not tell the time of day.
+	TimeOfDayFloor Timestamp
 }
 
 // Pause is a possible standstill of the cluster time. A write at or below Floor may be up to Duration older than its timestamp says.

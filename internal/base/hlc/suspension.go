@@ -80,6 +80,7 @@ func (c *ClusterClock) spansSuspensionLocked(sample Sample, now Instant) bool {
 func (c *ClusterClock) takeLowerBoundLocked(sample Sample, now Instant) {
 	state := c.state.Load()
 	if sample.Quality == QualitySynchronized && (state == nil || state.quality != QualitySynchronized || state.isFarBehind(sample, now)) {
+		c.SetTimeOfDayFloor(sample.TimeOfDayFloor)
 		c.state.Store(&clockState{origin: sample.Time.Add(-now.Sub(0)), correctedAt: now, quality: sample.Quality, era: sample.Era, steadyUntil: -Never / 2, mayLag: true})
 	}
 }

@@ -11,17 +11,19 @@ import (
 func AppendReading(buffer []byte, reading hlc.Reading) []byte {
 	buffer = wire.AppendInt(wire.AppendInt(buffer, reading.Time), reading.Quality)
 	buffer = wire.AppendInt(wire.AppendInt(buffer, reading.Era), reading.Notice)
-	return wire.AppendInt(wire.AppendInt(buffer, reading.Pause.Floor), reading.Pause.Duration)
+	buffer = wire.AppendInt(wire.AppendInt(buffer, reading.Pause.Floor), reading.Pause.Duration)
+	return wire.AppendInt(buffer, reading.TimeOfDayFloor)
 }
 
 // DecodeReading consumes a reading.
 func DecodeReading(decoder *wire.Decoder) hlc.Reading {
 	return hlc.Reading{
-		Time:    wire.ReadInt[hlc.Timestamp](decoder),
-		Quality: wire.ReadInt[hlc.Quality](decoder),
-		Era:     wire.ReadInt[hlc.Era](decoder),
-		Notice:  wire.ReadInt[time.Duration](decoder),
-		Pause:   hlc.Pause{Floor: wire.ReadInt[hlc.Timestamp](decoder), Duration: wire.ReadInt[time.Duration](decoder)},
+		Time:           wire.ReadInt[hlc.Timestamp](decoder),
+		Quality:        wire.ReadInt[hlc.Quality](decoder),
+		Era:            wire.ReadInt[hlc.Era](decoder),
+		Notice:         wire.ReadInt[time.Duration](decoder),
+		Pause:          hlc.Pause{Floor: wire.ReadInt[hlc.Timestamp](decoder), Duration: wire.ReadInt[time.Duration](decoder)},
+		TimeOfDayFloor: wire.ReadInt[hlc.Timestamp](decoder),
 	}
 }
 
@@ -33,4 +35,13 @@ func CheckTimeOfDay(nodeID NodeID, excessOffset time.Duration) error {
 	}
 	return NewError(CodeTimestampRefused, "an RFC 3339 time does not identify a timestamp, because the wall clock of node %d differs from the cluster time by %v; "+
 		"use a staleness, or a timestamp from a reply in Unix nanoseconds", nodeID, excessOffset.Round(time.Millisecond))
+}
+
+// CheckPastTimeOfDay refuses an exact read at an RFC 3339 time below floor, which is hlc.Reading.TimeOfDayFloor. A bound is raised to floor instead.
+func CheckPastTimeOfDay(timestamp, floor hlc.Timestamp) error {
+	if timestamp >= floor {
+		return nil
+	}
+	return NewError(CodeTimestampRefused, "an RFC 3339 time before %s does not identify a timestamp, because the cluster time was corrected until then; "+
+		"use a later time, or a timestamp from a reply in Unix nanoseconds", floor.Time().Format(time.RFC3339Nano))
 }

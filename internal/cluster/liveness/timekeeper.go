@@ -21,6 +21,8 @@ type ClockReport struct {
 	RawWall hlc.Timestamp
 	// ResumedTime is the result of hlc.ClusterClock.GetResumedTime. It lacks any step after Era.
 	ResumedTime hlc.Timestamp
+	// TimeOfDayFloor is that of the node's hlc.Reading, also from an earlier process.
+	TimeOfDayFloor hlc.Timestamp
 	// Era is the last one that the node knows, also from an earlier process, or zero.
 	Era hlc.Era
 	// ClusterTime is zero unless the process has been synchronized. It can have missed a step only after SteadyUntil.
@@ -35,7 +37,7 @@ type ClockReport struct {
 func (r ClockReport) AppendTo(buffer []byte) []byte {
 	buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, r.Wall), r.ClusterTime), r.SteadyUntil)
 	buffer = wire.AppendInt(wire.AppendBool(buffer, r.IsWallUnfiltered), r.Era)
-	buffer = wire.AppendInt(wire.AppendInt(buffer, r.RawWall), r.ResumedTime)
+	buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, r.RawWall), r.ResumedTime), r.TimeOfDayFloor)
 	return wire.AppendInt(wire.AppendInt(buffer, r.Term), r.Tenure)
 }
 
@@ -44,7 +46,7 @@ func DecodeClockReport(decoder *wire.Decoder) ClockReport {
 	return ClockReport{
 		Wall: wire.ReadInt[hlc.Timestamp](decoder), ClusterTime: wire.ReadInt[hlc.Timestamp](decoder), SteadyUntil: wire.ReadInt[hlc.Timestamp](decoder),
 		IsWallUnfiltered: decoder.ReadBool(), Era: wire.ReadInt[hlc.Era](decoder),
-		RawWall: wire.ReadInt[hlc.Timestamp](decoder), ResumedTime: wire.ReadInt[hlc.Timestamp](decoder),
+		RawWall: wire.ReadInt[hlc.Timestamp](decoder), ResumedTime: wire.ReadInt[hlc.Timestamp](decoder), TimeOfDayFloor: wire.ReadInt[hlc.Timestamp](decoder),
 		Term: wire.ReadInt[meta.Term](decoder), Tenure: wire.ReadInt[time.Duration](decoder),
 	}
 }
@@ -137,7 +139,9 @@ func (k *Timekeeper) HandleCommit(expiration hlc.Timestamp, receivedAt, now hlc.
 	if step = expiration.Add(-k.ttl).Sub(k.clock.GetReading(receivedAt).Time); step <= k.maxOffset {
 		return 0
 	}
-	k.clock.SetTime(k.clock.GetReading(now).Time.Add(step), now)
+	target := k.clock.GetReading(now).Time.Add(step)
+	k.clock.SetTimeOfDayFloor(target)
+	k.clock.SetTime(target, now)
 	k.stepAt, k.dueStep = 0, 0
 	return step
 }
@@ -145,6 +149,9 @@ func (k *Timekeeper) HandleCommit(expiration hlc.Timestamp, receivedAt, now hlc.
 // RecordReport takes a report that has arrived at now. Its delay makes the clocks look slow, which no step follows.
 // A start would follow it, so until then a report counts only if it is known to be at most hlc.MaxSampleError behind.
 func (k *Timekeeper) RecordReport(nodeID meta.NodeID, report ClockReport, now hlc.Instant) {
+	if k.isRunning {
+		k.mergeTimeOfDayFloor(report.TimeOfDayFloor, now)
+	}
 	received := receivedReport{ClockReport: report, receivedAt: now}
 	if !k.isRunning && (report.Term != k.term || report.Tenure == 0) {
 		return
@@ -175,6 +182,9 @@ func (k *Timekeeper) Update(now hlc.Instant, nodeCount int) (step time.Duration)
 	}
 	k.updatePause(now)
 	present := k.clock.GetReading(now).Time
+	if k.isAheadOfMostWallClocks(nodeCount) {
+		k.clock.SetTimeOfDayFloor(present)
+	}
 	target := k.getMajorityWall(present, nodeCount)
 	switch lead := target.Sub(present); {
 	case times.recent.Sub(present) > k.maxOffset:
@@ -291,7 +301,13 @@ func (k *Timekeeper) tryStart(now hlc.Instant, nodeCount int, times reportedTime
 	} else if reliesOnWallClocks && k.floor != 0 {
 		era = times.lastEra.GetRebootSuccessor(k.floor.Add(k.ttl))
 	}
+	if k.isStartAStep(start, times.running, now) {
+		k.clock.SetTimeOfDayFloor(start)
+	}
 	k.clock.SetTimeInEra(start, era, now)
+	for _, report := range k.reports {
+		k.mergeTimeOfDayFloor(report.TimeOfDayFloor, now)
+	}
 	k.isRunning = true
 }
 

@@ -40,6 +40,29 @@ func (c *Client) getReading(now hlc.Instant) hlc.Reading {
 	return own
 }
 
+// recordUpperBound takes the UpperBound of a pong.
+func (c *Client) recordUpperBound(sample hlc.Sample, now hlc.Instant) {
+	if sample.Quality != hlc.QualitySynchronized {
+		return
+	}
+	if previous, isValid := c.getUpperBound(now); !isValid || sample.Notice > previous.Notice+hlc.MaxSampleError {
+		clock := hlc.NewClientClock(c.time)
+		clock.Synchronize(sample, now)
+		c.upperBound.Store(clock)
+	}
+}
+
+// getUpperBound is for a client that has no usable time of its own, because it reaches only cut-off nodes whose wall clocks have jumped.
+func (c *Client) getUpperBound(now hlc.Instant) (bound hlc.Reading, isValid bool) {
+	clock := c.upperBound.Load()
+	if clock == nil {
+		return hlc.Reading{}, false
+	}
+	clock.DetectSuspension(now)
+	bound, own := clock.GetReading(now), c.clock.GetReading(now)
+	return bound, !bound.MayLag && !own.MayLag && own.Time.Sub(bound.Time) <= hlc.MaxSampleError
+}
+
 // stalenessMeasurement turns a read's staleness into a timestamp. The read does not wait for the clock to be confirmed:
 // an idle client sends a ping ahead of it, and checks the measurement when the reply arrives. The zero value always passes.
 type stalenessMeasurement struct {
@@ -91,7 +114,12 @@ func (m *stalenessMeasurement) getPauseBound(pause hlc.Pause) Timestamp {
 func (m *stalenessMeasurement) getReading(client *Client) hlc.Reading {
 	reading := client.getReading(m.startedAt)
 	if m.isBound && reading.WallJump < m.staleness {
-		return reading.AddWallJump()
+		reading = reading.AddWallJump()
+	}
+	if m.isBound && !m.accepts(reading) {
+		if bound, isValid := client.getUpperBound(m.startedAt); isValid && bound.Notice > reading.Notice && m.accepts(bound) {
+			return bound
+		}
 	}
 	return reading
 }

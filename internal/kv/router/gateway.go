@@ -60,11 +60,20 @@ func NewGateway(config GatewayConfig) *Client {
 }
 
 // CheckTimeOfDay refuses a read at an RFC 3339 time while a gateway's wall clock is off the cluster time.
-func (c *Client) CheckTimeOfDay() error {
+// If that time precedes a correction of the cluster time, it refuses options.Timestamp, and raises options.MinTimestamp.
+func (c *Client) CheckTimeOfDay(options *ReadOptions) error {
 	if c.gateway == nil || c.gateway.GetExcessClockOffset == nil {
 		return nil
 	}
-	return meta.CheckTimeOfDay(c.gateway.NodeID, c.gateway.GetExcessClockOffset())
+	if err := meta.CheckTimeOfDay(c.gateway.NodeID, c.gateway.GetExcessClockOffset()); err != nil {
+		return err
+	}
+	floor := c.gateway.Clock.GetReading(c.time.ReadMonotonic()).TimeOfDayFloor
+	if options.Timestamp != 0 {
+		return meta.CheckPastTimeOfDay(options.Timestamp, floor)
+	}
+	options.MinTimestamp = max(options.MinTimestamp, floor)
+	return nil
 }
 
 // getEarlierCommitBound returns a timestamp at or above the commits that a gateway has acknowledged before its restart, or zero.

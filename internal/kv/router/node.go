@@ -127,6 +127,7 @@ func (n *node) recordPong(pong dataprotocol.Pong, sentAt, now hlc.Instant) {
 	}
 	n.clock.Store(&clockSample{clock: estimate, takenAt: now})
 	n.client.clock.Synchronize(hlc.Sample{Reading: pong.Reading, SentAt: sentAt}, now)
+	n.client.recordUpperBound(hlc.Sample{Reading: pong.UpperBound, SentAt: sentAt}, now)
 }
 
 // markDown keeps the start of an outage that has already begun.

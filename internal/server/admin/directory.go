@@ -37,6 +37,9 @@ func (s *Service) GetTopology(context.Context, *tidemarkv1.GetTopologyRequest) (
 	if offset := s.config.GetExcessClockOffset(); offset != 0 {
 		topology.ExcessClockOffset = durationpb.New(offset)
 	}
+	clock := s.config.Node.Clock
+	topology.TimeOfDayFloor = int64(clock.GetReading(clock.ReadMonotonic()).TimeOfDayFloor)
+	topology.AgeClock, topology.AgeFloor = int64(clock.ReadAgeClock()), int64(clock.GetLastEra().GetStalenessFloor())
 	isLive := s.config.Node.IsLive()
 	for _, record := range s.config.Node.GetView().Nodes {
 		// Without a majority, the system group cannot record that a node has restarted at another address.

@@ -119,10 +119,15 @@ func (c *connection) appendPong(buffer []byte) []byte {
 	now := clock.ReadMonotonic()
 	clock.DetectSuspension(now)
 	reading := clock.GetReading(now)
+	var upperBound hlc.Reading
+	if reading.WallJump > 0 {
+		upperBound = reading.AddWallJump()
+		upperBound.Notice = min(upperBound.Notice, -reading.WallJump) // A shorter staleness would put the bound in the future.
+	}
 	if reading.MayLag {
 		reading.Notice = hlc.NoNotice
 	}
-	return dataprotocol.AppendPong(buffer, dataprotocol.Pong{Reading: reading, IsCold: isCold != nil && isCold()})
+	return dataprotocol.AppendPong(buffer, dataprotocol.Pong{Reading: reading, UpperBound: upperBound, IsCold: isCold != nil && isCold()})
 }
 
 // serveRequests alternates between one read of the stream and one write, until either fails.

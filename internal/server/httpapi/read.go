@@ -45,7 +45,7 @@ func (h *handler) serveScan(w http.ResponseWriter, r *http.Request) error {
 func (h *handler) getReadOptions(q *query) router.ReadOptions {
 	options := q.getReadOptions()
 	if options.Timestamp != 0 && hlc.IsTimeOfDay(q.getText("timestamp")) || options.MinTimestamp != 0 && hlc.IsTimeOfDay(q.getText("min_timestamp")) {
-		q.recordError(h.gateway.CheckTimeOfDay())
+		q.recordError(h.gateway.CheckTimeOfDay(&options))
 	}
 	return options
 }

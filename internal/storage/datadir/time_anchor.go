@@ -18,6 +18,8 @@ type TimeAnchor struct {
 	// BootID names the run of the operating system in which SinceBoot counts. It is empty if it is unknown.
 	BootID    string        `json:"boot_id"`
 	SinceBoot time.Duration `json:"since_boot"`
+	// TimeOfDayFloor is that of hlc.Reading.
+	TimeOfDayFloor hlc.Timestamp `json:"time_of_day_floor"`
 }
 
 // WriteTimeAnchor durably replaces the anchor.

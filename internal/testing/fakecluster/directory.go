@@ -32,6 +32,7 @@ func (d directory) GetTopology(context.Context, *tidemarkv1.GetTopologyRequest) 
 		ClusterId: d.node.cluster.id, NodeId: uint32(d.node.id), Clock: int64(d.node.time.ReadWall()),
 		SimulatedRoundTrips: apiconvert.EncodeRoundTrips(d.node.cluster.config.RoundTrips),
 	}
+	topology.AgeClock = topology.GetClock()
 	for _, node := range d.node.cluster.nodes {
 		if node.isUnlisted.Load() {
 			continue

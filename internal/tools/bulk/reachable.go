@@ -36,7 +36,7 @@ type ReachableOptions struct {
 // ExportReachable is Export for the newest snapshot that the reachable replicas can all serve. It needs no majority
 // and no member of the system group: the nodes list their replicas themselves. It fails if a key has no such replica.
 func ExportReachable(ctx context.Context, database *client.Client, output io.Writer, options ReachableOptions) (ExportResult, error) {
-	span, startedAt := meta.NewPrefixSpan(options.Prefix), database.ReadClock()
+	span, startedAt := meta.NewPrefixSpan(options.Prefix), time.Now()
 	topology := database.GetTopology()
 	nodes := surveyNodes(ctx, options.Node, topology.GetClusterId(), span)
 	defer nodes.closeConnections()
@@ -44,7 +44,8 @@ func ExportReachable(ctx context.Context, database *client.Client, output io.Wri
 		return ExportResult{}, context.Cause(ctx)
 	}
 	covered := coverage.Compute(span, nodes.listReplicas())
-	if requestErr := checkCoverage(&covered, startedAt, options.MaxStaleness); requestErr != nil {
+	ageClock, ageFloor := nodes.readAgeClock(startedAt)
+	if requestErr := cmp.Or(checkCoverage(&covered, ageClock, options.MaxStaleness), checkAgeIsKnown(covered.Timestamp, ageClock, ageFloor, options.MaxStaleness)); requestErr != nil {
 		if unreachable := nodes.describeUnreachableNodes(); unreachable != "" {
 			requestErr.Message += "\nThese nodes are unreachable:" + unreachable
 		}

@@ -31,6 +31,9 @@ type surveyedNode struct {
 	topology   *tidemarkv1.Topology
 	replicas   []coverage.Replica
 	err        error
+	// answeredAt is when topology arrived. isLive is true if the system group answered the node's heartbeats then.
+	answeredAt time.Time
+	isLive     bool
 	// hasFailedRead is true from a failed read until one succeeds.
 	hasFailedRead atomic.Bool
 }
@@ -97,7 +100,7 @@ func (n *surveyedNode) listReplicas(ctx context.Context, config rpcclient.Config
 	if actualID := response.GetTopology().GetClusterId(); actualID != clusterID {
 		return fmt.Errorf("%s is in cluster %q, expected %q", n.address, actualID, clusterID)
 	}
-	n.topology = response.GetTopology()
+	n.topology, n.answeredAt, n.isLive = response.GetTopology(), time.Now(), !response.GetIsOutdated()
 	for {
 		page, err := n.connection.Directory.ListReplicas(ctx, &tidemarkv1.ListReplicasRequest{Start: span.Start, End: span.End})
 		if err != nil || len(page.GetReplicas()) == 0 {

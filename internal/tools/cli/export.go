@@ -84,7 +84,7 @@ func (r *exportRun) exportPath(path string) error {
 		return err
 	}
 	defer cluster.Close()
-	if err := checkClockOffset(cluster.GetTopology()); err != nil && r.timestamp.isTimeOfDay {
+	if err := checkClockOffset(cluster.GetTopology(), r.timestamp.timestamp); err != nil && r.timestamp.isTimeOfDay {
 		return err
 	}
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"fmt"
@@ -86,7 +87,8 @@ func (t *timestampValue) Set(text string) (err error) {
 }
 
 // checkTimeOfDay refuses a read at an RFC 3339 time while the wall clock of node is off the cluster time.
-func (t *timestampValue) checkTimeOfDay(ctx context.Context, node *rpcclient.Client) error {
+// If that time precedes a correction of the cluster time, it raises a bound, and refuses any other.
+func (t *timestampValue) checkTimeOfDay(ctx context.Context, node *rpcclient.Client, isBound bool) error {
 	if !t.isTimeOfDay {
 		return nil
 	}
@@ -94,11 +96,15 @@ func (t *timestampValue) checkTimeOfDay(ctx context.Context, node *rpcclient.Cli
 	if err != nil {
 		return err
 	}
-	return checkClockOffset(response.GetTopology())
+	if isBound {
+		t.timestamp = max(t.timestamp, hlc.Timestamp(response.GetTopology().GetTimeOfDayFloor()))
+	}
+	return checkClockOffset(response.GetTopology(), t.timestamp)
 }
 
-func checkClockOffset(topology *tidemarkv1.Topology) error {
-	return meta.CheckTimeOfDay(meta.NodeID(topology.GetNodeId()), topology.GetExcessClockOffset().AsDuration())
+func checkClockOffset(topology *tidemarkv1.Topology, timestamp hlc.Timestamp) error {
+	return cmp.Or(meta.CheckTimeOfDay(meta.NodeID(topology.GetNodeId()), topology.GetExcessClockOffset().AsDuration()),
+		meta.CheckPastTimeOfDay(timestamp, hlc.Timestamp(topology.GetTimeOfDayFloor())))
 }
 
 func (t *timestampValue) String() string { return t.timestamp.String() }

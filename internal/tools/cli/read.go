@@ -43,6 +43,9 @@ func (f *readFlags) registerFlags(command *cobra.Command) {
 }
 
 func (f *readFlags) buildOptions(command *cobra.Command, node *rpcclient.Client) (*tidemarkv1.ReadOptions, error) {
+	if err := cmp.Or(f.timestamp.checkTimeOfDay(command.Context(), node, false), f.minTimestamp.checkTimeOfDay(command.Context(), node, true)); err != nil {
+		return nil, err
+	}
 	options := &tidemarkv1.ReadOptions{Route: tidemarkv1.Route(tidemarkv1.Route_value["ROUTE_"+strings.ToUpper(string(f.route))])}
 	options.TrustLease = f.trustsLease
 	switch {
@@ -55,7 +58,7 @@ func (f *readFlags) buildOptions(command *cobra.Command, node *rpcclient.Client)
 	case f.minTimestamp.isSet:
 		options.Time = &tidemarkv1.ReadOptions_MinTimestamp{MinTimestamp: int64(f.minTimestamp.timestamp)}
 	}
-	return options, cmp.Or(f.timestamp.checkTimeOfDay(command.Context(), node), f.minTimestamp.checkTimeOfDay(command.Context(), node))
+	return options, nil
 }
 
 func newGetCommand() *cobra.Command {

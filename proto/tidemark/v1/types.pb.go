@@ -482,7 +482,7 @@ type Topology struct {
 	// The time against which that node measures the age of a timestamp: clock, plus any time for which its machine may have been paused.
 	// Zero if the node knows that clock can be behind, but not by how much.
 	AgeClock int64 `protobuf:"varint,9,opt,name=age_clock,json=ageClock,proto3" json:"age_clock,omitempty"`
-	// The age of a timestamp below this one is unknown, because no clock has measured a later downtime or pause of all nodes.
+	// The age of a timestamp below this one is unknown, because no clock has measured a later downtime of all nodes.
 	AgeFloor      int64 `protobuf:"varint,10,opt,name=age_floor,json=ageFloor,proto3" json:"age_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

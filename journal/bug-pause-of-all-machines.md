@@ -1,0 +1,37 @@
+# A pause of all machines hid the last writes before it
+
+The documents admitted it, and a simulation scenario showed it. All machines slept for a minute. A read with a staleness of 30 s then missed a write from before the sleep.
+
+## The cause
+
+The cluster time had stood still everywhere. Each node saw its wall clock jump, but the leader's next answer cleared that suspicion, although the leader had slept too.
+The time follows the wall clocks only after a minute, because a wrong time server looks the same.
+
+## The fix
+
+Clock reports carry the unfiltered wall clock. While most are over 500 ms ahead of the cluster time, the leader's answers name a possible pause: where it began, and its length.
+The leader also names one as soon as its own clock jumps, until later reports outvote it. A node whose own wall clock agrees with the cluster time is told of none.
+`staleness` is not served below the start of the pause, and `max_staleness` counts its length.
+
+| Option | Verdict |
+|---|---|
+| Use Linux's boot clock as the monotonic clock | Not built. It tells a sleep from a step, but not a hypervisor's pause after which the wall clock is set. And it needs a system call |
+| Serve `staleness` at the start of the pause | After a mere step, a read of five minutes ago would return the present |
+
+## The cost
+
+After a forward step of most clocks, `staleness=D` waits or fails on those nodes for D, or until the clocks return or the time steps, about a minute later.
+If only the system leader's clock steps, its own such reads wait for up to one more heartbeat. Reports, answers and pongs have new fields, in version 4 of both protocols.
+
+## What remains
+
+A pause that stops the wall clocks too [cannot be detected](bug-resumed-clock.md#what-cannot-be-detected).
+By the code, neither is one after which they are still behind the cluster time. That looks like a partial correction of slow clocks, and no step would end the refusals.
+By the code, a report that a node sent after the leader's pause began, but before its own, also delays the detection by one heartbeat.
+
+## Tests
+
+`TestPauseOfAllMachinesHidesNoWrite` and `TestNoReadWithAStalenessIgnoresASuspectedPause`, with mutations. `TestStepOfTheSystemLeadersClockIsNoPauseOfAllMachines`
+and `TestReturnOfAllClocksEndsTheSuspicionOfAPause` bound the cost.
+
+Three real processes were also stopped for 20 s, with their monotonic clocks rewound. At 05ed0db, 507 of 738 reads with a staleness of 10 s then missed the last write. With the fix, none did in three runs.
