@@ -59,7 +59,7 @@ func (l *link) sendPayload(payload []byte) {
 
 // writeLocked reports whether the link is still connected after the write.
 func (l *link) writeLocked(payload []byte) bool {
-	if l.socket.GetBacklogBytes() > l.transport.config.BacklogBytes {
+	if l.socket.GetBacklogBytes() > l.transport.config.BacklogBytes && !l.claimCatchUpBytesLocked() {
 		l.transport.metrics.overflows[l.channel].Inc()
 	} else if writeFrame(l.conn, payload) == nil {
 		l.isUsed = true
@@ -71,6 +71,16 @@ func (l *link) writeLocked(payload []byte) bool {
 	}
 	l.resetLocked()
 	return false
+}
+
+// claimCatchUpBytesLocked reports whether Config.CatchUpBytes covers the excess of the link's backlog.
+func (l *link) claimCatchUpBytesLocked() bool {
+	config, holder := &l.transport.config, l.transport.catchUpSocket.Load()
+	if l.channel != meta.ChannelRaft || l.socket.GetBacklogBytes() > config.BacklogBytes+config.CatchUpBytes {
+		return false
+	}
+	return holder == l.socket ||
+		(holder == nil || holder.GetBacklogBytes() <= config.BacklogBytes) && l.transport.catchUpSocket.CompareAndSwap(holder, l.socket)
 }
 
 func (l *link) resetConnection() {

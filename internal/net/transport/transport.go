@@ -35,6 +35,9 @@ type Config struct {
 	Impairment socket.Impairment
 	// BacklogBytes bounds the unsent bytes of each (peer, channel) pair. One message may exceed it.
 	BacklogBytes int
+	// CatchUpBytes extends BacklogBytes for the ChannelRaft of one peer at a time. A follower that returns is sent all the entries
+	// that its leaders have retained at once, and after an overflow it would be sent them again.
+	CatchUpBytes int
 	// IdleTimeout closes a connection after one to two such periods without a message.
 	IdleTimeout time.Duration
 	Registerer  prometheus.Registerer
@@ -43,6 +46,9 @@ type Config struct {
 
 // Transport implements meta.Network. It is safe for concurrent use.
 type Transport struct {
+	// catchUpSocket is the last connection that has used Config.CatchUpBytes, or nil.
+	catchUpSocket atomic.Pointer[socket.BacklogConn]
+
 	config    Config
 	processID processID
 	ctx       context.Context
