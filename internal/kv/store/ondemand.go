@@ -37,6 +37,8 @@ func (s *Store) CloseTimestamp(read *meta.Read, done func(hlc.Timestamp, *meta.E
 	for _, key := range read.Keys {
 		sizeBytes += int64(len(key))
 	}
+	// The keys of one read can exceed the whole limit. Their connection is charged for all of them.
+	sizeBytes = min(sizeBytes, meta.MaxValueBytes)
 	if !s.admission.AdmitRequest(sizeBytes, read.IsBelowFairShare) {
 		done(0, s.admission.NewOverloadedError(s.config.NodeID))
 		return
