@@ -61,6 +61,8 @@ type call struct {
 	startedAt, deadline hlc.Instant
 	// hasValidTimestamp is true for a read at a timestamp that a leaseholder chose, or that is not ahead of the cluster's clock.
 	hasValidTimestamp bool
+	// hasProgressTimeout is true for a read of WithProgressTimeout.
+	hasProgressTimeout bool
 	// isServedWhenCutOff is true for a bounded read from the nearest replica, which a cut-off region still serves.
 	isServedWhenCutOff bool
 	measurement        stalenessMeasurement
@@ -153,7 +155,7 @@ func (c *call) newSlot(pending attempt, now hlc.Instant) slot {
 	case !c.expectsClosed() || c.read.request.IsLarge():
 		kind = kindLongRead
 	}
-	return slot{call: pending, expiresAt: c.deadline, timing: routepolicy.Attempt{SentAt: now}, kind: kind}
+	return slot{call: pending, expiresAt: c.deadline, timing: routepolicy.Attempt{SentAt: now}, kind: kind, hasProgressTimeout: c.hasProgressTimeout}
 }
 
 func (c *call) countAttempt() {

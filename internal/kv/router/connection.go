@@ -71,6 +71,8 @@ type slot struct {
 	expiresAt hlc.Instant
 	timing    routepolicy.Attempt
 	kind      requestKind
+	// hasProgressTimeout is that of the call.
+	hasProgressTimeout bool
 	// encodedBytes is zero while the request is in the backlog, where it cannot have an effect.
 	encodedBytes int32
 }
@@ -201,7 +203,7 @@ func (c *connection) queueRequestLocked(callID dataprotocol.CallID) {
 	c.queue = request.call.appendRequest(c.queue, callID)
 	request.encodedBytes = int32(len(c.queue) - queuedBytes)
 	c.health.largestRequestBytes = max(c.health.largestRequestBytes, len(c.queue)-queuedBytes)
-	if request.encodedBytes >= minTimedUploadBytes {
+	if request.encodedBytes >= minLargeFrameBytes {
 		c.health.uploadCount++
 	}
 }

@@ -225,6 +225,7 @@ func (c *connection) matchReplies(reader *dataprotocol.FrameReader, replies []re
 			if err := c.handlePongLocked(frame, now); err != nil {
 				return replies, err
 			}
+		case frame.Kind == dataprotocol.KindProgress:
 		case frame.Kind == dataprotocol.KindGoAway:
 			c.isDraining = true
 			c.node.markDown(meta.NewError(meta.CodeUnavailable, "node %d is shutting down", c.node.id), now)
@@ -233,7 +234,9 @@ func (c *connection) matchReplies(reader *dataprotocol.FrameReader, replies []re
 			return replies, fmt.Errorf("reply to call %d, which is not in flight", frame.CallID)
 		default:
 			c.health.recordReply(&c.slots[frame.CallID], frame.Kind, now)
-			c.recordUploadLocked(int(c.slots[frame.CallID].encodedBytes))
+			if len(frame.Body) >= minLargeFrameBytes {
+				c.recordLargeReplyLocked(frame, now)
+			}
 			if c.slots[frame.CallID].kind == kindWrite && c.throttleWriteLocked(frame, now) {
 				continue
 			}
@@ -243,6 +246,7 @@ func (c *connection) matchReplies(reader *dataprotocol.FrameReader, replies []re
 			}
 		}
 	}
+	c.trackDownloadLocked(reader, now)
 	if c.isDraining && c.countInFlightLocked() == 0 {
 		// Setting failure under the same lock keeps a late send from being taken for an ambiguous one.
 		c.failure = meta.NewError(meta.CodeUnavailable, "node %d has shut down", c.node.id)

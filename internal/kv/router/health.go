@@ -21,6 +21,8 @@ const (
 	// Both are extended by round trips, the client's congestion, and the time to upload the largest request.
 	downTimeout  = 500 * time.Millisecond
 	closeTimeout = 5 * time.Second
+	// uploadTimePerByte covers the gaps between the node's KindProgress frames while a large request saturates the link.
+	uploadTimePerByte = time.Microsecond
 	// maxQueueDelay is how long a ping may wait behind many reads before further reads are refused.
 	// A bound on the count alone would let a slow node's queue grow until every read in it times out.
 	maxQueueDelay = 250 * time.Millisecond
@@ -33,11 +35,7 @@ type health struct {
 	meter       routepolicy.Meter
 	// idleDuration is the time since the last receipt. It adds up the monitor's intervals, so that a pause of this process does not count.
 	idleDuration time.Duration
-	// longestIdleDuration is the maximum of idleDuration since the last reply to a large request.
-	longestIdleDuration time.Duration
-	isMarkedDown        bool
-	// isUploadOverdue follows isMarkedDown once a slow upload no longer explains idleDuration.
-	isUploadOverdue bool
+	isMarkedDown bool
 	// isPingQueued is true for the first part of isPingInFlight, until the writer takes the ping and times it anew.
 	isPingInFlight, isPingQueued bool
 	ping                         routepolicy.Attempt
@@ -48,6 +46,7 @@ type health struct {
 	largestRequestBytes int
 	// uploadCount is the number of large requests that are encoded and have no reply.
 	uploadCount int
+	download    download
 	// answerCount covers the successful replies since the last check.
 	answerCount int
 }
@@ -58,6 +57,11 @@ func (h *health) recordReply(request *slot, kind dataprotocol.Kind, now hlc.Inst
 	}
 	if kind != dataprotocol.KindError {
 		h.answerCount++
+	}
+	if request.encodedBytes >= minLargeFrameBytes {
+		if h.uploadCount--; h.uploadCount == 0 {
+			h.largestRequestBytes = minLargeFrameBytes - 1
+		}
 	}
 }
 
@@ -73,7 +77,7 @@ func (c *connection) stopMonitoringIfIdle() (isStopped bool) {
 	defer c.mutex.Unlock()
 	state := &c.health
 	if c.failure != nil || c.countInFlightLocked() == 0 && !state.isPingInFlight {
-		state.isMonitored, state.idleDuration, state.longestIdleDuration, state.largestRequestBytes = false, 0, 0, 0
+		state.isMonitored, state.idleDuration, state.largestRequestBytes = false, 0, 0
 	}
 	return !state.isMonitored
 }
@@ -153,39 +157,38 @@ func (c *connection) checkHealth(current *check) {
 		c.restartMeterLocked(now)
 	}
 	excess := c.measureIdleDurationLocked(current)
-	// The upload timeout may stem from a pause of the node, so only large requests and the connection itself wait for it.
-	uploadExcess := excess - c.node.getUploadTimeout(state.largestRequestBytes)
 	excess -= time.Duration(state.largestRequestBytes) * uploadTimePerByte
+	link := &c.node.client.monitor.link
+	excess -= c.getStarvationTimeoutLocked(now)
 	var cause *Error
 	var abandoned []slot
 	switch down := c.node.outage.Load(); {
-	case excess >= downTimeout && !state.isMarkedDown || uploadExcess >= downTimeout && !state.isUploadOverdue || uploadExcess >= closeTimeout:
+	case excess >= downTimeout && !state.isMarkedDown || excess >= closeTimeout:
 		if !state.isMarkedDown && !c.isDraining && c.node.client.gateway != nil && !c.node.isInProcess {
 			go c.replaceIfReachable()
 		}
-		state.isMarkedDown, state.isUploadOverdue = true, uploadExcess >= downTimeout
+		state.isMarkedDown = true
 		cause = meta.NewError(meta.CodeUnavailable, "node %d has been silent for %s", c.node.id, state.idleDuration.Round(time.Millisecond))
 		if !c.isDraining {
 			c.node.markDown(cause, now.Add(-state.idleDuration))
 		}
-		abandoned = c.abandonCallsLocked(func(waiting *slot) bool {
-			return waiting.encodedBytes == 0 || waiting.call.canRepeat() && (waiting.encodedBytes < minTimedUploadBytes || state.isUploadOverdue)
-		})
+		abandoned = c.abandonCallsLocked(func(waiting *slot) bool { return waiting.encodedBytes == 0 || waiting.call.canRepeat() })
 	case !c.isEstablished.Load() && down != nil:
 		// Another connection has marked the node as down, so these calls need not wait for the dial to time out.
 		cause = down.cause
 		abandoned = c.abandonCallsLocked(func(*slot) bool { return true })
 	case now >= c.nextExpiry:
 		cause = meta.NewError(meta.CodeUnavailable, "node %d did not answer in time", c.node.id)
-		abandoned = c.abandonCallsLocked(func(waiting *slot) bool { return now >= waiting.expiresAt })
+		abandoned = c.abandonCallsLocked(func(waiting *slot) bool {
+			if waiting.hasProgressTimeout {
+				waiting.expiresAt = link.extendDeadline(waiting.expiresAt)
+			}
+			return now >= waiting.expiresAt
+		})
 	}
 	hedges := c.hedgeLateReadsLocked(current)
 	c.reportMeterLocked()
 	current.answerCount, state.answerCount = current.answerCount+state.answerCount, 0
-	if uploadExcess >= closeTimeout {
-		// The link may be too slow for any reply to have arrived, so the next connection waits longer.
-		c.updateUploadSampleLocked(state.largestRequestBytes)
-	}
 	c.mutex.Unlock()
 
 	for _, started := range hedges {
@@ -194,7 +197,7 @@ func (c *connection) checkHealth(current *check) {
 	for _, pending := range abandoned {
 		pending.failAttempt(cause)
 	}
-	if uploadExcess >= closeTimeout {
+	if excess >= closeTimeout {
 		c.closeWithCause(cause)
 	}
 }
@@ -204,10 +207,9 @@ func (c *connection) measureIdleDurationLocked(current *check) time.Duration {
 	state, congestion, roundTrip := &c.health, &c.node.client.congestion, c.node.getRoundTrip()
 	hasReceived := state.hasReceived.Swap(false)
 	if hasReceived || !c.isEstablished.Load() {
-		state.idleDuration, state.isMarkedDown, state.isUploadOverdue = 0, false, false
+		state.idleDuration, state.isMarkedDown = 0, false
 	} else {
 		state.idleDuration += current.interval
-		state.longestIdleDuration = max(state.longestIdleDuration, state.idleDuration)
 	}
 	var pingDelay time.Duration
 	if state.isPingInFlight {
@@ -243,6 +245,9 @@ func (c *connection) hedgeLateReadsLocked(current *check) (hedges []*hedge) {
 		}
 		if wait := c.getTimeToHedgeLocked(waiting, current.now); wait > 0 {
 			current.nextInterval = min(current.nextInterval, wait)
+			continue
+		}
+		if c.shouldAwaitDownloadLocked(waiting, dataprotocol.CallID(i), current.now) {
 			continue
 		}
 		original := read.resumeRead()

@@ -21,6 +21,7 @@ const (
 // Its goroutine runs only while some connection waits for a reply.
 type monitor struct {
 	client *Client
+	link   linkState
 	mutex  sync.Mutex
 	// added holds the connections that the goroutine has not seen yet.
 	added     []*connection

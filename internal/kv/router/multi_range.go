@@ -52,6 +52,8 @@ type multiRead struct {
 	// generation is that of a scan's cursor or of the first part, once hasGeneration.
 	generation    meta.ClusterGeneration
 	hasGeneration bool
+	// nextReloadAt is reloadInterval after the directory has last failed to replace a remainder.
+	nextReloadAt hlc.Instant
 }
 
 func (c *Client) beginMultiRead(ctx context.Context, options *ReadOptions) (*multiRead, *Error) {
@@ -60,6 +62,7 @@ func (c *Client) beginMultiRead(ctx context.Context, options *ReadOptions) (*mul
 	}
 	now := c.time.ReadMonotonic()
 	plan, err := c.planRead(options, now, c.getDeadline(ctx, now))
+	plan.hasProgressTimeout = c.gateway == nil && ctx.Value(progressTimeoutKey{}) != nil
 	return &multiRead{client: c, ctx: ctx, plan: plan, memory: c.getAccount(ctx)}, err
 }
 
@@ -71,11 +74,13 @@ func (m *multiRead) findRange(key []byte) (*rangecache.Entry, *Error) {
 	now := m.client.time.ReadMonotonic()
 	ctx, cancel := context.WithTimeout(m.ctx, m.plan.deadline.Sub(now))
 	defer cancel()
-	if entry.RangeID != 0 && !m.client.directory.unchanged.containsEntry(entry, now) {
+	if entry.RangeID != 0 && now >= m.nextReloadAt && !m.client.directory.unchanged.containsEntry(entry, now) {
 		// If the directory fails, the replicas reveal the ranges of a remainder, at one round trip each.
 		reloadCtx, cancelReload := context.WithTimeout(ctx, min(probeTimeout, m.plan.deadline.Sub(now)/2))
 		defer cancelReload()
-		_ = m.client.directory.replaceEntry(reloadCtx, key, entry, false)
+		if m.client.directory.replaceEntry(reloadCtx, key, entry, false) != nil {
+			m.nextReloadAt = m.client.time.ReadMonotonic().Add(reloadInterval)
+		}
 	}
 	return m.client.loadRange(ctx, key, m.plan.route)
 }
@@ -133,6 +138,9 @@ func (m *multiRead) runBatch(callCount, requestBytes int, startCall func(index i
 	}
 	if !waitForResult(m.ctx, current.finished) {
 		current.finishBatch(errCanceled)
+	}
+	if m.plan.hasProgressTimeout {
+		m.plan.deadline = m.client.monitor.link.extendDeadline(m.plan.deadline)
 	}
 	return current.err
 }

@@ -66,8 +66,6 @@ type node struct {
 	roundTrip atomic.Int64
 	policy    routepolicy.Node
 	probedAt  atomic.Int64
-	// upload is nil until a large request has been timed.
-	upload atomic.Pointer[uploadSample]
 	// The last two connections are for large replies and for bulk writes.
 	connections [bulkConnectionIndex + 1]atomic.Pointer[connection]
 	// mutex serializes opening connections, and guards meter, which counts the requests of all of them.

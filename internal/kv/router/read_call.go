@@ -52,6 +52,7 @@ func (p *readPlan) newCall(client *Client, read operation, key []byte, now hlc.I
 		startedAt:          now, deadline: p.deadline, canceled: canceled,
 		hasValidTimestamp:  p.isFresh || p.timestamp <= present,
 		measurement:        p.measurement,
+		hasProgressTimeout: p.hasProgressTimeout,
 		isServedWhenCutOff: p.mode == meta.ReadBounded && (p.route == RouteNearest || p.route == RouteNearestOnly),
 	}
 }

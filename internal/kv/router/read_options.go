@@ -99,9 +99,10 @@ type readPlan struct {
 	route       Route
 	trustsLease bool
 	// isFresh is true if followers are unlikely to have closed timestamp, so the leaseholder is asked first.
-	isFresh     bool
-	deadline    hlc.Instant
-	measurement stalenessMeasurement
+	isFresh            bool
+	hasProgressTimeout bool
+	deadline           hlc.Instant
+	measurement        stalenessMeasurement
 }
 
 func (p *readPlan) needsLeaseholder() bool { return p.isFresh || p.route == RouteLeaseholder }

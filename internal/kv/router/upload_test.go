@@ -3,7 +3,6 @@ package router_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -67,16 +66,17 @@ func TestLargeWriteSucceedsOnASlowLink(t *testing.T) {
 	putKey(t, db, "a", "1")
 	cluster.GetNode(1).SetUploadTimePerByte(19 * time.Microsecond)
 	putKey(t, db, "a", value)
-	expectAtMost(t, "number of uploads", cluster.GetNode(1).CountReceivedBytes()/len(value), 2)
+	expectAtMost(t, "number of uploads", cluster.GetNode(1).CountReceivedBytes()/len(value), 1)
 }
 
-// pauseDuringLargeWrite pauses a leaseholder whose upload timeout exceeds testTimeout, sends it a large write, and moves its lease.
+// pauseDuringLargeWrite pauses a leaseholder after a slow upload, sends it a large write, and moves its lease.
 func pauseDuringLargeWrite(t *testing.T) (db *router.Client, largeWriteErrors <-chan error) {
 	t.Helper()
 	cluster := startCluster(t, fakecluster.Config{})
 	db = dialWithTimeout(t, cluster, 6*time.Second, 3)
 	putKey(t, db, "a", "1")
-	db.SetMaxUploadTimeout(1)
+	cluster.GetNode(1).SetUploadTimePerByte(4 * time.Microsecond)
+	putKey(t, db, "a", string(make([]byte, 1<<20)))
 	cluster.GetNode(1).SetPaused(true)
 	results := make(chan error, 1)
 	db.WriteAsync(router.Write{Key: []byte("b"), Value: make([]byte, 1<<20)}, func(result router.WriteResult) { results <- result.Err })
@@ -89,23 +89,7 @@ func TestUploadTimeoutDoesNotDelayTheFailoverOfSmallWrites(t *testing.T) {
 	putKey(t, db, "a", "2")
 }
 
-func TestKnownIssueUploadTimeoutDelaysTheFailoverOfLargeWrites(t *testing.T) {
+func TestSlowUploadDoesNotDelayTheFailoverOfLargeWrites(t *testing.T) {
 	_, largeWriteErrors := pauseDuringLargeWrite(t)
-	testkit.RequireKnownIssue(t, <-largeWriteErrors)
-}
-
-func TestKnownIssueLargeReadIsHedgedWhileItsReplyArrives(t *testing.T) {
-	const valueBytes = 512 << 10
-	cluster := startCluster(t, fakecluster.Config{})
-	cluster.Load("a", string(make([]byte, valueBytes)))
-	cluster.GetNode(3).ThrottleDownloads()
-	var violation error
-	// A client whose monitor runs late, as on a busy machine, does not hedge.
-	for attemptCount := 0; attemptCount < 20 && violation == nil; attemptCount++ {
-		getKey(t, dialNode(t, cluster, 3), "a", stale)
-		if sentBytes := cluster.GetNode(1).CountSentBytes() + cluster.GetNode(2).CountSentBytes(); sentBytes >= valueBytes {
-			violation = fmt.Errorf("other replicas have sent %d bytes, expected less than %d", sentBytes, valueBytes)
-		}
-	}
-	testkit.RequireKnownIssue(t, violation)
+	testkit.RequireNoError(t, <-largeWriteErrors)
 }

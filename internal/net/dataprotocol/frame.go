@@ -40,6 +40,8 @@ const (
 	KindResolved
 	// KindReplySize answers a read with DefersLargeReply by the size of its rows.
 	KindReplySize
+	// KindProgress says that a part of a request has arrived.
+	KindProgress
 )
 
 // CallID pairs a reply with its request. The client may reuse it after the reply.
@@ -72,7 +74,7 @@ func endFrame(buffer []byte, start int) []byte {
 	return buffer
 }
 
-// AppendSignal appends a frame that has no body: KindPing or KindGoAway.
+// AppendSignal appends a frame that has no body: KindPing, KindGoAway or KindProgress.
 func AppendSignal(buffer []byte, kind Kind) []byte { return beginFrame(buffer, kind, 0) }
 
 // ParseFrame returns the frame that data holds in full. The body aliases data.
@@ -118,6 +120,14 @@ func (r *FrameReader) GetNextFrameBytes() int {
 // GetNextKind returns the kind of the next frame, whose header has arrived.
 func (r *FrameReader) GetNextKind() Kind { return ParseFrame(r.unread).Kind }
 
+// IsWithinFrame reports whether a part of a frame has arrived. It may be called only after TakeFrame has returned false.
+func (r *FrameReader) IsWithinFrame() bool { return len(r.unread) > 0 }
+
+// GetIncompleteFrame describes the next frame, of which the header but not the whole body has arrived.
+func (r *FrameReader) GetIncompleteFrame() (callID CallID, missingBytes int) {
+	return ParseFrame(r.unread).CallID, r.GetNextFrameBytes() - len(r.unread)
+}
+
 // TakeFrame returns the next frame if it has arrived in full. Its body is valid until the next Fill.
 func (r *FrameReader) TakeFrame() (Frame, bool) {
 	size := r.GetNextFrameBytes()
@@ -156,11 +166,13 @@ func (r *FrameReader) Fill() error {
 	return err
 }
 
-// ReadFrame waits for the next frame.
+// ReadFrame waits for the next frame, and skips the signal KindProgress.
 func (r *FrameReader) ReadFrame() (Frame, error) {
 	for {
-		if frame, isComplete := r.TakeFrame(); isComplete {
-			return frame, nil
+		for frame, isComplete := r.TakeFrame(); isComplete; frame, isComplete = r.TakeFrame() {
+			if frame.Kind != KindProgress || len(frame.Body) > 0 {
+				return frame, nil
+			}
 		}
 		if err := r.Fill(); err != nil {
 			return Frame{}, err
@@ -170,8 +182,7 @@ func (r *FrameReader) ReadFrame() (Frame, error) {
 
 // SkipFrame discards the next frame, of which the header but not the whole body has arrived.
 func (r *FrameReader) SkipFrame() (CallID, error) {
-	callID := ParseFrame(r.unread).CallID
-	missingBytes := r.GetNextFrameBytes() - len(r.unread)
+	callID, missingBytes := r.GetIncompleteFrame()
 	r.unread, r.receivedBytes = nil, 0
 	// io.Discard would read 8 KiB per system call.
 	if len(r.buffer) < r.maxBufferBytes {

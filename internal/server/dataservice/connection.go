@@ -34,6 +34,7 @@ type connection struct {
 
 	// Used only by the connection's goroutine.
 	reader       *dataprotocol.FrameReader
+	input        progressReader
 	inline       responder
 	request      dataprotocol.ReadRequest
 	points       pointBatch
@@ -74,7 +75,8 @@ func (c *connection) acceptHello() bool {
 		return false
 	}
 	_ = c.stream.SetReadDeadline(time.Time{})
-	c.reader = dataprotocol.NewFrameReader(c.stream, dataprotocol.MaxRequestFrameBytes)
+	c.input.conn = c
+	c.reader = dataprotocol.NewFrameReader(&c.input, dataprotocol.MaxRequestFrameBytes)
 
 	// The lock keeps a shutdown's KindGoAway from overtaking the answer.
 	c.writeMutex.Lock()
@@ -138,6 +140,7 @@ func (c *connection) serveRequests() {
 		bufferBytes := c.client.GetBufferBytes()
 		c.inline.freeBytes = bufferBytes
 		c.reader.SetMaxBufferBytes(bufferBytes)
+		c.input.isWithinFrame = c.reader.IsWithinFrame()
 		if frameBytes := c.reader.GetNextFrameBytes(); frameBytes > bufferBytes {
 			if !c.serveLargeFrame(frameBytes) {
 				return

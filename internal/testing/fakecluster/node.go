@@ -45,7 +45,9 @@ type Node struct {
 	// uploadTimePerByte is in nanoseconds.
 	uploadTimePerByte        atomic.Int64
 	receivedBytes, sentBytes atomic.Int64
-	isDownloadSlow           atomic.Bool
+	// maxDownloadBytes is zero without a limit.
+	maxDownloadBytes atomic.Int64
+	isDownloadSlow   atomic.Bool
 
 	hasLostLiveness    atomic.Bool
 	isTokenRevoked     atomic.Bool
@@ -181,6 +183,9 @@ func (n *Node) SetUploadTimePerByte(duration time.Duration) {
 // ThrottleDownloads makes each of the node's connections send at most 1 KiB per millisecond.
 func (n *Node) ThrottleDownloads() { n.isDownloadSlow.Store(true) }
 
+// StopDownloadsAfter makes each throttled write stop for good after byteCount bytes.
+func (n *Node) StopDownloadsAfter(byteCount int) { n.maxDownloadBytes.Store(int64(byteCount)) }
+
 // CountReceivedBytes returns what the node has read from its connections.
 func (n *Node) CountReceivedBytes() int { return int(n.receivedBytes.Load()) }
 
@@ -258,6 +263,10 @@ type pausableConn struct {
 }
 
 func (c *pausableConn) Read(buffer []byte) (int, error) {
+	if c.node.uploadTimePerByte.Load() > 0 {
+		// A slow link delivers a few packets at a time.
+		buffer = buffer[:min(len(buffer), 4<<10)]
+	}
 	size, err := c.reader.Read(buffer)
 	c.node.receivedBytes.Add(int64(size))
 	time.Sleep(time.Duration(int64(size) * c.node.uploadTimePerByte.Load()))
@@ -277,6 +286,10 @@ func (c *pausableConn) Write(data []byte) (int, error) {
 	}
 	writtenBytes := 0
 	for writtenBytes < len(data) {
+		if limit := int(c.node.maxDownloadBytes.Load()); limit > 0 && writtenBytes >= limit {
+			<-c.process.lifetime.Done()
+			return writtenBytes, net.ErrClosed
+		}
 		size, err := c.Conn.Write(data[writtenBytes:min(writtenBytes+1<<10, len(data))])
 		if writtenBytes += size; err != nil {
 			return writtenBytes, err

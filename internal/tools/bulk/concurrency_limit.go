@@ -77,6 +77,10 @@ func (l *concurrencyLimit) repeatRequest(ctx context.Context, attempt func() err
 		l.releaseToken(delta)
 		return attemptErr
 	}
+	// The first attempt does not count, because it can make progress for longer than retry.Timeout before it fails.
+	if err := runAttempt(); !canRetry(err) {
+		return err
+	}
 	for {
 		err := retry.RepeatAttempt(ctx, canRetry, runAttempt)
 		if !canRetry(err) || ctx.Err() != nil {

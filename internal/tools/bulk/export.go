@@ -97,10 +97,7 @@ func Export(ctx context.Context, database *client.Client, output io.Writer, opti
 	}
 	options.Timestamp = timestamp
 	readPage := func(ctx context.Context, request client.ScanRequest) (client.ReadResult, error) {
-		// The client leaves a failed node by itself, so a short timeout would only fail a page on a slow link.
-		ctx, cancel := context.WithTimeout(ctx, retry.Timeout/2)
-		defer cancel()
-		return database.ScanPage(ctx, request, client.ReadOptions{Timestamp: timestamp})
+		return database.ScanPage(router.WithProgressTimeout(ctx, retry.Timeout/2), request, client.ReadOptions{Timestamp: timestamp})
 	}
 	partitions := make([][]scanPart, len(spans))
 	for i, span := range spans {
@@ -207,16 +204,10 @@ func (p scanPart) scanPages(ctx context.Context, pages chan<- exportPage, limit 
 			return err
 		}
 		var result client.ReadResult
-		// A page keeps its token through all retries, because the reply to an attempt that has timed out still uses the link.
-		startTime, delta := time.Now(), 1
-		err := retry.RepeatAttempt(ctx, isTransient, func() (err error) {
+		err := limit.repeatRequest(ctx, func() (err error) {
 			result, err = p.readPage(ctx, request)
 			return err
 		})
-		if time.Since(startTime) >= targetRequestDuration {
-			delta = -1
-		}
-		limit.releaseToken(delta)
 		if err != nil {
 			return fmt.Errorf("reading from key %.64q: %w", request.Start, err)
 		}

@@ -38,6 +38,7 @@ type ReachableOptions struct {
 func ExportReachable(ctx context.Context, database *client.Client, output io.Writer, options ReachableOptions) (ExportResult, error) {
 	span, startedAt := meta.NewPrefixSpan(options.Prefix), time.Now()
 	topology := database.GetTopology()
+	options.Node.HasProgressTimeout = true
 	nodes := surveyNodes(ctx, options.Node, topology.GetClusterId(), span)
 	defer nodes.closeConnections()
 	if ctx.Err() != nil {
@@ -152,9 +153,7 @@ func (r replicaReader) readPage(ctx context.Context, nodes []*surveyedNode, requ
 		}
 		failures = append(failures, fmt.Errorf("node %d: %w", node.topology.GetNodeId(), err))
 	}
-	ctx, cancel := context.WithTimeout(ctx, client.DefaultTimeout)
-	defer cancel()
-	result, err := r.database.ScanPage(ctx, request, client.ReadOptions{Timestamp: r.timestamp})
+	result, err := r.database.ScanPage(router.WithProgressTimeout(ctx, client.DefaultTimeout), request, client.ReadOptions{Timestamp: r.timestamp})
 	if err != nil {
 		err = fmt.Errorf("%w%s", err, formatList(failures, error.Error))
 	}

@@ -119,9 +119,9 @@ func TestTimeoutsLowerTheConcurrency(t *testing.T) {
 	})
 }
 
-func TestKnownIssueExportKeepsItsConcurrencyAfterTimeouts(t *testing.T) {
+func TestTimeoutsLowerTheConcurrencyOfAnExport(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		testkit.RequireKnownIssue(t, exportPages(t, &slowingLink{fastCount: 100, capacity: 2}))
+		testkit.RequireNoError(t, exportPages(t, &slowingLink{fastCount: 100, capacity: 2}))
 	})
 }
 

@@ -5,11 +5,13 @@ package rpcclient
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"strings"
 	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/peer"
@@ -34,6 +36,10 @@ type Config struct {
 	Token string
 	// Timeout bounds each call. Zero means no bound.
 	Timeout time.Duration
+	// HasProgressTimeout makes Timeout bound the time without input instead, so that a large reply may take longer.
+	HasProgressTimeout bool
+	// input is set by New.
+	input *inputMonitor
 }
 
 // Client is a connection to one node. A failed call returns a *meta.Error, or context.Canceled.
@@ -51,7 +57,9 @@ func New(config Config) (*Client, error) {
 	if config.TLS != nil {
 		transportCredentials = credentials.NewTLS(config.TLS)
 	}
+	config.input = &inputMonitor{}
 	connection, err := grpc.NewClient("passthrough:///"+config.Address,
+		grpc.WithContextDialer(config.input.dialAddress),
 		grpc.WithTransportCredentials(transportCredentials),
 		grpc.WithPerRPCCredentials(apiconvert.Token(config.Token)),
 		grpc.WithNoProxy(),
@@ -78,13 +86,21 @@ func (c Config) interceptCall(
 ) error {
 	if c.Timeout > 0 {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, c.Timeout)
+		if c.HasProgressTimeout {
+			ctx, cancel = c.input.applyTimeout(ctx, c.Timeout)
+		} else {
+			ctx, cancel = context.WithTimeout(ctx, c.Timeout)
+		}
 		defer cancel()
 	}
 	var remote peer.Peer
 	err := invoke(ctx, method, request, response, connection, append(options, grpc.Peer(&remote))...)
 	if err == nil {
 		return nil
+	}
+	hasTimedOut := errors.Is(context.Cause(ctx), context.DeadlineExceeded)
+	if hasTimedOut && status.Code(err) == codes.Canceled {
+		err = status.FromContextError(context.DeadlineExceeded).Err()
 	}
 	failure := apiconvert.FromStatus(err)
 	isAnswered := len(status.Convert(err).Details()) > 0 || failure.Code != meta.CodeUnavailable
@@ -93,7 +109,7 @@ func (c Config) interceptCall(
 		return failure
 	case isSent && isWrite(method):
 		return meta.NewError(meta.CodeOutcomeUnknown, "%s did not answer, so the write may or may not take effect: %s", c.Address, failure.Message)
-	case ctx.Err() == context.Canceled:
+	case ctx.Err() == context.Canceled && !hasTimedOut:
 		return context.Canceled
 	case isSent:
 		return meta.NewError(meta.CodeUnavailable, "%s did not answer: %s", c.Address, failure.Message)

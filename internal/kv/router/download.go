@@ -1,0 +1,151 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/kv/routepolicy"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
+)
+
+// A large reply takes long on a slow link, and a hedge would only share that link with it.
+// So a read that waits for such a reply is judged by the reply's progress (journal/bug-bulk-on-slow-link.md).
+const (
+	// minLargeFrameBytes is the size from which a request or a reply counts as large.
+	minLargeFrameBytes = 16 << 10
+	// assumedLinkRate applies while linkState.rate is zero.
+	assumedLinkRate = 1 << 20
+	// A download that is slowNodeFactor times slower than the link is limited by its node.
+	slowNodeFactor = 8
+	// hedgeRateDivisor lowers the link's rate at each hedge of such a download. A fast reply to the hedge restores it.
+	hedgeRateDivisor = 4
+	// starvationTimeout extends downTimeout for a download while others use the link. A lease takes longer than both to move.
+	starvationTimeout = 2 * time.Second
+	// maxDownloadGap is how long after the last progress a read of WithProgressTimeout may expire.
+	maxDownloadGap = 10 * time.Second
+)
+
+type progressTimeoutKey struct{}
+
+// WithProgressTimeout is WithTimeout for pages of a scan, whose requests do not expire while large replies arrive at the client.
+func WithProgressTimeout(ctx context.Context, timeout time.Duration) context.Context {
+	return context.WithValue(WithTimeout(ctx, timeout), progressTimeoutKey{}, true)
+}
+
+// linkState describes the network link that all connections of a client share. It is safe for concurrent use.
+type linkState struct {
+	// rate is the highest at which a large reply has arrived, in bytes per second.
+	rate atomic.Int64
+	// progressAt is when a part of a large reply last arrived, and busyUntil until when one that uses most of the link
+	// explains the silence of other connections. Both are values of hlc.Instant, or zero.
+	progressAt, busyUntil atomic.Int64
+}
+
+func (l *linkState) getRate() int64 { return cmp.Or(l.rate.Load(), assumedLinkRate) }
+
+func (l *linkState) isBusy(now hlc.Instant) bool { return now < hlc.Instant(l.busyUntil.Load()) }
+
+// extendDeadline returns the present deadline of a read of WithProgressTimeout.
+func (l *linkState) extendDeadline(deadline hlc.Instant) hlc.Instant {
+	if progressAt := hlc.Instant(l.progressAt.Load()); progressAt != 0 {
+		return max(deadline, progressAt.Add(maxDownloadGap))
+	}
+	return deadline
+}
+
+func computeRate(byteCount int, duration time.Duration) int64 {
+	return int64(float64(byteCount) / max(duration, time.Microsecond).Seconds())
+}
+
+// download is a sequence of large replies that a connection receives without a gap. The zero value means none.
+type download struct {
+	// callID and missingBytes belong to the incomplete reply.
+	callID       dataprotocol.CallID
+	missingBytes int
+	// receivedBytes covers the time from startedAt to receivedAt.
+	receivedBytes         int
+	startedAt, receivedAt hlc.Instant
+}
+
+// getTolerance returns the gap in the input that a lost packet explains. It grows with the duration, as the link's queue does.
+func (d *download) getTolerance() time.Duration {
+	return min(d.receivedAt.Sub(d.startedAt), downTimeout)
+}
+
+// recordLargeReplyLocked precedes the release of the reply's slot.
+func (c *connection) recordLargeReplyLocked(frame dataprotocol.Frame, now hlc.Instant) {
+	link := &c.node.client.monitor.link
+	if rate := computeRate(len(frame.Body), now.Sub(c.slots[frame.CallID].timing.SentAt)); rate > link.getRate() && !c.node.isInProcess {
+		link.rate.Store(rate)
+	}
+}
+
+// trackDownloadLocked follows each read of the stream, once its complete frames have been taken.
+func (c *connection) trackDownloadLocked(reader *dataprotocol.FrameReader, now hlc.Instant) {
+	current, frameBytes := &c.health.download, reader.GetNextFrameBytes()
+	if frameBytes < minLargeFrameBytes || c.node.isInProcess {
+		*current = download{}
+		return
+	}
+	if current.missingBytes == 0 {
+		current.startedAt = now
+	}
+	callID, missingBytes := reader.GetIncompleteFrame()
+	if current.missingBytes == 0 || callID != current.callID {
+		current.missingBytes += frameBytes
+	}
+	current.receivedBytes += current.missingBytes - missingBytes
+	current.callID, current.missingBytes, current.receivedAt = callID, missingBytes, now
+	link, duration := &c.node.client.monitor.link, now.Sub(current.startedAt)
+	link.progressAt.Store(int64(now))
+	if duration >= routepolicy.MinHedgeDelay && !c.isNodeLimitingLocked() {
+		link.busyUntil.Store(max(link.busyUntil.Load(), int64(now.Add(current.getTolerance()))))
+	}
+}
+
+func (d *download) getRate() int64 {
+	return computeRate(d.receivedBytes, d.receivedAt.Sub(d.startedAt))
+}
+
+func (c *connection) isNodeLimitingLocked() bool {
+	return slowNodeFactor*c.health.download.getRate() < c.node.client.monitor.link.getRate()
+}
+
+// shouldAwaitDownloadLocked reports whether a read that is due for a hedge does better without one.
+func (c *connection) shouldAwaitDownloadLocked(waiting *slot, callID dataprotocol.CallID, now hlc.Instant) bool {
+	current, link := &c.health.download, &c.node.client.monitor.link
+	isArriving := current.missingBytes > 0 && current.callID == callID
+	if !isArriving && waiting.kind == kindShortRead || c.node.client.isHedgingForced.Load() {
+		return false
+	}
+	// The second half of its timeout belongs to another replica, unless the read's own reply will be complete well before its end.
+	if remaining := waiting.expiresAt.Sub(now); !waiting.hasProgressTimeout && remaining < now.Sub(waiting.timing.SentAt) &&
+		(!isArriving || current.getRate() < computeRate(current.missingBytes, remaining*3/4)) {
+		return false
+	}
+	lastInput := routepolicy.Attempt{SentAt: current.receivedAt.Add(current.getTolerance())}
+	if current.missingBytes == 0 || c.health.meter.GetTimeToHedge(lastInput, now) <= 0 {
+		return link.isBusy(now)
+	}
+	if c.isNodeLimitingLocked() {
+		link.rate.Store(max(link.getRate()/hedgeRateDivisor, 1))
+		return false
+	}
+	return true
+}
+
+// getStarvationTimeoutLocked returns the silence that a saturated link explains: TCP backs off for seconds after repeated losses.
+// If the node counted as down, its reads would be repeated although their replies still arrive.
+func (c *connection) getStarvationTimeoutLocked(now hlc.Instant) time.Duration {
+	switch current := &c.health.download; {
+	case current.missingBytes == 0:
+	case int(current.callID) < len(c.slots) && c.slots[current.callID].hasProgressTimeout:
+		return maxDownloadGap
+	case c.node.client.monitor.link.isBusy(now):
+		return starvationTimeout
+	}
+	return 0
+}
