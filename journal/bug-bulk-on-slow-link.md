@@ -16,4 +16,31 @@ Each attempt of an import now takes a token, and the minute of retries restarts 
 Tests: `TestTimeoutsLowerTheConcurrency`, `TestRetriesContinueWhileOtherRequestsSucceed`.
 
 The import then finished after its link fell to 8 Mbit/s. The same change to `export` was undone: at 4 Mbit/s it failed in four runs of four, and in one without fast requests, which had passed before.
-So that stays open (`TestKnownIssueExportKeepsItsConcurrencyAfterTimeouts`). The client also hedges a large read while its reply arrives, so pages cross the link two or three times (`TestKnownIssueLargeReadIsHedgedWhileItsReplyArrives`).
+
+## Timeouts and hedges that follow progress
+
+That attempt had failed for two reasons. A page that timed out was asked for again while its reply still used the link. And the client hedged a large read while its reply arrived, so pages crossed the link two or three times.
+
+Each connection now tracks the large reply that it is receiving (`router/download.go`).
+
+- A read whose reply arrives is not hedged, and neither are large reads that wait for the link. Small reads behind it are hedged as before.
+- A slow node must not pass for a slow link. So the read is still hedged if its reply stalls, is eight times slower than the client's fastest so far, or may miss its timeout. Each such hedge for the rate lowers that estimate, and a fast answer restores it.
+- An export's page does not expire while any large reply arrives. `export --max-staleness` reads through gRPC, where each page had 5 s; its timeout now counts from the last input.
+- Each attempt of an export takes a token, and the minute of retries starts at the first failure.
+- At 1 Mbit/s the first version still failed: TCP starved one of the connections for over 500 ms, and its node counted as down. A connection within a large reply now gets 2 s more while others use the link, and 10 s in an export.
+
+Three nodes, and a `tbf` link with a queue of 100 ms; one run each unless there are two figures.
+
+| Case | Before | After | On the link |
+|---|---|---|---|
+| 36 MB at 4 Mbit/s, after empty ranges | Failed | 80 s | 40 MB |
+| 72 MB, falling from 200 to 4 Mbit/s | Failed | 105 s | 83 MB |
+| 18 MB at 2 Mbit/s | Failed | 79 s | 20 MB |
+| 12 MB at 1 Mbit/s, after empty ranges | Not run | 132 and 188 s | 16 and 23 MB |
+| 12 MB at 2 Mbit/s, with `--max-staleness` | Failed | 52 s | 13 MB |
+| Six gets of 1 MiB at 100 Mbit/s | 11 to 14 MB | | 6.7 MB |
+
+Cost: a client that has never had a fast large reply assumes a link of 1 MiB/s. It stays with a node that sends at least an eighth of that, where it used to hedge. A node that fails within a large reply can be noticed 2 s later.
+
+Tests: `TestLargeReadIsNotHedgedWhileItsReplyArrives`, `TestProgressTimeoutLetsASlowPageFinish`, `TestProgressTimeoutBoundsOnlyTheTimeWithoutInput` and `TestTimeoutsLowerTheConcurrencyOfAnExport`.
+`TestLargeReadLeavesANodeThatIsSlowerThanTheLink` and `TestLargeReadIsHedgedOnceItsReplyStops` cover the hedges that must remain.

@@ -3,7 +3,7 @@
 An independent tester (a model) saw it commit after 2.2 s, and end with `outcome_unknown` at its deadline of 45 s.
 The client assumed 1 MB/s, took the node for down after 1.5 s, dropped the acknowledgement, and uploaded the value again.
 
-The client now allows twice the silence that it has observed before a node's reply to a large request, including a reply that came too late. That starts at 3 s per MiB,
+The first fix allowed twice the silence that it has observed before a node's reply to a large request, including a reply that came too late. That starts at 3 s per MiB,
 falls to the former 1 s after two prompt replies, and is at most 40 s. The tester's put returned after 2.2 s.
 
 Two alternatives were rejected. The socket's acknowledged bytes say nothing behind a proxy. A fixed lower rate would delay every failover of large writes.
@@ -16,4 +16,12 @@ Another independent tester (a model) paused a leaseholder three times during a p
 242 and 243 of about 960 small calls failed in the later pauses. A busy connection also kept the extension after the large put's reply.
 
 Only large requests now wait for that timeout, and it ends with the last reply to one. None of 2,876 small calls failed in the same scenario.
-Test: `TestUploadTimeoutDoesNotDelayTheFailoverOfSmallWrites`. The large put itself still waits (`TestKnownIssueUploadTimeoutDelaysTheFailoverOfLargeWrites`).
+Test: `TestUploadTimeoutDoesNotDelayTheFailoverOfSmallWrites`. The large put itself still waited, for up to 40 s per MiB.
+
+## The node reports progress
+
+No estimate can tell a slow upload from a paused node, so the estimate is gone. While a request arrives slowly, the node sends an empty `KindProgress` frame every 100 ms, which also passes a proxy.
+The client allows the original 1 s per MiB of silence. A slow put is now uploaded once instead of twice.
+
+Cost: a new frame in version 4 of the Go client's protocol, and one clock reading per read that continues a frame.
+Tests: `TestSlowUploadDoesNotDelayTheFailoverOfLargeWrites` and `TestLargeWriteSucceedsOnASlowLink`, which both fail with the estimate.
