@@ -140,6 +140,7 @@ func (p *process) openNode(front *frontend, disks *storage, view *system.View, s
 		RoundTrips:        p.config.RoundTrips,
 		Impairment:        p.getImpairment(),
 		BacklogBytes:      p.memory.backlogBytes,
+		CatchUpBytes:      int(p.memory.retainedLogBytes),
 		IdleTimeout:       peerIdleTimeout,
 		Registerer:        front.registry,
 		Logger:            logger,
