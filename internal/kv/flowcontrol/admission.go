@@ -17,6 +17,9 @@ const (
 	limitHoldTime = 2 * time.Second
 	// minPendingLimitBytes keeps enough requests in progress for throughput to recover.
 	minPendingLimitBytes = 2 << 20
+	// A node that needs over maxDrainTime for those admits only the small requests that it acknowledges in that time, or minSlowLimitBytes.
+	maxDrainTime      = 1500 * time.Millisecond
+	minSlowLimitBytes = 256 << 10
 	// Requests of up to maxSmallRequestBytes always get 1/smallRequestDivisor of the limit, however many larger ones are in progress.
 	maxSmallRequestBytes = 16 << 10
 	smallRequestDivisor  = 16
@@ -26,6 +29,8 @@ const (
 // A limit on memory alone lets the queue grow until every write in it times out with an unknown outcome.
 type Admission struct {
 	pendingBytes, limitBytes atomic.Int64
+	// smallLimitBytes also applies to small requests. It is below limitBytes only on a very slow node.
+	smallLimitBytes atomic.Int64
 	// largeBytes is the part of pendingBytes that is not in small requests.
 	largeBytes  atomic.Int64
 	hasRejected atomic.Bool
@@ -36,10 +41,15 @@ type Admission struct {
 	// standingLatency is the lowestLatency of the last interval that had writes, if that exceeded maxStandingLatency, and otherwise zero.
 	standingLatency time.Duration
 	limitedUntil    hlc.Instant
+	// drainedBytes is a moving sum of what was acknowledged in maxDrainTime.
+	drainedBytes float64
 }
 
 // SetLimit sets the limit until the next UpdateLimit. The zero Admission admits nothing.
-func (a *Admission) SetLimit(limitBytes int64) { a.limitBytes.Store(limitBytes) }
+func (a *Admission) SetLimit(limitBytes int64) {
+	a.limitBytes.Store(limitBytes)
+	a.smallLimitBytes.Store(limitBytes)
+}
 
 // GetPendingBytes returns the size of the requests in progress. It is safe for concurrent use.
 func (a *Admission) GetPendingBytes() int64 { return a.pendingBytes.Load() }
@@ -51,7 +61,11 @@ func (a *Admission) ReserveBytes(sizeBytes int64) bool {
 		a.largeBytes.Add(sizeBytes)
 	}
 	pendingBytes, limitBytes := a.pendingBytes.Add(sizeBytes), a.limitBytes.Load()
-	if pendingBytes <= limitBytes || !isLarge && pendingBytes-a.largeBytes.Load() <= limitBytes/smallRequestDivisor {
+	smallPartBytes := limitBytes / smallRequestDivisor
+	if !isLarge {
+		limitBytes = min(limitBytes, a.smallLimitBytes.Load())
+	}
+	if pendingBytes <= limitBytes || !isLarge && pendingBytes-a.largeBytes.Load() <= smallPartBytes {
 		return true
 	}
 	a.ReleaseBytes(sizeBytes)
@@ -112,6 +126,8 @@ func (a *Admission) IsLimiting(now hlc.Instant) bool { return now < a.limitedUnt
 // A queue that shrinks is what a pause has left, and needs no rejection.
 func (a *Admission) UpdateLimit(now hlc.Instant, maxBytes int64) {
 	hasAcknowledged := a.acknowledged.intervalBytes > 0
+	elapsed := now.Sub(a.acknowledged.updatedAt)
+	a.drainedBytes = (a.drainedBytes + float64(a.acknowledged.intervalBytes)) * maxDrainTime.Seconds() / (maxDrainTime + elapsed).Seconds()
 	a.acknowledged.finishInterval(now)
 	isRejecting := a.hasRejected.Swap(false) && a.IsLimiting(now)
 	isGrowing := hasAcknowledged && a.standingLatency > 0 && a.lowestLatency >= a.standingLatency
@@ -123,14 +139,16 @@ func (a *Admission) UpdateLimit(now hlc.Instant, maxBytes int64) {
 	if isRejecting || isGrowing {
 		a.limitedUntil = now.Add(limitHoldTime)
 	}
-	limitBytes := maxBytes
+	limitBytes, smallLimitBytes := maxBytes, maxBytes
 	if a.IsLimiting(now) {
 		limitBytes = min(max(a.acknowledged.averageBytes, minPendingLimitBytes), maxBytes)
+		smallLimitBytes = max(a.acknowledged.averageBytes, int64(a.drainedBytes), minSlowLimitBytes)
 	}
-	a.SetLimit(limitBytes)
+	a.limitBytes.Store(limitBytes)
+	a.smallLimitBytes.Store(smallLimitBytes)
 }
 
 // NewOverloadedError returns the answer to a request that ReserveBytes has rejected. It is safe for concurrent use.
 func (a *Admission) NewOverloadedError(nodeID meta.NodeID) *meta.Error {
-	return meta.NewError(meta.CodeOverloaded, "node %d has reached its limit of %d bytes of requests in progress", nodeID, a.limitBytes.Load())
+	return meta.NewError(meta.CodeOverloaded, "node %d has reached its limit of %d bytes of requests in progress", nodeID, min(a.limitBytes.Load(), a.smallLimitBytes.Load()))
 }

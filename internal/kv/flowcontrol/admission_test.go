@@ -76,8 +76,14 @@ func TestReleaseAllEndsSmallAndLargeReservations(t *testing.T) {
 }
 
 func TestSlowNodeRefusesWritesBeforeTheyWouldTimeOut(t *testing.T) {
-	// The node is offered 1.5 MB/s, and acknowledges 1 MB/s.
-	const interval, sizeBytes, offeredCount, acknowledgedCount = 200 * time.Millisecond, 100_000, 3, 2
+	t.Run("large writes at 1 MB/s", func(t *testing.T) { checkLatencyUnderOverload(t, 100_000, 3, 2) })
+	t.Run("small writes at 300 KB/s", func(t *testing.T) { checkLatencyUnderOverload(t, 1500, 60, 40) })
+}
+
+// checkLatencyUnderOverload takes the counts of writes per interval.
+func checkLatencyUnderOverload(t *testing.T, sizeBytes int64, offeredCount, acknowledgedCount int) {
+	t.Helper()
+	const interval = 200 * time.Millisecond
 	var a Admission
 	var admittedAt []hlc.Instant
 	for now := hlc.Instant(interval); now.Sub(0) < time.Minute; now = now.Add(interval) {
