@@ -1,10 +1,7 @@
 # Overload is not contained (open)
 
-The fault suite, the benchmarks and the audit found these cases. None is fixed.
-
-| Case | Cause | Test |
-|---|---|---|
-| [Stalled clients](client-limits.md#what-remains) get large requests of others refused | Each takes a third of the free memory, until the sweep closes it | `TestKnownIssueStalledClientsGetLargeRequestsRefused` |
+The fault suite, the benchmarks and the audit found several cases. These have their own files: [floods](bug-flood-refuses-other-clients.md), [bulk writers](bug-bulk-writers-refused.md),
+[refused reads](bug-overloaded-reads-time-out.md), [very slow nodes](bug-slow-node-queues-until-timeout.md) and [stalled clients](bug-stalled-clients-refuse-others.md).
 
 ## Not reproduced
 

@@ -88,7 +88,7 @@ func TestWaitingRequestsLeaveTheMemoryOfOthers(t *testing.T) {
 		t.Error("a reservation still waits after Reset")
 	}
 	reused.Close()
-	if count := fillShare(share, mebibyte, false); count != 30 || pool.GetUsedBytes() > 121*mebibyte {
+	if count := fillShare(share, mebibyte, false); count != 30 || pool.GetUsedBytes()-int(pool.oversizedBytes.Load()) > 120*mebibyte {
 		t.Errorf("immediate requests got %d MiB, expected 30, and the pool holds %d bytes", count, pool.GetUsedBytes())
 	}
 }

@@ -1,6 +1,9 @@
 package budget
 
-import "sync/atomic"
+import (
+	"sync"
+	"sync/atomic"
+)
 
 // GuaranteedBytes is what the small requests of each connection may hold in each class, however full the pool
 // or the connection is. A request is small while it holds no more than that.
@@ -8,6 +11,9 @@ const GuaranteedBytes = 32 << 10
 
 // smallPoolDivisor gives the part of a pool's limit that small requests divide among themselves, whatever the large ones hold.
 const smallPoolDivisor = 8
+
+// oversizedDivisor gives the part of their free memory that each of several oversized requests may hold.
+const oversizedDivisor = 4
 
 // class separates the requests that wait for a leaseholder from the others. Each class has the pool's whole limit,
 // so that an unreachable leaseholder cannot stop follower reads.
@@ -32,8 +38,8 @@ func (c class) getMaxBytes(freeBytes int64) int64 {
 // Pool divides the memory of requests and replies among connections. It is safe for concurrent use.
 //
 // A connection's limit is proportional to the memory that is free (Choudhury and Hahne's dynamic threshold), so no number
-// of connections fills the pool. One request at a time may be oversized: it is outside these limits, so that a node
-// with little memory serves large requests one after another, and they displace no small ones.
+// of connections fills the pool. A connection's main request may be oversized: it is outside these limits, so that a node
+// with little memory serves the largest requests one after another, and they displace no small ones.
 type Pool struct {
 	limitBytes     int64
 	softLimitBytes atomic.Int64
@@ -41,6 +47,8 @@ type Pool struct {
 	// largeBytes is the part of usedBytes that is not in small requests.
 	largeBytes     [classCount]atomic.Int64
 	oversizedBytes atomic.Int64
+	// oversizedMutex serializes the growth of oversizedBytes.
+	oversizedMutex sync.Mutex
 	hasOversized   atomic.Bool
 	isContended    atomic.Bool
 	// waitingShareCount is the number of shares that hold bytes of classWaiting.
@@ -48,14 +56,14 @@ type Pool struct {
 }
 
 // NewPool returns a pool in which each class holds up to limitBytes, a connection up to a third of that,
-// and the oversized request up to three quarters, which holds the largest get in base64 at a --memory of 1 GiB.
+// and the oversized requests up to three quarters, which holds the largest get in base64 at a --memory of 1 GiB.
 func NewPool(limitBytes int) *Pool {
 	p := &Pool{limitBytes: int64(limitBytes)}
 	p.SetSoftLimit(limitBytes)
 	return p
 }
 
-// SetSoftLimit lowers the limit of each class to byteCount. It does not affect the oversized request.
+// SetSoftLimit lowers the limit of each class to byteCount. It does not affect the oversized requests.
 func (p *Pool) SetSoftLimit(byteCount int) {
 	p.softLimitBytes.Store(min(int64(byteCount), p.limitBytes))
 }

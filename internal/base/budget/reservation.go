@@ -19,6 +19,8 @@ type Reservation struct {
 	heldBytes   int64
 	class       class
 	isOversized bool
+	// isUnrestricted is true for the oversized request that has set Pool.hasOversized.
+	isUnrestricted bool
 }
 
 // NewReservation returns an empty reservation. It is a value, so that a request can embed it.
@@ -43,26 +45,34 @@ func (r *Reservation) reserveLocked(byteCount int64) bool {
 	case !r.isOversized && r.share.reserveBytes(r.class, byteCount, r.heldBytes+byteCount <= GuaranteedBytes):
 		r.setHeldLocked(r.heldBytes + byteCount)
 		return true
-	case r.heldBytes+byteCount > r.share.pool.limitBytes/4*3 || !r.isOversized && !r.becomeOversizedLocked(byteCount):
-		return false
 	}
-	r.addLocked(byteCount)
-	return true
+	return r.reserveOversizedLocked(byteCount)
 }
 
-// becomeOversizedLocked is for a request that would be most of its connection's memory. Any other is one request too many.
-func (r *Reservation) becomeOversizedLocked(byteCount int64) bool {
-	pool, heldBytes := r.share.pool, r.heldBytes
-	if otherBytes := int64(r.share.GetUsedBytes()) - heldBytes; heldBytes+byteCount <= otherBytes {
+// reserveOversizedLocked is for a request that would be most of its connection's memory. Any other is one request too many.
+// It gets a small part of what such requests leave free, since their clients may have stalled. One at a time may take all of that.
+func (r *Reservation) reserveOversizedLocked(byteCount int64) bool {
+	pool, sizeBytes := r.share.pool, r.heldBytes+byteCount
+	limitBytes := pool.limitBytes / 4 * 3
+	if sizeBytes > limitBytes || !r.isOversized && sizeBytes <= int64(r.share.GetUsedBytes())-r.heldBytes {
 		return false
 	}
-	if !pool.hasOversized.CompareAndSwap(false, true) {
+	pool.oversizedMutex.Lock()
+	defer pool.oversizedMutex.Unlock()
+	freeBytes := limitBytes - pool.oversizedBytes.Load() - sizeBytes
+	if r.isOversized {
+		freeBytes += r.heldBytes
+	}
+	if freeBytes >= 0 && sizeBytes > freeBytes/oversizedDivisor && !r.isUnrestricted {
+		r.isUnrestricted = pool.hasOversized.CompareAndSwap(false, true)
+	}
+	if freeBytes < 0 || sizeBytes > freeBytes/oversizedDivisor && !r.isUnrestricted {
 		pool.isContended.Store(true)
 		return false
 	}
-	r.addLocked(-heldBytes)
+	r.addLocked(-r.heldBytes)
 	r.isOversized = true
-	r.addLocked(heldBytes)
+	r.addLocked(sizeBytes)
 	return true
 }
 
@@ -96,8 +106,10 @@ func (r *Reservation) releaseLocked(byteCount int64) {
 		return
 	}
 	if r.addLocked(-min(byteCount, r.heldBytes)); r.isOversized && r.heldBytes == 0 {
-		r.isOversized = false
-		r.share.pool.hasOversized.Store(false)
+		if r.isUnrestricted {
+			r.share.pool.hasOversized.Store(false)
+		}
+		r.isOversized, r.isUnrestricted = false, false
 	}
 }
 

@@ -7,26 +7,30 @@ import (
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
-// The pool is that of a --memory of 256 MiB. Each stalled client has requested as many values as it may, and reads none.
-func TestKnownIssueStalledClientsGetLargeRequestsRefused(t *testing.T) {
-	const poolBytes, stalledCount, replyBytes = 48 << 20, 24, 1 << 20
+// reserveBesideStalledClients uses the pool of a --memory of 256 MiB. Each stalled client has requested as many values as it may, and reads none.
+func reserveBesideStalledClients(t *testing.T, stalledCount int) error {
+	t.Helper()
+	const poolBytes = 48 * mebibyte
 	pool := NewPool(poolBytes)
-	reserveReply := func(share *Share) bool {
-		reservation := share.NewReservation()
-		return reservation.Reserve(replyBytes)
-	}
-	if !reserveReply(NewPool(poolBytes).NewShare()) {
-		t.Fatal("an empty pool refuses the reply")
-	}
 	for range stalledCount {
-		share := pool.NewShare()
-		for range poolBytes / replyBytes {
-			reserveReply(share)
-		}
+		fillShare(pool.NewShare(), mebibyte, false)
 	}
-	var violation error
-	if !reserveReply(pool.NewShare()) {
-		violation = fmt.Errorf("a connection's only reply is refused, while %d others hold %d bytes", stalledCount, pool.GetUsedBytes())
+	isAdmitted := newReservation(pool.NewShare()).Reserve(mebibyte)
+	if oversizedBytes := pool.oversizedBytes.Load(); oversizedBytes > poolBytes/4*3 {
+		t.Fatalf("the oversized requests hold %d bytes, expected at most three quarters of %d", oversizedBytes, poolBytes)
 	}
-	testkit.RequireKnownIssue(t, violation)
+	if !isAdmitted {
+		return fmt.Errorf("a connection's only reply is refused, while %d others hold %d bytes", stalledCount, pool.GetUsedBytes())
+	}
+	return nil
+}
+
+func TestStalledClientsLeaveMemoryForAnotherClientsLargeRequest(t *testing.T) {
+	for stalledCount := range 41 {
+		testkit.RequireNoError(t, reserveBesideStalledClients(t, stalledCount))
+	}
+}
+
+func TestKnownIssueStalledClientsGetLargeRequestsRefused(t *testing.T) {
+	testkit.RequireKnownIssue(t, reserveBesideStalledClients(t, 100))
 }

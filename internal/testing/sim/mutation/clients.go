@@ -7,7 +7,7 @@ var clientMutations = []Mutation{
 	newMutation("One connection can fill the memory of requests", inPackage("base/budget", "TestEachConnectionLeavesMoreThanItTakes"),
 		newEdit("base/budget/pool.go", "return freeBytes / 2", "return freeBytes * 100")),
 	newMutation("Any number of oversized requests is admitted", inPackage("base/budget", "TestOversizedRequestsTakeTurnsAndDisplaceNoOther"),
-		newEdit("base/budget/reservation.go", "!pool.hasOversized.CompareAndSwap(false, true)", "false")),
+		newEdit("base/budget/reservation.go", "freeBytes < 0 || sizeBytes > freeBytes/oversizedDivisor && !r.isUnrestricted", "false")),
 	newMutation("Requests that wait for a leaseholder starve a gateway's follower reads", inPackage("kv/router", "TestWaitingCallsOfAGatewayLeaveMemoryForFollowerReads"),
 		newEdit("kv/router/memory.go", "!reservation.MarkWaiting()", "false")),
 	newMutation("Waiting writes starve the follower reads of their connection", inPackage("server/dataservice", "TestWaitingWritesLeaveMemoryForFollowerReads"),
