@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -144,6 +145,12 @@ func (d *disaster) loseAnotherMachine() {
 
 // runCommand does what tidemark recover does.
 func (d *disaster) runCommand(attempt recovery.AttemptID) error {
+	for _, m := range d.listSurvivors() {
+		// A power loss that a suspension has postponed comes after the other faults have ended.
+		if m.process == nil && d.suspended[m] == nil {
+			return fmt.Errorf("the survivor %v has not restarted yet", m)
+		}
+	}
 	d.inspectedTime, d.reportedWalls = 0, nil
 	request := recovery.Request{Addresses: []string{drawElement(d.random, d.listSurvivors()...).getAddress()}, LostNodes: d.listLostNodes()}
 	coordinator, err := recovery.NewCoordinator(d, attempt, request)
