@@ -20,11 +20,11 @@
 | Have the second node confirm the first one's heartbeats | It costs the same availability, and is a second voting protocol |
 
 **What failed.** At first the promotion never came in a cluster that had grown from one node. The leader reconsidered the membership only when a node record changed, and a range's new voter changes none.
+And a copy of the second node from before its membership stopped the group, as one simulation seed found: only a leader created a replica, and one without a state did not vote. A candidate now creates it too, and it votes after its disk check.
 
 **Cost.** While the second node is down, the first has no epoch either. Its reads at 3 s fail after about 6 s, where they used to continue for its own leases, and no node can join. Bounded reads and exports continue; writes had stopped already.
 That cannot be avoided: a first node that hears nothing cannot tell a dead second node from one that runs with its copy.
 While the second node is still copying, its failure now also stops the ranges that it has not got yet. So does its loss while a third joins, until the group has three voters.
-A copy of the second node from before it voted cannot vote, so its restore takes `recover` on the first, which loses nothing.
 
 **Tests.** `two_voters_test.go` in `internal/cluster/system`, `TestOldDiskOfTheFirstOfTwoNodesCatchesUp` in `internal/testing/sim`, and two mutations.
 The tester's restore now keeps 100 of 100 rows without `recover`.

@@ -21,6 +21,13 @@ If Z may go on with A and B when the partition moves to the other two, then thos
 So either the moved partition or the crash must wait. A partition needs no restart to move, so the crash waits, unless A and B were dead by then.
 A voter that is shutting down knows which case it is in, and now excludes the silent ones first. `TestKnownIssueCrashBesideCutOffSystemVotersStopsTheCluster` shows the rest.
 
+Three voters show why no evidence can end that wait. X is cut off, Z crashes and restarts, and W sees that.
+W gets the same messages if, just before, the partition moved to W for a moment, Z and X committed an entry, and Z was restored from a copy without it.
+That is [the wait for the only witness](old-disks.md#options). Only an earlier exclusion of X rules it out, and then Z and X, a running majority without a restart, could not go on while W is cut off.
+
+The repair of a copyset's healthy ranges would need the IDs of its waiting ones in each heartbeat, which now has a size that does not depend on the ranges. That was not built.
+`status` names the `decommission` that ends the wait, and `TestKnownIssueWaitingRangesStopTheRepairOfTheirCopyset` shows the delay.
+
 Shrinking to three voters at once makes the same trade the other way, and gives one region a majority. It was not built.
 
 **Tests.** `witness_wait_test.go` in `internal/cluster/system`, `internal/cluster/placement` and `internal/testing/sim`.

@@ -72,14 +72,15 @@ func (p *process) startFrontend(seedAddresses []string) (*frontend, error) {
 	f.connections, f.gatewayMemory = admission.NewLimiter(connectionLimits), budget.NewPool(p.memory.clientBytes)
 	p.registerPool(f.registry, "gateway", f.gatewayMemory)
 	f.discovery = discovery.NewService(discovery.Config{
-		Self:          p.describeSelf(),
-		ClusterID:     identity.ClusterID,
-		Generation:    identity.Generation,
-		StoredView:    storedView,
-		IsRecovered:   p.isRecovered,
-		SeedAddresses: seedAddresses,
-		TLS:           p.guard.NewPeerTLSConfig(),
-		Logger:        p.config.Logger,
+		Self:           p.describeSelf(),
+		ClusterID:      identity.ClusterID,
+		Generation:     identity.Generation,
+		StoredView:     storedView,
+		AddressHistory: p.addressHistory,
+		IsRecovered:    p.isRecovered,
+		SeedAddresses:  seedAddresses,
+		TLS:            p.guard.NewPeerTLSConfig(),
+		Logger:         p.config.Logger,
 	})
 	f.recovery = newRecoveryService(f, p.directory)
 	f.createGRPCServer()

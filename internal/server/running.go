@@ -167,6 +167,10 @@ func (p *process) openNode(front *frontend, disks *storage, view *system.View, s
 		r.transport.Close()
 		return nil, err
 	}
+	if err := p.recordStartAddress(r.node.Store.GetBootCounter()); err != nil {
+		r.transport.Close()
+		return nil, errors.Join(err, r.node.Store.Close())
+	}
 	for channel := range meta.ChannelCount {
 		r.transport.SetReceiver(channel, transport.Receiver{Deliver: r.node.Deliver, Executor: r.node.GetExecutor(channel)})
 	}
@@ -197,6 +201,7 @@ func (p *process) newNodeConfig(nodeID meta.NodeID) node.Config {
 	config.Store.IncomingSnapshotBytes, config.IntakeBytes = p.memory.intakeBytes, p.memory.intakeBytes
 	config.System.RandomSeed = rand.Uint64()
 	config.System.Address = p.config.AdvertiseAddress
+	config.System.StoreID, config.System.AddressHistory = p.directory.GetIdentity().StoreID, p.addressHistory
 	config.System.HTTPAddress = p.getAdvertisedHTTPAddress()
 	config.System.MaxClockOffset = p.config.MaxClockOffset
 	config.System.DeadNodeTimeout = p.config.DeadNodeTimeout

@@ -36,3 +36,37 @@ func TestKnownIssueCopiesOfUnreachableNodesRunAsASecondCluster(t *testing.T) {
 	}
 	testkit.RequireKnownIssue(t, violation)
 }
+
+func TestNodeOfASecondClusterOfCopiesExitsWithItsData(t *testing.T) {
+	nodes := startCluster(t, 3)
+	stopNodes(nodes...)
+	copies := []*testNode{nodes[0].copyNode(), nodes[1].copyNode(), nodes[2].copyNode()}
+	startWithSeeds(nodes, nodes...)
+	waitUntilReady(nodes...)
+	// The originals reach the higher disk counters.
+	for range 200 {
+		nodes[0].putValue("a", "original")
+	}
+	stopNodes(nodes...)
+	startWithSeeds(copies, copies...)
+	waitUntilReady(copies...)
+	copies[0].putValue("a", "copy")
+	stopNodes(copies[0])
+
+	copyDirectory := copies[0].config.DataDirectory
+	copies[0].config.DataDirectory = nodes[0].config.DataDirectory
+	for range 2 {
+		copies[0].startNode().requireExit("does not continue the history")
+	}
+	copies[0].config.DataDirectory = copyDirectory
+	waitUntilReady(copies[0].startNode())
+	for _, n := range copies {
+		n.waitForLocalValue("a", "copy")
+	}
+	stopNodes(copies...)
+	startWithSeeds(nodes, nodes...)
+	for _, n := range nodes {
+		n.waitForLocalValue("a", "original")
+	}
+	waitUntilReady(nodes...)
+}

@@ -38,6 +38,8 @@ type process struct {
 	sockets     boundSockets
 	// unknownNodeID is a node that the --join addresses know and the data directory does not, or zero. See announceRestart.
 	unknownNodeID meta.NodeID
+	// addressHistory is that of the data directory at the start of runIdentity.
+	addressHistory meta.AddressHistory
 	// hasJoined is true if the process has obtained its node ID, instead of finding it on disk.
 	hasJoined bool
 	// isSuspended is true from a recover command's request until the node has rebuilt its storage.
@@ -119,6 +121,9 @@ func newProcess(config Config) (*process, error) {
 func (p *process) runIdentity(ctx context.Context) error {
 	view, err := p.readView()
 	if err != nil {
+		return err
+	}
+	if p.addressHistory, err = p.directory.ReadAddressHistory(); err != nil {
 		return err
 	}
 	if err := p.checkDivergence(); err != nil {

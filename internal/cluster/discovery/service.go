@@ -29,6 +29,8 @@ type Config struct {
 	Generation meta.ClusterGeneration
 	// StoredView is that of the data directory, or nil.
 	StoredView *system.View
+	// AddressHistory is that of the data directory.
+	AddressHistory meta.AddressHistory
 	// IsRecovered is true right after a recover command, which has taken the data directory as current.
 	IsRecovered bool
 	// SeedAddresses are where the node asks to join, and announces itself.

@@ -195,10 +195,14 @@ func (a *Agent) sendHeartbeat(now hlc.Instant) {
 		a.route.deadline = now.Add(a.config.RequestTimeout)
 	}
 	clocks := a.time.createReport(now)
+	var origin diskOrigin
+	if !a.IsLive() {
+		origin = newDiskOrigin(&a.config, a.incarnation)
+	}
 	for _, to := range []meta.NodeID{a.route.leader, a.route.relay} {
 		a.sendRequest(to, &request{
 			isHeartbeat: true, heartbeat: a.heartbeat, hints: a.hints, epochEnds: a.epochEnds,
-			sentAt: now, clocks: clocks, redundancy: a.redundancy, isDiskOld: a.disk == diskOld,
+			sentAt: now, clocks: clocks, redundancy: a.redundancy, isDiskOld: a.disk == diskOld, diskOrigin: origin,
 		})
 	}
 	a.epochEnds = nil
@@ -255,7 +259,7 @@ func (a *Agent) handleOutcome(r *reply) {
 			a.disk, a.keptEpoch = diskAccepted, max(a.keptEpoch, epoch) // A repeat of a refused heartbeat applies once the disk is kept.
 		}
 		a.validUntil.Store(int64(a.GetLiveness().ValidUntil))
-	case outcomeDiskAccepted, outcomeStaleDisk, outcomeWrittenOff, outcomeDuplicate, outcomeOldDiskKept:
+	case outcomeDiskAccepted, outcomeStaleDisk, outcomeWrittenOff, outcomeDuplicate, outcomeOldDiskKept, outcomeForeignDisk:
 		a.handleDiskOutcome(r)
 	case outcomeReplaced:
 		a.err = ErrNodeReplaced

@@ -45,10 +45,13 @@ const (
 	kindLostNode
 	kindKeepOldDisk
 	kindRegionJoin
+	kindRestartGap
 )
 
 func decodeCommand(decoder *wire.Decoder) command {
-	switch decodeEnum(decoder, kindRegionJoin) {
+	switch decodeEnum(decoder, kindRestartGap) {
+	case kindRestartGap:
+		return restartGapCommand{}
 	case kindHeartbeat:
 		return decodeHeartbeatFields(decoder)
 	case kindFirstHeartbeat:

@@ -79,6 +79,7 @@ type testDisk struct {
 	systemLog    *memlog.Log
 	storeCounter meta.DiskCounter
 	view         *View
+	addresses    meta.AddressHistory
 }
 
 type testProcess struct {
@@ -334,6 +335,8 @@ func (n *testNode) startProcess() {
 	c := n.cluster
 	config := NewConfig(n.id)
 	config.RandomSeed, config.Address = c.random.Uint64(), n.identity.Address
+	config.StoreID, config.AddressHistory = n.identity.StoreID, n.disk.addresses
+	n.disk.addresses = n.disk.addresses.AddStart(n.disk.storeCounter, config.Address)
 	if c.configure != nil {
 		c.configure(&config)
 	}
@@ -351,8 +354,8 @@ func (n *testNode) startProcess() {
 	var err error
 	p.member, err = OpenMember(config, MemberDependencies{
 		Time: n, Clock: p.clock, Log: n.disk.systemLog, Network: n, Executor: p.systemLoop, Logger: logger, GetView: p.agent.GetView,
-		GetBootCounter: p.store.GetBootCounter,
-		IsPortClosed:   func(nodeID meta.NodeID) bool { return c.getNode(nodeID).process == nil },
+		GetBootCounter: p.store.GetBootCounter, AgentIncarnation: p.agent.GetIncarnation(),
+		IsPortClosed: func(nodeID meta.NodeID) bool { return c.getNode(nodeID).process == nil },
 	})
 	testkit.RequireNoError(c.t, err)
 	p.systemLoop.run = p.member.Process

@@ -121,6 +121,7 @@ func (l *leader) handleRequest(from meta.NodeID, r *request) {
 	switch {
 	case node == nil:
 	case r.isHeartbeat:
+		l.limitRequestedEpochs(r.epochEnds)
 		l.handleHeartbeat(from, node, r)
 	case l.proposals.pendingBytes <= maxPendingDirectoryBytes: // Otherwise the agent repeats it.
 		l.handleDirectoryBatch(from, r)

@@ -35,6 +35,8 @@ type MemberDependencies struct {
 	IsPortClosed func(meta.NodeID) bool
 	// GetBootCounter returns the disk counter with which the process started. It is safe for concurrent use.
 	GetBootCounter func() meta.DiskCounter
+	// AgentIncarnation is that of the node's Agent.
+	AgentIncarnation liveness.Incarnation
 	// RaftObserver may be nil.
 	RaftObserver raftutil.Observer
 }
@@ -79,6 +81,8 @@ type Member struct {
 	nextDivergenceNotice hlc.Instant
 	// isDivergenceReporter is true if divergedNode has told this node itself. Notices that others relayed could circulate forever.
 	isDivergenceReporter bool
+	// isRestartGapHandled is true once a restartGapCommand is in flight, has applied or is not needed.
+	isRestartGapHandled bool
 }
 
 // OpenMember recovers a member from its log.
@@ -138,6 +142,7 @@ func (m *Member) Process() (hlc.Instant, error) {
 	}
 	m.checkUnknownSender()
 	m.checkWitnessViews()
+	m.proposeRestartGap()
 	if m.writer.needsSync() {
 		m.Log.Append(encodeExclusionRecord(m.exclusion.current, m.overrides.nodeIDs))
 		m.writer.startSync(now)
@@ -156,6 +161,10 @@ func (m *Member) HandleRequest(from meta.NodeID, payload []byte) {
 		return
 	}
 	if m.err != nil {
+		return
+	}
+	if m.hasForeignDisk(request.origin, request.diskOrigin, request.heartbeat.heartbeat.BootCounter) {
+		m.refuseForeignDisk(from, request)
 		return
 	}
 	if m.replica != nil && m.replica.leader != nil {
@@ -194,6 +203,9 @@ func (m *Member) HandleMemberMessage(from meta.NodeID, payload []byte) {
 		m.Logger.Warn("dropped a system group message", "from", from, "error", err)
 		return
 	}
+	if m.hasForeignDisk(from, message.diskOrigin, message.bootCounter) {
+		return
+	}
 	if m.err != nil || m.isLost(from) || m.isOutdatedCopy(from, message.address, message.bootCounter) || !m.recordSender(from, message) {
 		return
 	}
@@ -217,9 +229,10 @@ func (m *Member) HandleMemberMessage(from meta.NodeID, payload []byte) {
 }
 
 func (m *Member) routeToReplica(from meta.NodeID, message *memberMessage) {
-	// A leader addresses a higher ID only after the removal of all lower ones has committed.
+	// A leader or a candidate addresses a higher ID only after the removal of all lower ones has committed.
+	// The candidate may need the vote of a replica that an old disk lacks.
 	to, isFromLeader := memberID(message.raft.To), message.raft.Type == raftpb.MsgApp || message.raft.Type == raftpb.MsgHeartbeat
-	if isFromLeader && to > m.lastMemberID && to.getNodeID() == m.config.NodeID {
+	if (isFromLeader || message.raft.Type == raftpb.MsgPreVote) && to > m.lastMemberID && to.getNodeID() == m.config.NodeID {
 		m.Logger.Info("joining the system group", "leader", from)
 		m.replaceReplica(to, true)
 	}
@@ -258,6 +271,7 @@ func (h *host) sendToMember(to meta.NodeID, message *memberMessage) {
 	}
 	message.incarnation, message.overridden = h.incarnation, h.overrides.nodeIDs
 	message.address, message.bootCounter = h.config.Address, h.GetBootCounter()
+	message.diskOrigin = newDiskOrigin(&h.config, h.AgentIncarnation)
 	h.Network.Send(to, meta.ChannelSystemRaft, message.encodeMessage())
 }
 

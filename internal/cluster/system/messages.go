@@ -20,6 +20,8 @@ type request struct {
 	hints       placementHints
 	epochEnds   []epochEndRequest
 	isDiskOld   bool
+	// diskOrigin is zero while the node is live.
+	diskOrigin diskOrigin
 	// sentAt, on the origin's monotonic clock, returns in the reply.
 	sentAt hlc.Instant
 	clocks liveness.ClockReport
@@ -58,6 +60,7 @@ const (
 	outcomeWrittenOff
 	outcomeDuplicate
 	outcomeOldDiskKept
+	outcomeForeignDisk
 	outcomeReplaced
 	outcomeDecommissioned
 )
@@ -97,6 +100,7 @@ func (r *request) encodeRequest() []byte {
 		buffer = wire.AppendBool(wire.AppendInt(r.heartbeat.appendFields(buffer), r.heartbeat.firstEpoch), r.isDiskOld)
 		buffer = r.clocks.AppendTo(wire.AppendInt(buffer, r.sentAt))
 		buffer = r.hints.appendTo(buffer)
+		buffer = r.diskOrigin.appendTo(buffer)
 		buffer = r.redundancy.appendTo(buffer)
 		return appendList(buffer, r.epochEnds, epochEndRequest.appendTo)
 	}
@@ -122,6 +126,7 @@ func decodeRequest(payload []byte) (*request, error) {
 		r.heartbeat, r.isDiskOld = decodeFirstHeartbeat(decoder), decoder.ReadBool()
 		r.sentAt, r.clocks = wire.ReadInt[hlc.Instant](decoder), liveness.DecodeClockReport(decoder)
 		r.hints = decodePlacementHints(decoder)
+		r.diskOrigin = decodeDiskOrigin(decoder)
 		r.redundancy = decodeRedundancyReport(decoder)
 		r.epochEnds = decodeList(decoder, decodeEpochEndRequest)
 		if r.heartbeat.nodeID != r.origin {

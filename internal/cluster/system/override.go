@@ -65,9 +65,9 @@ func (m *Member) hasAppliedWriteOff(nodeID meta.NodeID) bool {
 	return record.IsRevoked
 }
 
-// overrideWait has a node written off if this member waits for it.
+// overrideWait has a node written off if this member waits for it, unless the running members provably lack entries.
 func (m *Member) overrideWait(nodeID meta.NodeID) {
-	if slices.Contains(m.ListAwaitedNodes(), nodeID) && m.replica.isLeaderlessMajority(nodeID) {
+	if slices.Contains(m.ListAwaitedNodes(), nodeID) && m.replica.isLeaderlessMajority(nodeID) && m.replica.checkLoggedRecords(nodeID) == nil {
 		m.addOverride(nodeID)
 	}
 }
@@ -168,10 +168,16 @@ func (r *replica) isLeaderlessMajority(lost meta.NodeID) bool {
 	})
 }
 
-// checkOverride also refuses if the group would provably lose committed node records, and so assign a node ID or an epoch twice.
 func (r *replica) checkOverride(lost meta.NodeID) error {
-	now, logged := r.Time.ReadMonotonic(), r.buildLoggedState()
-	loggedVersion := logged.viewVersion
+	if err := r.checkLoggedRecords(lost); err != nil {
+		return err
+	}
+	return checkRemainingNodes(r.listNodesAfterJoins(r.buildLoggedState(), lost, r.Time.ReadMonotonic()), lost)
+}
+
+// checkLoggedRecords refuses if the group would provably lose committed node records, and so assign a node ID or an epoch twice.
+func (r *replica) checkLoggedRecords(lost meta.NodeID) error {
+	now, loggedVersion := r.Time.ReadMonotonic(), r.buildLoggedState().viewVersion
 	for _, report := range r.listCurrentReports(now) {
 		loggedVersion = max(loggedVersion, report.loggedVersion)
 	}
@@ -186,7 +192,7 @@ func (r *replica) checkOverride(lost meta.NodeID) error {
 				`so a member's data directory is an old copy; start node %d, or run "tidemark recover" if it is lost`, nodeID, lost)
 		}
 	}
-	return checkRemainingNodes(r.listNodesAfterJoins(logged, lost, now), lost)
+	return nil
 }
 
 // buildLoggedState returns the node records as they would be if the whole log committed. Its viewVersion is an upper bound.

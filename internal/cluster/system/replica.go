@@ -110,7 +110,7 @@ func (r *replica) isRemoved() bool {
 }
 
 // isAbandoned reports whether the replica has no state yet, and a view from after the proposal of its addition lacks it.
-// Such a replica has neither voted nor acknowledged an entry, so it can be dropped even if it has not been removed.
+// Such a replica has acknowledged no entry, and the disk check of its successor covers its votes. So it can be dropped even if it has not been removed.
 func (r *replica) isAbandoned(now hlc.Instant) bool {
 	view := r.GetView()
 	record, _ := view.GetNode(r.config.NodeID)
@@ -149,7 +149,7 @@ func (r *replica) handleRaftMessage(message raftpb.Message, now hlc.Instant) {
 			return
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		if r.state == nil || r.writer.isFull() {
+		if r.writer.isFull() {
 			return
 		}
 	default:
@@ -237,7 +237,8 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 	case message.Type == raftpb.MsgApp && r.skipEmptyAppend(message):
 		return
 	case message.Type == raftpb.MsgPreVote || message.Type == raftpb.MsgPreVoteResp:
-		raftutil.AttachApplied(message, r.state.appliedIndex, r.state.appliedTerm)
+		applied := r.GetAppliedPosition()
+		raftutil.AttachApplied(message, uint64(applied.Index), uint64(applied.Term))
 	case message.Type == raftpb.MsgVoteResp && !message.Reject:
 		r.scheduleElection(r.Time.ReadMonotonic(), r.config.ElectionTimeout)
 	}

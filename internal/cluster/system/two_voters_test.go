@@ -98,3 +98,21 @@ func TestWrittenOffOneOfTwoVotersKeepsItsData(t *testing.T) {
 	requireEqual(t, "the membership", c.getState().getNode(restored.id).membership, meta.MembershipDecommissioning)
 	requireErrorIs(t, restored.exitError, nil)
 }
+
+func TestSecondVoterOnACopyFromBeforeItsMembershipVotes(t *testing.T) {
+	for _, isFirstRestarted := range []bool{false, true} {
+		c := newTestCluster(t, 1, 2, 10, nil)
+		second := c.nodes[1]
+		backup := second.copyDisk()
+		c.startAll()
+		c.waitUntilHealthy()
+		requireKept := c.commitWithout()
+		if second.killProcess(); isFirstRestarted {
+			c.nodes[0].restartProcess()
+		}
+		c.runFor(2 * time.Second)
+		second.restartOn(backup)
+		requireKept()
+		c.waitUntilHealthy()
+	}
+}

@@ -100,13 +100,16 @@ const (
 	diskOld
 )
 
-// handleDiskOutcome takes outcomeDiskAccepted, outcomeStaleDisk, outcomeWrittenOff, outcomeDuplicate or outcomeOldDiskKept.
+// handleDiskOutcome takes outcomeDiskAccepted, outcomeStaleDisk, outcomeWrittenOff, outcomeDuplicate, outcomeOldDiskKept or outcomeForeignDisk.
 func (a *Agent) handleDiskOutcome(r *reply) {
 	switch {
 	case r.outcome == outcomeDuplicate:
 		a.err = fmt.Errorf("%w: this copy had disk counter %d at start, and node %d has reached %d at another address; "+
 			"if that disk is lost, start this machine on an empty data directory and run 'tidemark decommission %[3]d'",
 			ErrDuplicateNode, a.store.GetBootCounter(), a.config.NodeID, r.record.Counter)
+	case r.outcome == outcomeForeignDisk:
+		a.err = fmt.Errorf("%w: this one does not continue the history of node %d, which has run at another address or as another store; "+
+			"its data is intact; to add this machine to the cluster, start it on an empty data directory", ErrDuplicateNode, a.config.NodeID)
 	case r.outcome == outcomeWrittenOff:
 		a.err = fmt.Errorf("%w: it had disk counter %d at start, and the system group has seen %d", ErrStaleDisk, a.store.GetBootCounter(), r.record.Counter)
 	case r.outcome == outcomeDiskAccepted && a.disk != diskOld && r.record.GetNextEpoch() > a.firstEpoch:

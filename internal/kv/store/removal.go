@@ -9,7 +9,7 @@ import (
 // if the directory shows that it was removed.
 func (s *Store) HandleDirectoryEntry(info meta.RangeInfo) {
 	s.splitter.finishSplitLookup(info)
-	if r := s.replicas.GetReplica(info.Descriptor.RangeID); r != nil && info.Descriptor.HasRemoved(r.group.GetID()) {
+	if r := s.replicas.GetReplica(info.Descriptor.RangeID); r != nil && info.Descriptor.HasRemoved(r.group.GetID()) && !r.isAwaitingFirstDirectoryEntry() {
 		s.lifecycle.handleInferredRemoval(r, info.Descriptor.Replicas...)
 	} else if r != nil {
 		s.checks.handleListedDescriptor(r, info.Descriptor)

@@ -210,6 +210,12 @@ func (wc *witnessChecks) needsDirectoryEntry(c *witnessCheck, witnesses []meta.R
 		c.HasOtherCandidate(wc.deps.Cluster.GetNode)
 }
 
+// isAwaitingFirstDirectoryEntry reports whether the listed voters have yet to be asked. After a restore of all nodes,
+// the directory can show a removal that no replica has.
+func (r *localReplica) isAwaitingFirstDirectoryEntry() bool {
+	return r.isAwaitingWitnesses() && !r.check.hasDirectoryEntry
+}
+
 // handleListedDescriptor takes the descriptor in the directory.
 func (wc *witnessChecks) handleListedDescriptor(r *localReplica, listed *meta.Descriptor) {
 	if r.check != nil {

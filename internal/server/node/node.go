@@ -94,16 +94,17 @@ func Open(config Config, dependencies Dependencies) (*Node, error) {
 	})
 	var bootCounter meta.DiskCounter
 	member, err := system.OpenMember(config.System, system.MemberDependencies{
-		Clock:          clock,
-		Time:           dependencies.Time,
-		Log:            dependencies.SystemLog,
-		Network:        dependencies.Network,
-		Executor:       dependencies.SystemExecutor,
-		Logger:         dependencies.Logger,
-		GetView:        agent.GetView,
-		GetBootCounter: func() meta.DiskCounter { return bootCounter },
-		IsPortClosed:   dependencies.IsPortClosed,
-		RaftObserver:   dependencies.RaftObserver,
+		Clock:            clock,
+		Time:             dependencies.Time,
+		Log:              dependencies.SystemLog,
+		Network:          dependencies.Network,
+		Executor:         dependencies.SystemExecutor,
+		Logger:           dependencies.Logger,
+		GetView:          agent.GetView,
+		GetBootCounter:   func() meta.DiskCounter { return bootCounter },
+		AgentIncarnation: agent.GetIncarnation(),
+		IsPortClosed:     dependencies.IsPortClosed,
+		RaftObserver:     dependencies.RaftObserver,
 	})
 	if err != nil {
 		return nil, err

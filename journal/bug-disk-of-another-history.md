@@ -1,0 +1,30 @@
+# A disk of another history took over a node
+
+**Found by** following three known issues to the moment at which their two histories meet.
+
+| Two histories arise if | Why that cannot be prevented |
+|---|---|
+| Copies of all nodes start elsewhere while the originals are down, and the originals start later | Each half has the files, flags and messages of a move of all nodes, or of a restart. Both must proceed |
+| Copies of two system voters start elsewhere, beside a third that had fallen behind before they were taken | The same: the third knows nothing that the copies lack |
+| An override gives up the join of a node that is down, and that no running node knows | The running nodes have the same state as if it had never joined, and must then admit a replacement. They would have to skip an unknown number of IDs, each of which needs a record |
+
+**How it showed.** In the system group's tests, a disk of the one history was started in the other. With a higher disk counter it passed as a move, got an epoch and voted, with logs whose terms and indexes meant other entries.
+At the recorded address, one with a lower counter had the node written off.
+
+**Cause.** A disk counter orders the states of one disk. It was compared between disks that had both run.
+
+**Fix.**
+
+- A data directory records the counter from which it has run at each of its last eight addresses. The system group has the address and the counter of a node's last heartbeat.
+  A disk that made that write elsewhere, or that ended elsewhere before it, is *foreign*. So is one with another store ID.
+- Members drop such a process's messages, without needing a leader. One that has passed its own disk check tells it to exit with status 7. One that has not only logs it, because it may be the foreign one.
+- A starting node takes no records or addresses from a seed that has it at an address that is not its own. So `--join` across the halves no longer connects them.
+
+Exiting at such a seed's answer was tried first. A single foreign seed would then have stopped the current nodes as they restarted.
+
+**Cost.** One small file, and about 50 bytes in probes and in the heartbeats of a node that is not live. A copy from before a node moved now exits at the new address too, where it used to join again by itself.
+
+**What remains.** The halves still run separately, and the ID is still assigned twice. Halves that have used the same addresses, in separate networks, are told apart only by their counters.
+A foreign node's ranges answer as witnesses until it exits.
+
+**Tests.** `disk_origin_test.go` in `internal/cluster/system`, `TestNodeOfASecondClusterOfCopiesExitsWithItsData`, `TestViewWithTheNodeAtAForeignAddressIsNotTaken`, and four mutations.

@@ -1,0 +1,30 @@
+# A restore of all nodes from copies of different times
+
+**Found by** an independent tester (a model), and by a script that copied one stopped node at a time, with splits in between.
+
+| How it showed | Cause | State |
+|---|---|---|
+| Two ranges got one ID, and both stayed unavailable | The latest copy was not a system voter's, so the system log lacked its block of IDs | Fixed |
+| A range waited for good for the end of an epoch | That node's records were later than the log, so it ignored updates. Or its lease named an epoch that the log had not reached | Fixed |
+| Keys were unavailable | The latest copy's directory had splits that no replica had | Open |
+| Rows that were older than all copies were deleted | The latest copy had one half of a split, and had handed on the other. Its snapshot replaced the unsplit replicas | Open |
+| At new addresses, all but the latest copy exited with status 7 | Their current disks [may still exist](bug-sole-voter-copies.md). They keep their data | Intended |
+
+**Fix.** A restarted member that leads without having followed another skips a million range IDs and 20,000 versions of the node records, if some node is no voter.
+It cannot wait for evidence, because the later node may start after the IDs have been handed out. A request to end a later epoch than a node's now ends its current one, and is repeated until it is reached, at about 10 s per epoch.
+
+**Cost.** One more command. Range IDs jump after a restart of all nodes.
+
+**What remains.** No fix can keep every row. If all replicas of a range move between the copies, from nodes that are copied late to nodes that were copied early, no copy has it.
+In the two open cases some copy does have the rows. All three disks of a range have gone back there, which the guarantees count as their loss. No fix was built; these were rejected on paper:
+
+| Option | Why not |
+|---|---|
+| Refuse a snapshot that shortens an old replica until the other half offers one | A half that has since moved away never does, so two old disks beside current ones would no longer catch up |
+| Refuse it until the directory lists the other half | The directory can be as late as the snapshot |
+| Refuse it until a listed voter confirms that it holds the other half | This would work, as a new exchange by key. The ranges would still need `recover` |
+
+`recover` takes each key from its latest copy, and rebuilds the directory. No range runs while a system voter stays down, so the manual has the operator use that.
+It kept 1,000 of 1,000 rows in the tester's case. Run after the nodes had served, it made 400 of 400 readable again with 4, 5 and 7 nodes. One run each.
+
+**Tests.** `restart_gap_test.go` in `internal/cluster/system`, with two mutations, and `TestKnownIssueStaggeredRestoreKeepsSplitsThatNoReplicaHas`.
