@@ -8,6 +8,6 @@ The audit found it ([23](independent-check.md)), and the limit was then only doc
 Replacing it unconditionally would cut off a node that is only slow. A direct dial is repeated beside a relayed stream, and the relayed connections drain once it succeeds.
 An injected block now also holds a tunnel's handshake, as a failed link does.
 
-**Cost.** A new kind of connection in version 3 of the protocol, and up to one more dial per region for each probe of an unresponsive node. Admin calls are not relayed.
+**Cost.** A new kind of connection in version 3 of the protocol, and up to one more dial per region for each probe of an unresponsive node.
 
 **Tests:** `TestGatewayWritesContinueAcrossAFailedLink`, `TestTunnelGoesAroundAFailedLinkUntilItReturns`.

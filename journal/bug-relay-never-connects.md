@@ -9,7 +9,7 @@
 
 With round trips of 64, 220 and 170 ms, of 20, 160 and 160 ms, and with the firewall, no put failed in three runs each. The slowest took 4.9, 4.0 and 2.2 s.
 
-**Cost.** While ports are closed, a node makes up to one relayed dial per region and second.
+**Cost.** For each closed port that it needs, a node makes up to one relayed dial per region and second.
 
 **What remains.** The relayed dial itself must fit in 1.5 s plus two direct round trips. By calculation, with TLS that excludes relays more than about 210 ms from both ends.
 

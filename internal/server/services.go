@@ -19,7 +19,11 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 	clusterID := p.directory.GetIdentity().ClusterID
 	r.clusterID = clusterID
 	r.forwarder = forward.New(forward.Config{
-		NodeID: r.id, Dial: r.transport.DialTunnel, GetView: r.node.GetView, GetLeader: r.node.Member.GetLeader,
+		NodeID: r.id, GetView: r.node.GetView, GetLeader: r.node.Member.GetLeader,
+		Dial: func(ctx context.Context, nodeID meta.NodeID) (net.Conn, error) {
+			// A relayed connection stays until it is idle or unresponsive.
+			return r.transport.DialTunnelOrRelay(ctx, nodeID, func() {})
+		},
 	})
 	getExcessClockOffset := func() time.Duration { return p.measureExcessClockOffset(r.node.Clock) }
 	r.admin = admin.NewService(admin.Config{

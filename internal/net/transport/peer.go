@@ -25,7 +25,9 @@ type peer struct {
 	isPortClosed atomic.Bool
 	// isRelayed means that a tunnel has needed a relay, or has run out of time, since the last direct one.
 	isRelayed atomic.Bool
-	links     [meta.ChannelCount]link
+	// isProbingRelays is true while probeRelays runs.
+	isProbingRelays atomic.Bool
+	links           [meta.ChannelCount]link
 
 	// admissionMutex serializes admitProcess.
 	admissionMutex sync.Mutex

@@ -22,9 +22,9 @@ import (
 const (
 	// relayDelay is how long a direct dial runs alone. It covers the three round trips of its handshakes.
 	relayDelay = 500 * time.Millisecond
-	// directProbeInterval separates the direct dials that run beside a relayed tunnel.
+	// directProbeInterval separates the dials that run beside a relayed tunnel.
 	directProbeInterval = time.Second
-	// relayProbeInterval separates the runs of probeRelays, however many nodes have stopped.
+	// relayProbeInterval separates the runs of probeRelays for one node.
 	relayProbeInterval = time.Second
 )
 
@@ -32,21 +32,24 @@ type dialResult struct {
 	conn     net.Conn
 	err      error
 	isDirect bool
+	// relay is nil unless conn goes through one.
+	relay *peer
 }
 
 // DialTunnelOrRelay is DialTunnel, but goes through a third node if nodeID does not answer.
-// It then calls onDirectLink once nodeID answers again, unless ctx has ended.
-func (t *Transport) DialTunnelOrRelay(ctx context.Context, nodeID meta.NodeID, onDirectLink func()) (net.Conn, error) {
+// It then calls onBetterRoute once nodeID answers again or another relay is much faster, unless ctx has ended.
+func (t *Transport) DialTunnelOrRelay(ctx context.Context, nodeID meta.NodeID, onBetterRoute func()) (net.Conn, error) {
 	to := t.findPeer(nodeID)
 	if to == nil {
 		return t.DialTunnel(ctx, nodeID)
 	}
-	result := t.raceDials(ctx, to, to.isRelayed.Load())
+	result := t.raceDials(ctx, to, nil, to.isRelayed.Load())
 	isRelayed := result.err == nil && !result.isDirect
 	// After a dial that ran out of time, the next leaves all of its time to the relays.
 	if to.isRelayed.Store(isRelayed || ctx.Err() != nil); isRelayed {
-		go t.probeDirectLink(ctx, to, onDirectLink)
-	} else if errors.Is(result.err, syscall.ECONNREFUSED) && t.isProbingRelays.CompareAndSwap(false, true) {
+		go t.probeDirectLink(ctx, to, onBetterRoute)
+		go t.probeOtherRelays(ctx, to, result.relay, onBetterRoute)
+	} else if errors.Is(result.err, syscall.ECONNREFUSED) && to.isProbingRelays.CompareAndSwap(false, true) {
 		go t.probeRelays(to)
 	}
 	return result.conn, result.err
@@ -54,17 +57,17 @@ func (t *Transport) DialTunnelOrRelay(ctx context.Context, nodeID meta.NodeID, o
 
 // probeRelays finds out whether a firewall refused a dial. The dial does not wait for that, since a stopped node must fail at once.
 func (t *Transport) probeRelays(to *peer) {
-	defer t.isProbingRelays.Store(false)
-	if result := t.raceDials(t.ctx, to, true); result.err == nil {
+	defer to.isProbingRelays.Store(false)
+	if result := t.raceDials(t.ctx, to, nil, true); result.err == nil {
 		_ = result.conn.Close()
 		to.isRelayed.Store(!result.isDirect)
 	}
 	_ = retry.SleepFor(t.ctx, relayProbeInterval)
 }
 
-// raceDials returns the first success, or else the failure of the direct dial.
+// raceDials returns the first success, or else the failure of the direct dial. A dial through currentRelay replaces that, unless it is nil.
 // With expectsRelay, the relays start at once, and a closed port does not end them.
-func (t *Transport) raceDials(ctx context.Context, to *peer, expectsRelay bool) (direct dialResult) {
+func (t *Transport) raceDials(ctx context.Context, to, currentRelay *peer, expectsRelay bool) (direct dialResult) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	delay := relayDelay
@@ -84,6 +87,10 @@ func (t *Transport) raceDials(ctx context.Context, to *peer, expectsRelay bool) 
 		}
 	}
 	go func() {
+		if currentRelay != nil {
+			reportResult(t.dialRelay(ctx, currentRelay, to.id))
+			return
+		}
 		conn, err := t.DialTunnel(ctx, to.id)
 		reportResult(dialResult{conn: conn, err: err, isDirect: true})
 	}()
@@ -99,7 +106,7 @@ func (t *Transport) raceDials(ctx context.Context, to *peer, expectsRelay bool) 
 			}
 		case <-relaysDue:
 			relaysDue = nil
-			for _, relay := range t.chooseRelays(to) {
+			for _, relay := range t.chooseRelays(to, currentRelay) {
 				pendingCount++
 				go func() { reportResult(t.dialRelay(ctx, relay, to.id)) }()
 			}
@@ -111,10 +118,10 @@ func (t *Transport) raceDials(ctx context.Context, to *peer, expectsRelay bool) 
 }
 
 // chooseRelays returns a random connected peer of each region.
-func (t *Transport) chooseRelays(to *peer) []*peer {
+func (t *Transport) chooseRelays(excluded ...*peer) []*peer {
 	peers, byRegion := t.listPeers(), map[meta.Region]*peer{}
 	for _, index := range rand.Perm(len(peers)) {
-		if p := peers[index]; p != to && t.IsConnected(p.id) {
+		if p := peers[index]; !slices.Contains(excluded, p) && t.IsConnected(p.id) {
 			byRegion[p.endpoint.Load().region] = p
 		}
 	}
@@ -134,7 +141,7 @@ func (t *Transport) dialRelay(ctx context.Context, relay *peer, target meta.Node
 		_ = conn.Close()
 		return dialResult{err: errors.Join(err, ctx.Err())}
 	}
-	return dialResult{conn: conn}
+	return dialResult{conn: conn, relay: relay}
 }
 
 func (t *Transport) probeDirectLink(ctx context.Context, to *peer, onDirectLink func()) {
@@ -144,6 +151,18 @@ func (t *Transport) probeDirectLink(ctx context.Context, to *peer, onDirectLink 
 			to.isRelayed.Store(false)
 			onDirectLink()
 			return
+		}
+	}
+}
+
+// probeOtherRelays calls onFasterRelay once a dial through another relay is faster by relayDelay than one through currentRelay.
+func (t *Transport) probeOtherRelays(ctx context.Context, to, currentRelay *peer, onFasterRelay func()) {
+	for retry.SleepFor(ctx, directProbeInterval) == nil {
+		if result := t.raceDials(ctx, to, currentRelay, false); result.relay != nil {
+			if _ = result.conn.Close(); result.relay != currentRelay {
+				onFasterRelay()
+				return
+			}
 		}
 	}
 }

@@ -67,3 +67,40 @@ func TestDialAfterATimeoutStartsItsRelaysAtOnce(t *testing.T) {
 		t.Fatalf("the error is %v and isRelayed is %t, expected a timeout and true", err, isRelayed)
 	}
 }
+
+func TestStoppedNodeDoesNotDelayTheRelayProbeOfAnother(t *testing.T) {
+	dialer, target, relay := startNode(t, 1), startNode(t, 2), startNode(t, 3)
+	relay.addPeer(target)
+	relay.addPeer(dialer)
+	sendUntilReceived(t, relay, dialer)
+	for _, nodeID := range []meta.NodeID{4, 2} {
+		stopped := startNode(t, nodeID)
+		stopped.stopTransport()
+		dialer.addPeer(stopped)
+		_, _ = dialer.DialTunnelOrRelay(t.Context(), nodeID, func() {})
+	}
+	testkit.WaitUntil(t, testTimeout, "the only refused dial of node 2 finds its relay", dialer.findPeer(2).isRelayed.Load)
+}
+
+func TestTunnelLeavesARelayThatIsSlowerThanAnother(t *testing.T) {
+	dialer, target := startNode(t, 1), startNode(t, 2)
+	dialer.addPeer(target)
+	dialer.SetBlockedNodes(nil, []meta.NodeID{2})
+	startRelay := func(nodeID meta.NodeID) *testNode {
+		relay := startNode(t, nodeID)
+		relay.addPeer(target)
+		relay.addPeer(dialer)
+		testkit.WaitUntil(t, testTimeout, "the relay connects", func() bool {
+			relay.Send(1, meta.ChannelRaft, []byte("probe"))
+			return dialer.IsConnected(nodeID)
+		})
+		return relay
+	}
+	firstRelay := startRelay(3)
+	var hasBetterRoute atomic.Bool
+	_, err := dialer.DialTunnelOrRelay(t.Context(), 2, func() { hasBetterRoute.Store(true) })
+	testkit.RequireNoError(t, err)
+	startRelay(4)
+	firstRelay.SetBlockedNodes([]meta.NodeID{2}, nil)
+	testkit.WaitUntil(t, testTimeout, "the faster relay is reported", hasBetterRoute.Load)
+}

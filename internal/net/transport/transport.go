@@ -65,9 +65,6 @@ type Transport struct {
 
 	mutex sync.RWMutex
 	peers map[meta.NodeID]*peer
-
-	// isProbingRelays is true while probeRelays runs.
-	isProbingRelays atomic.Bool
 }
 
 // New returns a transport that knows no peer yet.

@@ -46,6 +46,7 @@ func (c Call[Response]) RunOnNode(ctx context.Context, nodeID meta.NodeID) (*Res
 	if err != nil {
 		return nil, err
 	}
+	defer time.AfterFunc(hedgeDelay, connection.closeIfUnresponsive).Stop()
 	response := new(Response)
 	if err := connection.Invoke(metadata.AppendToOutgoingContext(ctx, forwardedHeader, "1"), c.Method, c.Request, response); err != nil {
 		return nil, apiconvert.FromStatus(err)

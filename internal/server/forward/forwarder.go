@@ -45,12 +45,12 @@ type Forwarder struct {
 
 	mutex sync.Mutex
 	// connections is nil after Close.
-	connections map[meta.NodeID]*grpc.ClientConn
+	connections map[meta.NodeID]*nodeConnection
 }
 
 // New returns a Forwarder without connections.
 func New(config Config) *Forwarder {
-	return &Forwarder{config: config, connections: make(map[meta.NodeID]*grpc.ClientConn)}
+	return &Forwarder{config: config, connections: make(map[meta.NodeID]*nodeConnection)}
 }
 
 // NewDialOptions returns the settings of gRPC connections between nodes, except for their credentials.
@@ -68,7 +68,7 @@ func NewDialOptions() []grpc.DialOption {
 	}
 }
 
-func (f *Forwarder) getConnection(nodeID meta.NodeID) (*grpc.ClientConn, error) {
+func (f *Forwarder) getConnection(nodeID meta.NodeID) (*nodeConnection, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.connections == nil {
@@ -77,9 +77,19 @@ func (f *Forwarder) getConnection(nodeID meta.NodeID) (*grpc.ClientConn, error) 
 	if connection := f.connections[nodeID]; connection != nil {
 		return connection, nil
 	}
-	connection, err := grpc.NewClient(fmt.Sprintf("passthrough:///node-%d", nodeID), append(NewDialOptions(),
+	connection := &nodeConnection{}
+	var err error
+	connection.ClientConn, err = grpc.NewClient(fmt.Sprintf("passthrough:///node-%d", nodeID), append(NewDialOptions(),
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return f.config.Dial(ctx, nodeID) }),
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+			stream, err := f.config.Dial(ctx, nodeID)
+			if err != nil {
+				return nil, err
+			}
+			monitored := &monitoredStream{Conn: stream}
+			connection.stream.Store(monitored)
+			return monitored, nil
+		}),
 	)...)
 	if err == nil {
 		f.connections[nodeID] = connection
