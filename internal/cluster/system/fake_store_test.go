@@ -12,6 +12,7 @@ type testStore struct {
 	process      *testProcess
 	bootCounter  meta.DiskCounter
 	load         meta.NodeLoad
+	degradation  *peerhealth.Degradation
 	changedNodes []meta.NodeID
 	assignments  []meta.Assignment
 	entries      []meta.RangeInfo
@@ -78,4 +79,4 @@ func (s *testStore) executeAssignment(assignment meta.Assignment) {
 	s.process.agent.PublishRange(*info)
 }
 
-func (*testStore) GetDegradation() *peerhealth.Degradation { return nil }
+func (s *testStore) GetDegradation() *peerhealth.Degradation { return s.degradation }

@@ -1,6 +1,8 @@
 package system
 
 import (
+	"cmp"
+
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -14,18 +16,33 @@ func (l *leader) isDegraded(id memberID) bool {
 	return l.getSession(id.getNodeID()).hints.degradation != nil
 }
 
-// findHealthySuccessor returns the healthy voter with the longest log if the leader is degraded, and otherwise zero.
+// getHealthRank is highest for a healthy member, and higher for one on probation than for one that is still slow.
+func (l *leader) getHealthRank(id memberID) int {
+	switch degradation := l.getSession(id.getNodeID()).hints.degradation; {
+	case degradation.IsOngoing():
+		return 0
+	case degradation != nil:
+		return 1
+	}
+	return 2
+}
+
+// isBetterSuccessor compares by health, and then by the length of the log. other may be zero.
+func (l *leader) isBetterSuccessor(id, other memberID) bool {
+	return other == 0 || cmp.Or(l.getHealthRank(id)-l.getHealthRank(other), cmp.Compare(l.getProgress(id).Match, l.getProgress(other).Match)) > 0
+}
+
+// findHealthySuccessor returns the best voter that is healthier than the leader, or zero.
 // It need not have caught up, which none does behind a saturated link.
 func (l *leader) findHealthySuccessor(now hlc.Instant) (successor memberID) {
 	if !l.isDegraded(l.id) {
 		return 0
 	}
-	var bestMatch uint64
 	for _, id := range l.voters.current {
 		hasReported := l.getSession(id.getNodeID()).confirmedVersion != 0
-		isHealthy := hasReported && !l.isDegraded(id) && l.isResponsive(id, now) && l.state.getNode(id.getNodeID()).isAvailable()
-		if progress := l.getProgress(id); isHealthy && progress.State == tracker.StateReplicate && progress.Match > bestMatch {
-			successor, bestMatch = id, progress.Match
+		isHealthy := hasReported && l.getHealthRank(id) > l.getHealthRank(l.id) && l.isResponsive(id, now) && l.state.getNode(id.getNodeID()).isAvailable()
+		if isHealthy && l.getProgress(id).State == tracker.StateReplicate && l.isBetterSuccessor(id, successor) {
+			successor = id
 		}
 	}
 	return successor

@@ -171,17 +171,17 @@ func (l *leader) considerTransfer(now hlc.Instant) {
 	l.group.TransferLeadership(meta.ReplicaID(successor))
 }
 
-// findSuccessor returns the eligible voter with the longest log, or zero. If the leader's disk is stalled,
+// findSuccessor returns the best eligible voter, or zero. If the leader's disk is stalled,
 // its node records are out of date, and any voter whose disk has got further is eligible.
 func (l *leader) findSuccessor(isStalled bool, now hlc.Instant) (successor memberID) {
-	var bestMatch uint64
+	var minMatch uint64
 	if isStalled {
-		bestMatch = l.getProgress(l.id).Match
+		minMatch = l.getProgress(l.id).Match
 	}
 	for _, id := range l.voters.current {
 		isEligible := id != l.id && l.isCaughtUp(id, now) && (isStalled || l.state.getNode(id.getNodeID()).isAvailable())
-		if match := l.getProgress(id).Match; isEligible && match > bestMatch {
-			successor, bestMatch = id, match
+		if isEligible && l.getProgress(id).Match > minMatch && l.isBetterSuccessor(id, successor) {
+			successor = id
 		}
 	}
 	return successor

@@ -14,7 +14,12 @@ type Degradation struct {
 	Measured, PeerMedian time.Duration
 	// Probation is how long the node must be healthy to recover.
 	Probation time.Duration
+	// HasEnded means that the measurements are healthy again, and only the probation remains.
+	HasEnded bool
 }
+
+// IsOngoing reports whether the cause of d, which may be nil, still applies.
+func (d *Degradation) IsOngoing() bool { return d != nil && !d.HasEnded }
 
 func (d *Degradation) String() string {
 	if d.Cause == CauseSpace {
@@ -28,6 +33,7 @@ func (d *Degradation) AppendTo(buffer []byte) []byte {
 	if buffer = wire.AppendBool(buffer, d != nil); d == nil {
 		return buffer
 	}
+	buffer = wire.AppendBool(buffer, d.HasEnded)
 	return wire.AppendInt(wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, d.Cause), d.Measured), d.PeerMedian), d.Probation)
 }
 
@@ -37,6 +43,7 @@ func DecodeDegradation(decoder *wire.Decoder) *Degradation {
 		return nil
 	}
 	d := &Degradation{
+		HasEnded:   decoder.ReadBool(),
 		Cause:      wire.ReadInt[Cause](decoder),
 		Measured:   wire.ReadInt[time.Duration](decoder),
 		PeerMedian: wire.ReadInt[time.Duration](decoder),

@@ -46,6 +46,9 @@ func (j *Judge) GetDegradation() *Degradation { return j.degradation }
 // IsDegraded reports whether leases should leave the node.
 func (j *Judge) IsDegraded() bool { return j.degradation != nil }
 
+// IsImpaired reports whether the node is degraded, and not merely on probation.
+func (j *Judge) IsImpaired() bool { return j.degradation.IsOngoing() }
+
 // IsSuspect reports whether the node is degraded, or will be if its last measurements last.
 func (j *Judge) IsSuspect() bool { return j.isSuspect || j.IsDegraded() }
 
@@ -53,7 +56,7 @@ func (j *Judge) IsSuspect() bool { return j.isSuspect || j.IsDegraded() }
 // known to them before it is sustained.
 func (j *Judge) GetService() Service { return j.reported }
 
-// FinishInterval judges the node, and reports whether the verdict has changed. peers are those that share a range with it.
+// FinishInterval judges the node, and reports whether it has become impaired or healthy. peers are those that share a range with it.
 func (j *Judge) FinishInterval(peers []*Peer, now hlc.Instant) (hasChanged bool) {
 	j.Current[CauseNetwork] = j.findNetworkDelay(peers)
 	j.history.addInterval(j.Current)
@@ -68,10 +71,10 @@ func (j *Judge) FinishInterval(peers []*Peer, now hlc.Instant) (hasChanged bool)
 	if found.isNearLimit {
 		j.unhealthyAt = now
 	}
-	wasDegraded := j.IsDegraded()
+	wasDegraded, wasImpaired := j.IsDegraded(), j.IsImpaired()
 	j.isSuspect = found.isAboveLimit && canSpareNode(peers)
 	switch {
-	case found.sustained != nil && (wasDegraded || canSpareNode(peers)):
+	case found.sustained != nil && (wasImpaired || canSpareNode(peers)):
 		if !wasDegraded {
 			j.startProbation(now)
 		}
@@ -79,8 +82,12 @@ func (j *Judge) FinishInterval(peers []*Peer, now hlc.Instant) (hasChanged bool)
 		j.degradation = found.sustained
 	case wasDegraded && now.Sub(j.unhealthyAt) >= j.probation:
 		j.degradation, j.recoveredAt = nil, now
+	case wasImpaired && !found.isNearLimit:
+		ended := *j.degradation
+		ended.HasEnded = true
+		j.degradation = &ended
 	}
-	return j.IsDegraded() != wasDegraded
+	return j.IsDegraded() != wasDegraded || j.IsImpaired() && !wasImpaired
 }
 
 // finding is what one interval shows.
@@ -125,7 +132,7 @@ func canSpareNode(peers []*Peer) bool {
 	healthyCount := 0
 	for _, p := range peers {
 		status := &p.Status
-		if p.IsLive() && !status.IsDegraded && !status.IsDiskLow && status.Service[CauseCPU] < causes[CauseCPU].threshold {
+		if p.IsLive() && !status.IsImpaired && !status.IsDiskLow && status.Service[CauseCPU] < causes[CauseCPU].threshold {
 			healthyCount++
 		}
 	}

@@ -60,7 +60,7 @@ func (n *judgedNode) setStatuses(count int, status Status) {
 }
 
 func TestOnlyAnOutlierIsDegraded(t *testing.T) {
-	slowSync := Service{CauseSync: slowDuration}
+	slowSync, impaired := Service{CauseSync: slowDuration}, Status{IsDegraded: true, IsImpaired: true}
 	for name, test := range map[string]struct {
 		peerCount int
 		impair    func(*judgedNode)
@@ -83,8 +83,9 @@ func TestOnlyAnOutlierIsDegraded(t *testing.T) {
 		}, ""},
 		"a single peer":               {1, func(n *judgedNode) { n.service = slowSync }, ""},
 		"starting":                    {6, func(n *judgedNode) { n.service, n.IsStarting = slowSync, true }, ""},
-		"two of seven nodes degraded": {6, func(n *judgedNode) { n.service = slowSync; n.setStatuses(2, Status{IsDegraded: true}) }, "sync"},
-		"one of three nodes degraded": {2, func(n *judgedNode) { n.service = slowSync; n.setStatuses(1, Status{IsDegraded: true}) }, ""},
+		"two of seven nodes degraded": {6, func(n *judgedNode) { n.service = slowSync; n.setStatuses(2, impaired) }, "sync"},
+		"one of three nodes degraded": {2, func(n *judgedNode) { n.service = slowSync; n.setStatuses(1, impaired) }, ""},
+		"both peers on probation":     {2, func(n *judgedNode) { n.service = slowSync; n.setStatuses(2, Status{IsDegraded: true}) }, "sync"},
 		"restarted behind a slow link": {2, func(n *judgedNode) {
 			n.peers = []*Peer{{state: StateServing}, {state: StateServing}}
 			n.delayLinks(2)

@@ -17,6 +17,8 @@ type Status struct {
 	IsDiskFull bool
 	// A sender that is degraded, or still starting, gets only the leases that no other node can take.
 	IsDegraded, IsStarting bool
+	// IsImpaired is Judge.IsImpaired.
+	IsImpaired bool
 	// IsSuspect is Judge.IsSuspect. No election waits for such a sender.
 	IsSuspect bool
 	// SharesRanges asks for updates in return, even if the receiver has no replica yet.
@@ -42,7 +44,7 @@ type Status struct {
 
 // AppendTo appends the status's encoding to buffer.
 func (s *Status) AppendTo(buffer []byte) []byte {
-	for _, flag := range []bool{s.IsAvailable, s.AcceptsLeases, s.IsDiskLow, s.IsDiskFull, s.IsDegraded, s.IsStarting, s.IsSuspect, s.SharesRanges, s.NeedsFullUpdate} {
+	for _, flag := range []bool{s.IsAvailable, s.AcceptsLeases, s.IsDiskLow, s.IsDiskFull, s.IsDegraded, s.IsStarting, s.IsImpaired, s.IsSuspect, s.SharesRanges, s.NeedsFullUpdate} {
 		buffer = wire.AppendBool(buffer, flag)
 	}
 	buffer = wire.AppendInt(buffer, s.Timeout)
@@ -64,6 +66,7 @@ func DecodeStatus(decoder *wire.Decoder) Status {
 		IsDiskFull:      decoder.ReadBool(),
 		IsDegraded:      decoder.ReadBool(),
 		IsStarting:      decoder.ReadBool(),
+		IsImpaired:      decoder.ReadBool(),
 		IsSuspect:       decoder.ReadBool(),
 		SharesRanges:    decoder.ReadBool(),
 		NeedsFullUpdate: decoder.ReadBool(),

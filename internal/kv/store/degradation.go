@@ -118,6 +118,12 @@ func (ps *peerSet) isFit(nodeID meta.NodeID) bool {
 	return p != nil && !p.Status.IsDegraded && !p.Status.IsStarting
 }
 
+// isFitOrOnProbation reports whether a peer may get a lease that would otherwise stay on an impaired node.
+func (ps *peerSet) isFitOrOnProbation(nodeID meta.NodeID) bool {
+	p := ps.getPeer(nodeID)
+	return p != nil && !p.Status.IsStarting && !p.Status.IsImpaired
+}
+
 // newCapacityError turns overloaded, which ends a write, into an error after which it tries the next leaseholder,
 // if the lease is likely to leave this node. It is safe for concurrent use.
 func (h *health) newCapacityError(overloaded *meta.Error) *meta.Error {

@@ -38,6 +38,7 @@ func (cl *closer) sendPeerUpdate(p *peer, update closedts.Update) {
 		IsDiskFull:      cl.health.isDiskFull,
 		IsDegraded:      cl.health.judge.IsDegraded(),
 		IsStarting:      cl.health.judge.IsStarting,
+		IsImpaired:      cl.health.judge.IsImpaired(),
 		IsSuspect:       cl.health.judge.IsSuspect(),
 		SharesRanges:    len(p.replicas) > 0,
 		NeedsFullUpdate: p.stream != nil && p.stream.HasGap(),

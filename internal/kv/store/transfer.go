@@ -149,12 +149,15 @@ func (h *handover) isEagerFor(to meta.Replica) bool {
 	return h != nil && h.isEager && to.ID == h.target.ID
 }
 
-// shedLease hands the lease of a draining node to any other replica, and that of a degraded node to a fit one.
+// shedLease hands the lease of a draining node to any other replica, and that of a degraded node to a healthier one.
 func (ls *leaseManager) shedLease(r *localReplica) {
 	if !ls.health.isDraining() && !ls.health.judge.IsDegraded() || !ls.availability.canProposeControl(r) {
 		return
 	}
 	successor := ls.peers.chooseSuccessor(r, ls.peers.isFit)
+	if successor == nil && (ls.health.isDraining() || ls.health.judge.IsImpaired()) {
+		successor = ls.peers.chooseSuccessor(r, ls.peers.isFitOrOnProbation)
+	}
 	if successor == nil && ls.health.isDraining() {
 		successor = ls.peers.chooseSuccessor(r, func(meta.NodeID) bool { return true })
 	}

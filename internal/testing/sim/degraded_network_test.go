@@ -93,3 +93,23 @@ func TestKnownIssueSaturatedSystemLeaderDelaysWrites(t *testing.T) {
 	})
 	testkit.RequireKnownIssue(t, violation)
 }
+
+// Each fault begins while the nodes of the earlier ones are on probation.
+func TestProbationOfOtherNodesKeepsNoWorkOnASlowNode(t *testing.T) {
+	t.Parallel()
+	const faultDuration, recoveryDuration = 4 * time.Second, 2 * time.Second
+	runScenario(t, newManyRangeParameters(3), func(s *scenario) {
+		for range 6 {
+			slow := s.findSystemLeader().machine
+			s.slowDownNetwork(slow, slowNetwork{delay: 150 * time.Millisecond}, faultDuration)
+			s.runWithWrites(faultDuration, nil)
+			status := slow.getStoreStatus()
+			oracle.Require(status.LeaseCount == 0, "%v keeps %d leases, and its degradation is %v", slow, status.LeaseCount, status.Degradation)
+			oracle.Require(s.findSystemLeader() != slow.process, "%v still leads the system group", slow)
+			s.runWithWrites(recoveryDuration, nil)
+		}
+		leader := s.findSystemLeader()
+		moves := s.runWithWrites(faultDuration, nil)
+		oracle.Require(moves.totalCount == 0 && s.findSystemLeader() == leader, "the leadership or %d leases have moved between nodes on probation", moves.totalCount)
+	})
+}

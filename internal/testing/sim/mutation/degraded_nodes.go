@@ -1,12 +1,13 @@
 package mutation
 
 var (
-	leasesLeaveOnce = inPackage("testing/sim", "TestLeasesLeaveADegradedNodeOnceAndReturnOnce")
-	leasesStay      = inPackage("testing/sim", "TestLeasesStayWhenAllNodesAreSlow")
-	slowHandover    = inPackage("testing/sim", "TestHandoverFromASlowHolderTakesOneDelay")
-	outlierOnly     = inPackage("kv/peerhealth", "TestOnlyAnOutlierIsDegraded")
-	probation       = inPackage("kv/peerhealth", "TestProbationStartsBelowHalfOfTheLimitAndDoublesWithEachRelapse")
-	lowDiskPlanning = inPackage("cluster/placement", "TestReplicasLeaveALowDiskAndReturnOnceItHasAmpleSpace")
+	leasesLeaveOnce  = inPackage("testing/sim", "TestLeasesLeaveADegradedNodeOnceAndReturnOnce")
+	leasesStay       = inPackage("testing/sim", "TestLeasesStayWhenAllNodesAreSlow")
+	slowHandover     = inPackage("testing/sim", "TestHandoverFromASlowHolderTakesOneDelay")
+	outlierOnly      = inPackage("kv/peerhealth", "TestOnlyAnOutlierIsDegraded")
+	probation        = inPackage("kv/peerhealth", "TestProbationStartsBelowHalfOfTheLimitAndDoublesWithEachRelapse")
+	peersOnProbation = inPackage("testing/sim", "TestProbationOfOtherNodesKeepsNoWorkOnASlowNode")
+	lowDiskPlanning  = inPackage("cluster/placement", "TestReplicasLeaveALowDiskAndReturnOnceItHasAmpleSpace")
 )
 
 // degradedNodeMutations removes what moves leases and replicas off a slow or full node, and what keeps them from oscillating.
@@ -54,13 +55,19 @@ var degradedNodeMutations = []Mutation{
 	newMutation("The planner assigns leases to a degraded node", inPackage("cluster/placement", "TestDegradedNodeGetsNoLeasesUntilItRecovers"),
 		newEdit("cluster/placement/assignments.go", " && !n.Load.IsDegraded", "")),
 	newMutation("A node gets leases while it is still starting", inPackage("testing/sim", "TestLeaseReturnsToARestartedNodeOnceItIsReady"),
-		newEdit("kv/store/degradation.go", " && !p.Status.IsStarting", "")),
+		newEdit("kv/store/degradation.go", "IsDegraded && !p.Status.IsStarting", "IsDegraded")),
 	newMutation("A node gets leases back between its pauses", inPackage("testing/sim", "TestLeasesDoNotReturnToANodeThatKeepsPausing"),
 		newEdit("kv/peerhealth/peer.go", "now.Sub(p.LiveSince) < minProbation", "false")),
 	newMutation("One low disk refuses the puts of its ranges", inPackage("testing/sim", "TestPutsNeedOnlyAMajorityWithSpace"),
 		newEdit("kv/store/low_disk.go", "ps.isLive(member.NodeID) && !ps.isDiskLow(member.NodeID)", "false")),
 	newMutation("A degraded system leader keeps leading", inPackage("testing/sim", "TestSaturatedSystemLeaderHandsOver"),
 		newEdit("cluster/system/leader_degradation.go", "if !l.isDegraded(l.id) {", "if true {")),
+	newMutation("A peer on probation keeps a slow node from being degraded", peersOnProbation,
+		newEdit("kv/peerhealth/judge.go", "!status.IsImpaired", "!status.IsDegraded")),
+	newMutation("A slow node hands no lease to a peer on probation", peersOnProbation,
+		newEdit("kv/store/transfer.go", " || ls.health.judge.IsImpaired()", "")),
+	newMutation("A slow system leader does not hand over to a voter on probation", peersOnProbation,
+		newEdit("cluster/system/leader_degradation.go", "return 1", "return 0")),
 	newMutation("A stalled Raft stream degrades no node", inPackage("testing/sim", "TestLeasesLeaveANodeThatLosesPackets"),
 		newEdit("kv/peerhealth/round_trip.go", "p.Status.RaftDelay, ", "")),
 	newMutation("Replicas stay on a low disk", lowDiskPlanning,
