@@ -84,7 +84,7 @@ func checkReadAvailability(m *model, result *Result) {
 		read := &m.Reads[i]
 		phase, isPromised := m.findFailover(read.Call)
 		if isPromised && isFollowerRead(read) && !isThroughDownNode(read.Call, phase) {
-			result.addKnownObservation(read.Code == history.CodeOK, isThroughSlowNetwork(read.Call, phase), phase, read)
+			result.addObservation(read.Code == history.CodeOK, phase, read)
 		}
 	}
 }
@@ -117,8 +117,7 @@ func (m *model) observeResumption(result *Result, call history.Call, request any
 	resumedAt := phase.Start.Add(phase.ResumeTime)
 	isAnswered := call.Code == history.CodeOK || call.Code == history.CodeConditionFailed || call.Code == history.CodeTimestampRefused
 	isValid := (isAnswered || call.Start < resumedAt) && call.End <= max(call.Start.Add(maxLatency), resumedAt)
-	isKnownIssue := isThroughSlowNetwork(call, phase) || isAnswered && call.End <= resumedAt.Add(knownFailoverExcess)
-	result.addKnownObservation(isValid, isKnownIssue, phase, request)
+	result.addObservation(isValid, phase, request)
 }
 
 func checkResumption(m *model, result *Result) {

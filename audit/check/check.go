@@ -15,7 +15,6 @@ type Result struct {
 	Promise          string
 	ObservationCount int
 	ViolationCount   int
-	ExpectedCount    int      // The violations that are known issues of README.md. ViolationCount has the others.
 	Examples         []string // The first maxExampleCount violations.
 }
 

@@ -294,8 +294,8 @@ var defects = []struct {
 		h.Phases[1].IsNodeDown = false
 		failAtAffectedNode(h, history.InterfaceHTTP)
 	}},
-	{"writes and strong reads resume", "answer a second after the documented time", func(h *record) {
-		h.Phases[1].ResumeTime, h.Writes[failoverPut].Calls[0].End = 8*time.Second, newInstant(29000)
+	{"writes and strong reads resume", "answer a millisecond after the documented time", func(h *record) {
+		h.Phases[1].ResumeTime, h.Writes[failoverPut].Calls[0].End = 8*time.Second, newInstant(28001)
 	}},
 	{"writes and strong reads resume", "failure through an affected node that runs", func(h *record) {
 		h.Phases[1].IsNodeDown, h.Phases[1].AffectedNodes = false, []history.NodeIndex{0}
@@ -324,15 +324,6 @@ func TestEveryCheckRejectsItsDefects(t *testing.T) {
 		if !testedPromises[promise.name] {
 			t.Errorf("%q has no defect in this test", promise.name)
 		}
-	}
-}
-
-func TestExpectedFailuresAreCounted(t *testing.T) {
-	h := createHistory()
-	h.Phases[1].ResumeTime, h.Writes[failoverPut].Calls[0].End = 8*time.Second, newInstant(28100)
-	var result Result
-	if checkResumption(buildModel(h), &result); result.ExpectedCount != 1 || result.ViolationCount != 0 {
-		t.Errorf("the result is %+v, expected only an ExpectedCount of 1", result)
 	}
 }
 

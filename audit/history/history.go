@@ -154,8 +154,6 @@ type Expectation struct {
 	IsCutOff bool
 	// IsNodeDown says that the affected nodes are dead, paused or cut off from all others, so their own gateways cannot serve.
 	IsNodeDown bool
-	// IsNetworkDegraded says that the affected nodes are also slow for their own clients.
-	IsNetworkDegraded bool
 	// IsTolerated says that the affected nodes work as usual, so no read needs a hedge.
 	IsTolerated bool
 }

@@ -55,8 +55,7 @@ func createFailure(
 
 // A degraded node must cost no more than a dead one, also through its own gateway.
 var (
-	degraded    = history.Expectation{ResumeTime: nodeResumeTime}
-	slowNetwork = history.Expectation{ResumeTime: nodeResumeTime, IsNetworkDegraded: true}
+	degraded = history.Expectation{ResumeTime: nodeResumeTime}
 )
 
 func listFaults() []fault {
@@ -119,10 +118,10 @@ func listFaults() []fault {
 		{name: "restore an old disk during a power loss", chooseNodes: (*in).chooseReplicas, inject: (*in).restoreDiskDuringPowerLoss},
 		{name: "restart nodes while a disk is lost", chooseNodes: (*in).chooseReplicas, inject: (*in).restartWithLostDisk},
 		{name: "lose a disk after missed splits", chooseNodes: (*in).chooseReplicas, inject: (*in).loseDiskAfterMissedSplits},
-		createFailure("degrade a node by a delay", (*in).chooseOneNode, (*in).delayPackets, degradedDuration, slowNetwork),
-		createFailure("degrade the system leader by a delay", (*in).chooseSystemLeader, (*in).delayPackets, degradedDuration, slowNetwork),
-		createFailure("degrade a node by packet loss", (*in).chooseOneNode, (*in).losePackets, degradedDuration, slowNetwork),
-		createFailure("degrade a node by low bandwidth", (*in).chooseOneNode, (*in).limitBandwidth, degradedDuration, slowNetwork),
+		createFailure("degrade a node by a delay", (*in).chooseOneNode, (*in).delayPackets, degradedDuration, degraded),
+		createFailure("degrade the system leader by a delay", (*in).chooseSystemLeader, (*in).delayPackets, degradedDuration, degraded),
+		createFailure("degrade a node by packet loss", (*in).chooseOneNode, (*in).losePackets, degradedDuration, degraded),
+		createFailure("degrade a node by low bandwidth", (*in).chooseOneNode, (*in).limitBandwidth, degradedDuration, degraded),
 		createFailure("degrade a node by a slow disk", (*in).chooseOneNode, (*in).slowDownDisks, degradedDuration, degraded),
 		{name: "degrade a node beyond the timeout", chooseNodes: (*in).chooseOneNode, inject: (*in).delayBeyondTimeout},
 		{name: "degrade all replicas", chooseNodes: (*in).chooseReplicas, inject: (*in).degradeReplicas, duration: degradedDuration},
