@@ -4,13 +4,22 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
-func TestGatewayWritesContinueAcrossAFailedLink(t *testing.T) {
+func startClusterWithRemoteLease(t *testing.T) (gateway, holder, relay *testNode) {
+	t.Helper()
 	nodes := startCluster(t, 3)
-	gateway, holder := nodes[0], nodes[1]
+	gateway, holder = nodes[0], nodes[1]
 	holder.expectHTTP("/v1/admin/lease-preference", fmt.Sprintf(`{"prefix": "", "region": %q}`, holder.config.Region), http.StatusOK, "")
 	holder.waitForHTTP("/v1/get?route=local&key=a", "", "read_timestamp")
+	return gateway, holder, nodes[2]
+}
+
+func TestGatewayWritesContinueAcrossAFailedLink(t *testing.T) {
+	gateway, holder, _ := startClusterWithRemoteLease(t)
 	gateway.putValue("a", "before")
 	holder.expectHTTP("/v1/faults", fmt.Sprintf(`{"blocked_nodes": [%d]}`, gateway.getID()), http.StatusOK, "")
 	gateway.expectHTTP("/v1/put", `{"key": "a", "value": "during"}`, http.StatusOK, "timestamp")
@@ -20,11 +29,38 @@ func TestGatewayWritesContinueAcrossAFailedLink(t *testing.T) {
 }
 
 func TestAdminCallsContinueAcrossAFailedLink(t *testing.T) {
-	nodes := startCluster(t, 3)
-	gateway, holder := nodes[0], nodes[1]
-	holder.expectHTTP("/v1/admin/lease-preference", fmt.Sprintf(`{"prefix": "", "region": %q}`, holder.config.Region), http.StatusOK, "")
-	holder.waitForHTTP("/v1/get?route=local&key=a", "", "read_timestamp")
+	gateway, holder, _ := startClusterWithRemoteLease(t)
 	gateway.expectHTTP("/v1/admin/split", `{"key": "c"}`, http.StatusOK, "")
 	holder.expectHTTP("/v1/faults", fmt.Sprintf(`{"blocked_nodes": [%d]}`, gateway.getID()), http.StatusOK, "")
 	gateway.expectHTTP("/v1/admin/split", `{"key": "b"}`, http.StatusOK, "")
+}
+
+// The handshakes with the relay, between it and the holder, and with the holder run one after another.
+func TestKnownIssueFirstWriteThroughADistantRelayIsLate(t *testing.T) {
+	gateway, holder, relay := startClusterWithRemoteLease(t)
+	gateway.putValue("a", "before")
+	relay.expectHTTP("/v1/faults", `{"network_delay": "220ms"}`, http.StatusOK, "")
+	holder.expectHTTP("/v1/faults", fmt.Sprintf(`{"blocked_nodes": [%d]}`, gateway.getID()), http.StatusOK, "")
+	testkit.RequireKnownIssue(t, gateway.checkPutLatency())
+}
+
+// Neither the forwarded request nor the reply can avoid the gateway's network.
+func TestKnownIssueWriteThroughADelayedGatewayIsLate(t *testing.T) {
+	gateway, _, _ := startClusterWithRemoteLease(t)
+	gateway.putValue("a", "before")
+	gateway.expectHTTP("/v1/faults", `{"network_delay": "1s"}`, http.StatusOK, "")
+	time.Sleep(3500 * time.Millisecond) // The documented time of a failover.
+	testkit.RequireKnownIssue(t, gateway.checkPutLatency())
+	gateway.expectHTTP("/v1/faults", "{}", http.StatusOK, "")
+}
+
+// checkPutLatency returns an error if a put takes over 2 s.
+func (n *testNode) checkPutLatency() error {
+	const maxLatency = 2 * time.Second
+	startedAt := time.Now()
+	n.waitForHTTP("/v1/put", `{"key": "a", "value": "during"}`, `"timestamp"`)
+	if elapsed := time.Since(startedAt); elapsed > maxLatency {
+		return fmt.Errorf("the put took %v, expected at most %v", elapsed, maxLatency)
+	}
+	return nil
 }

@@ -58,6 +58,7 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 		IsLive:               r.node.IsLive,
 		Directory:            r.admin,
 		MaxPendingBytes:      p.memory.gatewayBytes,
+		OnUnresponsive:       r.transport.ExpectRelay,
 		Dial: func(ctx context.Context, nodeID meta.NodeID, _ string) (net.Conn, error) {
 			return r.transport.DialTunnelOrRelay(ctx, nodeID, func() { r.gateway.ReplaceConnections(nodeID) })
 		},

@@ -83,6 +83,8 @@ func (s *slot) failAttempt(cause *Error) { s.call.handleFailure(cause, s.encoded
 // whatever has accumulated, and another reads replies and runs the calls' continuations.
 type connection struct {
 	node *node
+	// predecessor is the unresponsive connection that this one may replace once it has opened, or nil.
+	predecessor *connection
 	// lifetime ends when the connection is closed.
 	lifetime    context.Context
 	endLifetime context.CancelFunc

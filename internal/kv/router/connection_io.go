@@ -39,7 +39,11 @@ func (c *connection) serveStream() error {
 	timeout := dialTimeout + 2*c.node.getRoundTrip() + c.node.client.congestion.GetTimeoutExtension()
 	dialTimer := time.AfterFunc(timeout, func() {
 		cause := meta.NewError(meta.CodeUnavailable, "node %d did not accept a connection within %s", c.node.id, timeout)
-		c.node.markDown(cause, c.node.client.time.ReadMonotonic().Add(-timeout))
+		c.mutex.Lock()
+		if !c.isDraining {
+			c.node.markDown(cause, c.node.client.time.ReadMonotonic().Add(-timeout))
+		}
+		c.mutex.Unlock()
 		c.closeWithCause(cause)
 	})
 	defer dialTimer.Stop()
@@ -57,6 +61,7 @@ func (c *connection) serveStream() error {
 		return err
 	}
 	dialTimer.Stop()
+	c.replacePredecessor()
 	c.markEstablished()
 	go c.writeRequests(stream)
 	return c.readReplies(reader)
@@ -109,7 +114,11 @@ func (c *connection) markEstablished() {
 	c.startMonitoringLocked()
 	now := c.node.client.time.ReadMonotonic()
 	c.health.ping.SentAt = now
-	c.node.markUp(now)
+	if c.isDraining {
+		c.queuePingLocked(now) // Its answer closes a connection without calls.
+	} else {
+		c.node.markUp(now)
+	}
 	c.restartMeterLocked(now)
 	c.signalWriter()
 }

@@ -1,6 +1,6 @@
 package router
 
-// A gateway's dial goes through a relay while a link has failed. These functions move its calls to that route, and back.
+// A new connection can work where an open one does not: through a gateway's relay, at a changed address, or after a NAT has lost its table.
 
 // ReplaceConnections makes further calls to a node open new connections. Only Tidemark's server uses it.
 func (c *Client) ReplaceConnections(nodeID NodeID) {
@@ -19,26 +19,43 @@ func (c *Client) ReplaceConnections(nodeID NodeID) {
 func (c *connection) startDraining() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isEstablished.Load() {
-		c.isDraining = true
-		c.node.detachConnection(c)
-		c.sendPingLocked(c.node.client.time.ReadMonotonic())
-	}
+	c.isDraining = true
+	c.node.detachConnection(c)
+	c.sendPingLocked(c.node.client.time.ReadMonotonic())
 }
 
-// replaceIfReachable replaces an unresponsive connection if a new stream opens before it receives anything.
+// replaceIfReachable replaces an unresponsive connection if a new one opens before it receives anything.
 // That of a node that is only slow must stay, because its replacement could exceed dialTimeout.
 func (c *connection) replaceIfReachable() {
-	stream, err := c.dialStream()
-	if err != nil {
+	if gateway := c.node.client.gateway; gateway != nil && gateway.OnUnresponsive != nil {
+		gateway.OnUnresponsive(c.node.id)
+	}
+	replacement := newConnection(c.node)
+	// A draining connection takes no calls, and marks its node neither as down nor as up.
+	replacement.predecessor, replacement.isDraining = c, true
+	replacement.runConnection()
+}
+
+// replacePredecessor makes c the node's only connection, if it has a predecessor that is still unresponsive.
+func (c *connection) replacePredecessor() {
+	predecessor := c.predecessor
+	if c.predecessor = nil; predecessor == nil {
 		return
 	}
-	_ = stream.Close()
+	predecessor.mutex.Lock()
+	isUnresponsive := predecessor.health.isMarkedDown && !predecessor.health.hasReceived.Load() && !predecessor.isDraining
+	predecessor.mutex.Unlock()
+	if !isUnresponsive {
+		return
+	}
+	c.node.client.ReplaceConnections(c.node.id)
+	var displaced *connection
 	c.mutex.Lock()
-	isUnresponsive := c.health.isMarkedDown && !c.health.hasReceived.Load()
+	if c.failure == nil {
+		c.isDraining, displaced = false, c.node.connections[0].Swap(c)
+	}
 	c.mutex.Unlock()
-	if isUnresponsive {
-		c.node.client.ReplaceConnections(c.node.id)
-		c.node.getConnection().requestPing()
+	if displaced != nil {
+		displaced.startDraining()
 	}
 }

@@ -48,6 +48,8 @@ type GatewayConfig struct {
 	Directory tidemarkv1.DirectoryServer
 	// Dial opens an authenticated connection to another node. The client adds the simulated round trip.
 	Dial func(ctx context.Context, nodeID NodeID, address string) (net.Conn, error)
+	// OnUnresponsive, unless nil, precedes the Dial that is to replace an unresponsive connection.
+	OnUnresponsive func(NodeID)
 }
 
 // NewGateway returns the client through which a node serves gRPC and HTTP requests.

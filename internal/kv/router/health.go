@@ -164,7 +164,7 @@ func (c *connection) checkHealth(current *check) {
 	var abandoned []slot
 	switch down := c.node.outage.Load(); {
 	case excess >= downTimeout && !state.isMarkedDown || excess >= closeTimeout:
-		if !state.isMarkedDown && !c.isDraining && c.node.client.gateway != nil && !c.node.isInProcess {
+		if !state.isMarkedDown && !c.isDraining && !c.node.isInProcess {
 			go c.replaceIfReachable()
 		}
 		state.isMarkedDown = true

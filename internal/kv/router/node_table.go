@@ -84,7 +84,7 @@ func (t *nodeTable) applyTopology(topology *tidemarkv1.Topology) {
 		if byID[nodeID] == nil {
 			byID[nodeID] = &node{client: t.client, id: nodeID}
 		}
-		byID[nodeID].location.Store(&location{
+		previous := byID[nodeID].location.Swap(&location{
 			region:             region,
 			address:            record.GetAddress(),
 			isInRegion:         region == t.client.config.Region,
@@ -92,6 +92,9 @@ func (t *nodeTable) applyTopology(topology *tidemarkv1.Topology) {
 			isRemoved:          record.GetMembership() == tidemarkv1.Membership_MEMBERSHIP_REMOVED,
 			simulatedRoundTrip: roundTrips.GetDuration(t.client.config.Region, region),
 		})
+		if previous != nil && previous.address != record.GetAddress() && !byID[nodeID].isInProcess {
+			t.client.ReplaceConnections(nodeID)
+		}
 		byRegion[region] = append(byRegion[region], byID[nodeID])
 	}
 	t.byID.Store(&byID)

@@ -55,6 +55,13 @@ func (t *Transport) DialTunnelOrRelay(ctx context.Context, nodeID meta.NodeID, o
 	return result.conn, result.err
 }
 
+// ExpectRelay makes the next dial of nodeID start its relays at once. It follows the silence of a tunnel.
+func (t *Transport) ExpectRelay(nodeID meta.NodeID) {
+	if to := t.findPeer(nodeID); to != nil {
+		to.isRelayed.Store(true)
+	}
+}
+
 // probeRelays finds out whether a firewall refused a dial. The dial does not wait for that, since a stopped node must fail at once.
 func (t *Transport) probeRelays(to *peer) {
 	defer to.isProbingRelays.Store(false)

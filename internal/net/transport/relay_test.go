@@ -104,3 +104,16 @@ func TestTunnelLeavesARelayThatIsSlowerThanAnother(t *testing.T) {
 	firstRelay.SetBlockedNodes([]meta.NodeID{2}, nil)
 	testkit.WaitUntil(t, testTimeout, "the faster relay is reported", hasBetterRoute.Load)
 }
+
+func TestExpectedRelayIsDialedBesideTheDirectLink(t *testing.T) {
+	dialer, target, relay := startNode(t, 1), startNode(t, 2), startNode(t, 3)
+	relay.addPeer(target)
+	relay.addPeer(dialer)
+	sendUntilReceived(t, relay, dialer)
+	stopped := startNode(t, 2)
+	stopped.stopTransport()
+	dialer.addPeer(stopped)
+	dialer.ExpectRelay(2)
+	_, err := dialer.DialTunnelOrRelay(t.Context(), 2, func() {})
+	testkit.RequireNoError(t, err)
+}

@@ -36,6 +36,7 @@ type Node struct {
 	closingDelay atomic.Int64
 	readDelay    atomic.Int64
 	pageCount    atomic.Int64
+	dropCount    atomic.Int64
 	generation   atomic.Uint32
 	isPaused     atomic.Bool
 	interceptor  atomic.Pointer[WriteInterceptor]
@@ -120,8 +121,20 @@ func (n *Node) Start() {
 	go n.acceptConnections(p)
 }
 
+// ChangeAddress starts the node on a new port, and silently ends the connections of its former process.
+func (n *Node) ChangeAddress() {
+	former := n.process.Load()
+	_ = former.listener.Close()
+	n.DropConnections()
+	n.Start()
+	context.AfterFunc(n.process.Load().lifetime, former.kill)
+}
+
 // Kill closes the node's listener and connections.
 func (n *Node) Kill() { n.process.Load().kill() }
+
+// DropConnections silently ends the node's open connections, as a NAT does that loses its table.
+func (n *Node) DropConnections() { n.dropCount.Add(1) }
 
 // SetPaused makes the node stop reading and writing its connections, which stay open.
 func (n *Node) SetPaused(isPaused bool) { n.isPaused.Store(isPaused) }
@@ -228,7 +241,7 @@ func (n *Node) acceptConnections(p *process) {
 		}
 		context.AfterFunc(p.lifetime, func() { _ = accepted.Close() })
 		go func() {
-			conn := &pausableConn{Conn: accepted, reader: bufio.NewReader(accepted), node: n, process: p}
+			conn := &pausableConn{Conn: accepted, reader: bufio.NewReader(accepted), node: n, process: p, dropCount: n.dropCount.Load()}
 			if start, _ := conn.reader.Peek(len(dataprotocol.Preamble)); string(start) == dataprotocol.Preamble {
 				p.service.ServeConnection(conn, n.authorizeClient)
 				return
@@ -260,6 +273,8 @@ type pausableConn struct {
 	reader  *bufio.Reader
 	node    *Node
 	process *process
+	// dropCount is that of the node when it accepted the connection.
+	dropCount int64
 }
 
 func (c *pausableConn) Read(buffer []byte) (int, error) {
@@ -301,7 +316,7 @@ func (c *pausableConn) Write(data []byte) (int, error) {
 
 // waitWhilePaused returns false if the node has been killed.
 func (c *pausableConn) waitWhilePaused() bool {
-	for c.node.isPaused.Load() && c.process.lifetime.Err() == nil {
+	for (c.node.isPaused.Load() || c.dropCount != c.node.dropCount.Load()) && c.process.lifetime.Err() == nil {
 		time.Sleep(time.Millisecond)
 	}
 	return c.process.lifetime.Err() == nil

@@ -113,3 +113,18 @@ func TestProbationOfOtherNodesKeepsNoWorkOnASlowNode(t *testing.T) {
 		oracle.Require(moves.totalCount == 0 && s.findSystemLeader() == leader, "the leadership or %d leases have moved between nodes on probation", moves.totalCount)
 	})
 }
+
+// The handover waits behind the holder's other messages.
+func TestKnownIssueSaturatedLeaseholderDelaysWrites(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runScenario(t, newManyRangeParameters(3), func(s *scenario) {
+		saturated := s.holder
+		if saturated == s.findSystemLeader().machine {
+			saturated = s.follower
+		}
+		s.slowDownNetwork(saturated, slowNetwork{timePerByte: 300 * time.Microsecond}, degradationDuration)
+		violation = errors.Join(violation, s.checkWritesResume())
+	})
+	testkit.RequireKnownIssue(t, violation)
+}

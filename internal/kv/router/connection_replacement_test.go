@@ -1,0 +1,33 @@
+package router_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/kv/router"
+	"github.com/tidemark-db/tidemark/internal/testing/fakecluster"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+func TestPutSucceedsAfterItsConnectionHasSilentlyEnded(t *testing.T) {
+	t.Parallel()
+	// defaultTimeout is also the time after which a silent connection is closed.
+	const defaultTimeout = 5 * time.Second
+	for name, injectFault := range map[string]func(*fakecluster.Node){
+		"changed address": (*fakecluster.Node).ChangeAddress, "dropped connections": (*fakecluster.Node).DropConnections,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithoutHedging(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster, db *router.Client) {
+				t.Helper()
+				putKey(t, db, "a", "before")
+				injectFault(cluster.GetNode(1))
+				ctx, cancel := context.WithTimeout(t.Context(), defaultTimeout)
+				defer cancel()
+				_, err := db.Put(ctx, []byte("a"), []byte("after"), router.WriteOptions{})
+				testkit.RequireNoError(t, err)
+				expectEqual(t, "the number of versions", cluster.CountVersions("a"), 2)
+			})
+		})
+	}
+}
