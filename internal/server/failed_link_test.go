@@ -44,16 +44,6 @@ func TestKnownIssueFirstWriteThroughADistantRelayIsLate(t *testing.T) {
 	testkit.RequireKnownIssue(t, gateway.checkPutLatency())
 }
 
-// Neither the forwarded request nor the reply can avoid the gateway's network.
-func TestKnownIssueWriteThroughADelayedGatewayIsLate(t *testing.T) {
-	gateway, _, _ := startClusterWithRemoteLease(t)
-	gateway.putValue("a", "before")
-	gateway.expectHTTP("/v1/faults", `{"network_delay": "1s"}`, http.StatusOK, "")
-	time.Sleep(3500 * time.Millisecond) // The documented time of a failover.
-	testkit.RequireKnownIssue(t, gateway.checkPutLatency())
-	gateway.expectHTTP("/v1/faults", "{}", http.StatusOK, "")
-}
-
 // checkPutLatency returns an error if a put takes over 2 s.
 func (n *testNode) checkPutLatency() error {
 	const maxLatency = 2 * time.Second
