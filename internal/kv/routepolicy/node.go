@@ -27,13 +27,15 @@ const (
 	lateRatio = 20
 	// A window that reaches maxWindow is lifted.
 	maxWindow = 16 << 10
+	// A node that recovers twice within flappingInterval is taken for a slow one.
+	flappingInterval = 30 * time.Second
 	// fullCost ranks a node whose window is full after all others.
 	fullCost = time.Hour
 )
 
 // Node is a client's estimate of one node. The zero value is a healthy node. It is safe for concurrent use.
 //
-// A node that is slower than the detour to another region, or that was down, gets a window: it is the first choice only
+// A node that is slower than the detour to another region, or that is cold, gets a window: it is the first choice only
 // while it has fewer reads in flight. The window halves while reads need their hedges, and doubles while they find no queue.
 // It is at least one, so real reads keep probing the node, and their hedges hide the cost of that from their callers.
 type Node struct {
@@ -52,6 +54,8 @@ type Node struct {
 	sinceUpdate, sinceAdjustment observation
 	adjustedAt                   hlc.Instant
 	pings                        pingHistory
+	// recoveredAt is the time of the last RecordRecovery, or zero.
+	recoveredAt hlc.Instant
 }
 
 // Distance is what a node's position says about its latency.
@@ -105,7 +109,20 @@ func (n *Node) exchangeReport(observed observation, distance Distance, shared *C
 	return hedgeAge, min(hedgeAge, lateAge)
 }
 
-// RecordReturn follows an outage, after which the node's caches may be cold.
+// RecordRecovery follows a pause or a partition. It opens the window again, unless the node is cold or flapping.
+// The window is not lifted, because the latencies of the outage would then postpone hedges.
+func (n *Node) RecordRecovery(now hlc.Instant) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.IsCold(now) || n.recoveredAt != 0 && now.Sub(n.recoveredAt) < flappingInterval {
+		n.setWindowLocked(1, now)
+	} else {
+		n.setWindowLocked(maxWindow/2, now)
+	}
+	n.recoveredAt, n.sinceUpdate = now, observation{}
+}
+
+// RecordReturn makes the reads return gradually to a node whose caches may be cold.
 func (n *Node) RecordReturn(now hlc.Instant) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

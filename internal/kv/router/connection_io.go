@@ -26,6 +26,9 @@ const (
 // runConnection opens the stream and reads replies until the connection is closed.
 func (c *connection) runConnection() {
 	err := c.serveStream()
+	if c.lifetime.Err() == nil {
+		c.node.mayHaveExited.Store(true)
+	}
 	if requestErr, isRequestError := err.(*Error); isRequestError { //nolint:errorlint // Request errors are returned unwrapped.
 		c.closeWithCause(requestErr)
 	} else if c.node.client.lifetime.Err() != nil {
@@ -237,6 +240,7 @@ func (c *connection) matchReplies(reader *dataprotocol.FrameReader, replies []re
 		case frame.Kind == dataprotocol.KindProgress:
 		case frame.Kind == dataprotocol.KindGoAway:
 			c.isDraining = true
+			c.node.mayHaveExited.Store(true)
 			c.node.markDown(meta.NewError(meta.CodeUnavailable, "node %d is shutting down", c.node.id), now)
 			c.node.detachConnection(c)
 		case int(frame.CallID) >= len(c.slots) || c.slots[frame.CallID].encodedBytes == 0:

@@ -60,6 +60,8 @@ type node struct {
 	location    atomic.Pointer[location]
 	// outage is nil while the node is believed to be up. Calls avoid a node that is down, and probe it instead.
 	outage atomic.Pointer[outage]
+	// mayHaveExited is true from when the node ends or refuses a connection until it is up again.
+	mayHaveExited atomic.Bool
 	// clock is nil before the first pong.
 	clock atomic.Pointer[clockSample]
 	// roundTrip is the shortest that was measured, in nanoseconds, or zero.
@@ -138,7 +140,11 @@ func (n *node) markDown(cause *Error, since hlc.Instant) {
 
 func (n *node) markUp(now hlc.Instant) {
 	if n.outage.Load() != nil {
-		n.policy.RecordReturn(now)
+		if n.mayHaveExited.Swap(false) {
+			n.policy.RecordReturn(now)
+		} else {
+			n.policy.RecordRecovery(now)
+		}
 		n.outage.Store(nil)
 	}
 }

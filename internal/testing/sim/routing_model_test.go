@@ -187,7 +187,7 @@ func (m *routingModel) receiveReply(source *modelNode) {
 	source.meter.RecordReply(attempt.Attempt, now)
 	if source.isDown {
 		source.isDown = false
-		source.policy.RecordReturn(now)
+		source.policy.RecordRecovery(now)
 	}
 	read := attempt.read
 	if read == nil {

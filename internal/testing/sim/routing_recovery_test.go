@@ -5,18 +5,43 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/kv/routepolicy"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
-func TestKnownIssueReadsLeaveTheRegionAfterARecovery(t *testing.T) {
+func TestReadsStayInTheRegionAfterARecovery(t *testing.T) {
 	t.Parallel()
 	const recoverySecond = 3
 	m := newRoutingModel(1, 1, fastServiceTime)
 	m.scheduleEvent(time.Second, func() { m.regions[0][0].busyUntil = recoverySecond * time.Second })
 	m.runLoad(20_000, recoverySecond+1)
-	var violation error
 	if second := m.seconds[recoverySecond]; 100*second.localCount < 99*second.readCount {
-		violation = fmt.Errorf("%d of %d reads were local in the second after the recovery", second.localCount, second.readCount)
+		t.Errorf("%d of %d reads were local in the second after the recovery", second.localCount, second.readCount)
+	}
+}
+
+func TestColdOrFlappingNodeRecoversWithOneRead(t *testing.T) {
+	t.Parallel()
+	m := newRoutingModel(1, 2, fastServiceTime)
+	cold, flapping := m.regions[0][0], m.regions[0][1]
+	cold.policy.RecordCold(m.getInstant())
+	flapping.policy.RecordRecovery(m.getInstant())
+	for name, node := range map[string]*modelNode{"cold": cold, "flapping": flapping} {
+		node.policy.RecordRecovery(m.getInstant())
+		if routepolicy.HasCapacity(node.policy.GetCost(node.getDistance(), func() int { return 1 }, &m.congestion, m.getInstant().Add(time.Second))) {
+			t.Errorf("the %s node accepts a second read", name)
+		}
+	}
+}
+
+func TestKnownIssueReadsLeaveTheRegionAfterARestart(t *testing.T) {
+	t.Parallel()
+	m := newRoutingModel(1, 1, fastServiceTime)
+	m.regions[0][0].policy.RecordReturn(m.getInstant())
+	m.runLoad(20_000, 1)
+	var violation error
+	if second := m.seconds[0]; 100*second.localCount < 99*second.readCount {
+		violation = fmt.Errorf("%d of %d reads were local in the second after the restart", second.localCount, second.readCount)
 	}
 	testkit.RequireKnownIssue(t, violation)
 }
