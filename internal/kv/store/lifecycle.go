@@ -24,6 +24,7 @@ type lifecycle struct {
 	waiting   *requestQueue
 	splitter  *splitter
 	checks    *witnessChecks
+	early     *earlyWitnesses
 	retention *retainer
 }
 
@@ -103,6 +104,7 @@ func (lf *lifecycle) handleSplit(r *localReplica, previous *meta.Descriptor, rig
 		right.search.RecordLeader(holder, lf.now)
 	}
 	lf.checks.checkRightHalf(r, right)
+	lf.early.deliverEarlyReports(right)
 	right.isSplitOff = true
 	lf.scheduler.requestReconcile(right)
 	lf.views.publishToDirectory(r, r.state.GetInfo(), right.state.GetInfo())

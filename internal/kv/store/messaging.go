@@ -32,6 +32,7 @@ type dispatcher struct {
 	sources    *snapshotSource
 	replicator *replicator
 	checks     *witnessChecks
+	early      *earlyWitnesses
 	lifecycle  *lifecycle
 
 	envelopes [prefetch.GroupSize]envelope
@@ -96,10 +97,13 @@ func (dp *dispatcher) routeEnvelope(from meta.NodeID, e *envelope) {
 	case e.kind == envelopeWitnessReport:
 		if r != nil {
 			dp.checks.handleWitnessReport(r, from, e)
+		} else {
+			dp.early.handleEarlyReport(from, e)
 		}
 	case e.kind == envelopeFloorRequest || e.kind == envelopeFloor:
 		dp.leases.routeRelayedEnvelope(from, r, e)
 	case r == nil:
+		dp.early.requestEarlyReports(sender, e)
 		if !isReply {
 			dp.outboxes.sendEnvelope(from, &envelope{kind: envelopeNotFound, rangeID: e.rangeID, from: e.to, to: e.from})
 		}

@@ -51,6 +51,7 @@ type parts struct {
 	flow       flowControl
 	writer     writer
 	checks     witnessChecks
+	early      earlyWitnesses
 	retention  retainer
 
 	// Drivers: they turn messages, committed entries and time into calls of the other parts.
@@ -151,6 +152,7 @@ func (p *parts) connectProtocol(env *environment) {
 		peers: &p.peers, storage: &p.storage, log: &p.log, outboxes: &p.outboxes, roles: &p.roles,
 		handleEnvelope: p.dispatcher.handleEnvelope,
 	}
+	p.early = earlyWitnesses{environment: env, health: &p.health, storage: &p.storage, outboxes: &p.outboxes, checks: &p.checks}
 	p.retention = retainer{
 		environment: env, scheduler: &p.scheduler, peers: &p.peers, availability: &p.availability, storage: &p.storage, log: &p.log,
 		proposer: &p.proposer, waiting: &p.waiting,
@@ -161,7 +163,7 @@ func (p *parts) connectDrivers(env *environment) {
 	p.lifecycle = lifecycle{
 		environment: env, replicas: &p.replicas, scheduler: &p.scheduler, peers: &p.peers, storage: &p.storage, log: &p.log,
 		views: &p.views, outboxes: &p.outboxes, closing: &p.closing, compactor: &p.compactor, roles: &p.roles, waiting: &p.waiting,
-		splitter: &p.splitter, checks: &p.checks, retention: &p.retention,
+		splitter: &p.splitter, checks: &p.checks, early: &p.early, retention: &p.retention,
 	}
 	p.applier = applier{
 		environment: env, scheduler: &p.scheduler, pacer: &p.pacer, storage: &p.storage, log: &p.log, views: &p.views,
@@ -170,7 +172,7 @@ func (p *parts) connectDrivers(env *environment) {
 	p.dispatcher = dispatcher{
 		environment: env, replicas: &p.replicas, outboxes: &p.outboxes, outgoing: &p.outgoing, incoming: &p.incoming,
 		confirmer: &p.confirmer, roles: &p.roles, splitter: &p.splitter, elector: &p.elector, leases: &p.leases, mover: &p.mover,
-		sources: &p.sources, replicator: &p.replicator, checks: &p.checks, lifecycle: &p.lifecycle,
+		sources: &p.sources, replicator: &p.replicator, checks: &p.checks, early: &p.early, lifecycle: &p.lifecycle,
 	}
 	p.reconciler = reconciler{
 		environment: env, scheduler: &p.scheduler, health: &p.health, peers: &p.peers, availability: &p.availability,
@@ -193,7 +195,7 @@ func (p *parts) connectDrivers(env *environment) {
 	}
 	p.destination = snapshotDestination{
 		environment: env, replicas: &p.replicas, health: &p.health, storage: &p.storage, watermarks: &p.watermarks, roles: &p.roles,
-		splitter: &p.splitter, checks: &p.checks, lifecycle: &p.lifecycle, applier: &p.applier, pipeline: &p.pipeline,
+		splitter: &p.splitter, checks: &p.checks, early: &p.early, lifecycle: &p.lifecycle, applier: &p.applier, pipeline: &p.pipeline,
 		merges: &p.merges, checkpoints: &p.checkpoints, incoming: &p.incoming,
 	}
 	p.detector = failureDetector{

@@ -79,6 +79,7 @@ func (rp *replicator) recordStartEpoch(p *peer, startEpoch meta.Epoch) {
 			member, _ := r.state.Descriptor.FindNode(p.id)
 			if follower := r.findFollower(member.ID); follower != nil {
 				follower.Applied = 0
+				follower.WithheldIndex = 0
 				rp.scheduler.requestReconcile(r)
 			}
 		}

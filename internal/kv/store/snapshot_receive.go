@@ -20,6 +20,7 @@ type snapshotDestination struct {
 	roles       *roleTracker
 	splitter    *splitter
 	checks      *witnessChecks
+	early       *earlyWitnesses
 	lifecycle   *lifecycle
 	applier     *applier
 	pipeline    *pipeline
@@ -113,6 +114,7 @@ func (sd *snapshotDestination) AcceptSnapshot(from meta.NodeID, header *snapshot
 		r = sd.lifecycle.addReplica(header.To, &replica.Machine{State: sn.State})
 		r.history.Raise(header.Closed)
 		sd.checks.checkCreatedReplica(r)
+		sd.early.deliverEarlyReports(r)
 	} else if ready = sd.offerToRaft(r, sender, header); ready == nil {
 		return snapshot.VerdictRefused
 	}

@@ -1,0 +1,92 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+// earlyWitnesses asks the witnesses of a replica that the node does not have yet, from the first Raft message for it on.
+// A snapshot can create it long after a restart, when one of them has failed. A report covers all earlier
+// processes of the node, so it stays valid for as long as this one runs.
+type earlyWitnesses struct {
+	*environment
+	health   *health
+	storage  *storage
+	outboxes *outboxSet
+	checks   *witnessChecks
+
+	missing map[meta.RangeID]*missingReplica
+}
+
+// maxMissingReplicaCount bounds earlyWitnesses.missing. A forgotten report costs only another request.
+const maxMissingReplicaCount = 16 << 10
+
+// missingReplica collects the reports for a replica that the node does not have yet.
+type missingReplica struct {
+	id      meta.ReplicaID
+	reports []earlyReport
+}
+
+type earlyReport struct {
+	nodeID  meta.NodeID
+	from    meta.ReplicaID
+	message *witnessMessage
+}
+
+func (m *missingReplica) hasReport(nodeID meta.NodeID) bool {
+	return slices.ContainsFunc(m.reports, func(report earlyReport) bool { return report.nodeID == nodeID })
+}
+
+// requestEarlyReports takes an envelope for a range that has no replica on this node.
+func (ew *earlyWitnesses) requestEarlyReports(sender meta.Replica, e *envelope) {
+	if e.kind != envelopeRaft || ew.health.startEpoch <= 1 || ew.storage.local.WasDestroyed(e.rangeID, e.to) {
+		return
+	}
+	m := ew.missing[e.rangeID]
+	if m == nil || m.id < e.to {
+		if ew.missing == nil || len(ew.missing) == maxMissingReplicaCount {
+			ew.missing = map[meta.RangeID]*missingReplica{}
+		}
+		m = &missingReplica{id: e.to}
+		ew.missing[e.rangeID] = m
+	}
+	ew.requestEarlyReport(e.rangeID, m, sender)
+	ew.askReportedVoters(e.rangeID, m)
+}
+
+func (ew *earlyWitnesses) requestEarlyReport(rangeID meta.RangeID, m *missingReplica, to meta.Replica) {
+	if !to.IsLearner && to.NodeID != ew.config.NodeID && !m.hasReport(to.NodeID) {
+		request := &witnessMessage{startEpoch: ew.health.startEpoch}
+		ew.outboxes.sendEnvelope(to.NodeID, &envelope{kind: envelopeWitnessRequest, rangeID: rangeID, from: m.id, to: to.ID, witness: request})
+	}
+}
+
+func (ew *earlyWitnesses) askReportedVoters(rangeID meta.RangeID, m *missingReplica) {
+	for _, report := range m.reports {
+		if descriptor := report.message.applied; descriptor != nil {
+			for _, member := range descriptor.Replicas {
+				ew.requestEarlyReport(rangeID, m, member)
+			}
+		}
+	}
+}
+
+// handleEarlyReport is handleWitnessReport for a range that has no replica on this node.
+func (ew *earlyWitnesses) handleEarlyReport(sender meta.NodeID, e *envelope) {
+	m := ew.missing[e.rangeID]
+	if m != nil && e.to == m.id && e.witness.startEpoch == ew.health.startEpoch && !m.hasReport(sender) {
+		m.reports = append(m.reports, earlyReport{sender, e.from, e.witness})
+		ew.askReportedVoters(e.rangeID, m)
+	}
+}
+
+// deliverEarlyReports follows the creation of r, and the start of its check if it needs one.
+func (ew *earlyWitnesses) deliverEarlyReports(r *localReplica) {
+	if m := ew.missing[r.getRangeID()]; m != nil {
+		delete(ew.missing, r.getRangeID())
+		for _, report := range m.reports {
+			ew.checks.handleWitnessReport(r, report.nodeID, &envelope{from: report.from, to: m.id, witness: report.message})
+		}
+	}
+}
