@@ -12,6 +12,8 @@ A lower counter would let a delayed heartbeat of the former process end the new 
 The first version counted a dead voter as remaining, with which another tester lost every range's majority.
 It also let a delayed refusal stop a copy that had since been kept, in 9 of 26,196 seeds. The node now ignores a refusal from before that epoch, an applied heartbeat ends any refusal,
 and the leader does not refuse a delayed query of the live process.
+A third tester found that a voter which had failed a second earlier still had its epoch, and counted as remaining; 10 of 20 puts then failed for good.
+A write-off now needs a majority that has sent a heartbeat since the copy learned that it is old, which can take half a second more. `TestOldDiskIsKeptIfAnotherVoterHasJustFailed` shows that.
 
 **What the simulation still omits.** Restoring the first node at any time failed 22 of 4,000 seeds. In 18 it replaced entries that were committed, as a sole voter can.
 In the other four it was the sole system voter too, and rightly waited for good, because a learner had applied entries that it had lost. Both are the loss of a majority's disks.

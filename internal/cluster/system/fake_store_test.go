@@ -24,7 +24,16 @@ func (c *testCluster) enableRanges() {
 }
 
 func (s *testStore) GetBootCounter() meta.DiskCounter { return s.bootCounter }
-func (s *testStore) GetLoad() meta.NodeLoad           { return s.load }
+
+func (s *testStore) GetLoad() meta.NodeLoad {
+	load, node := s.load, s.process.node
+	for _, info := range node.cluster.ranges {
+		if _, isReplica := info.Descriptor.FindNode(node.id); isReplica {
+			load.ReplicaCount++
+		}
+	}
+	return load
+}
 
 func (s *testStore) HandleDirectoryEntry(info meta.RangeInfo) { s.entries = append(s.entries, info) }
 

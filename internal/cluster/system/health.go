@@ -58,7 +58,11 @@ func (l *leader) assessHealth(unreachableNodes []meta.NodeID) (health Health) {
 	health.liveNodes = liveNodes
 	health.HealthCounts = l.state.counts.CountUnhealthy(min(placement.ReplicationFactor, nodeCount), liveNodes)
 	health.IsGroupUnderReplicated = len(health.LackingSystemVoters) > 0 || nodeCount >= minVoterCount && !l.voters.toleratesVoterLoss()
-	if health.IsGroupUnderReplicated {
+	// No replica reports a fault of a range that is unlisted, or that no node holds.
+	lacksReplica := func(node *nodeState) bool {
+		return node.report.load.ReplicaCount < l.state.counts.GetVoterCount(node.id)
+	}
+	if health.IsGroupUnderReplicated || !l.state.counts.IsContiguous() || slices.ContainsFunc(l.state.nodes, lacksReplica) {
 		health.UnderReplicatedCount = max(health.UnderReplicatedCount, 1)
 	}
 	return health

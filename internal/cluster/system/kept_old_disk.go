@@ -3,32 +3,51 @@ package system
 import (
 	"slices"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/cluster/liveness"
 )
 
 // A group cannot replace a voter without a majority. So an old disk without which the live voters are no majority keeps its ID,
 // and catches up as a recent copy does. Its safety rests on the witnesses, as that of every restart does.
 
-// chooseOldDiskCommand takes the disk counter of the copy.
+// oldDiskQuery is the first query of a process that knows its disk to be old.
+type oldDiskQuery struct {
+	incarnation liveness.Incarnation
+	receivedAt  hlc.Instant
+}
+
+func (s *session) recordOldDiskQuery(query *receivedHeartbeat) {
+	if incarnation := query.command.heartbeat.Incarnation; s.oldDiskQuery.incarnation != incarnation {
+		s.oldDiskQuery = oldDiskQuery{incarnation: incarnation, receivedAt: query.receivedAt}
+	}
+}
+
+// chooseOldDiskCommand returns nil while the choice depends on a live node that has sent no heartbeat since the oldDiskQuery.
+// An epoch outlasts its process by the TTL.
 func (l *leader) chooseOldDiskCommand(node *nodeState, bootCounter meta.DiskCounter) command {
+	switch {
+	case l.state.counts.HasVoterSet(node.id, func(voters []meta.NodeID) bool { return len(voters) == 1 }):
+		// No witness can return the writes that a sole voter has lost.
+	case l.isOldDiskNeeded(node, 0):
+		return keepOldDiskCommand{nodeID: node.id, lastCounter: node.liveness.Counter, bootCounter: bootCounter}
+	case l.isOldDiskNeeded(node, l.getSession(node.id).oldDiskQuery.receivedAt):
+		return nil
+	}
+	return writeOffCommand{nodeID: node.id, lastCounter: node.liveness.Counter}
+}
+
+// isOldDiskNeeded reports whether some group has no majority of other voters that are live, with a heartbeat from renewedSince on.
+func (l *leader) isOldDiskNeeded(node *nodeState, renewedSince hlc.Instant) bool {
 	losesMajority := func(voters []meta.NodeID) bool {
 		remaining := slices.DeleteFunc(slices.Clone(voters), func(nodeID meta.NodeID) bool {
 			other := l.state.getNode(nodeID)
-			return other == nil || other == node || !other.liveness.IsLive || other.isRevoked()
+			return other == nil || other == node || !other.liveness.IsLive || other.isRevoked() || l.getSession(nodeID).renewedAt < renewedSince
 		})
 		return 2*len(remaining) <= len(voters)
 	}
-	var systemVoters []meta.NodeID
-	for _, id := range l.voters.current {
-		systemVoters = append(systemVoters, id.getNodeID())
-	}
-	isNeeded := node.isVoter() && losesMajority(systemVoters) || l.state.counts.HasVoterSet(node.id, losesMajority)
-	// No witness can return the writes that a sole voter has lost.
-	if isNeeded && !l.state.counts.HasVoterSet(node.id, func(voters []meta.NodeID) bool { return len(voters) == 1 }) {
-		return keepOldDiskCommand{nodeID: node.id, lastCounter: node.liveness.Counter, bootCounter: bootCounter}
-	}
-	return writeOffCommand{nodeID: node.id, lastCounter: node.liveness.Counter}
+	return node.isVoter() && losesMajority(listMemberNodes(l.voters.current)) || l.state.counts.HasVoterSet(node.id, losesMajority)
 }
 
 // keepOldDiskCommand lowers a node's disk counter to that of a copy, unless a later heartbeat than lastCounter has applied.

@@ -76,3 +76,16 @@ func TestDelayedQueryOfAKeptOldDiskIsNotRefused(t *testing.T) {
 	c.runFor(5 * time.Second)
 	requireErrorIs(t, node.exitError, nil)
 }
+
+// The third voter's epoch outlasts that of the restored node.
+func TestOldDiskIsKeptIfAnotherVoterHasJustFailed(t *testing.T) {
+	c := startTestCluster(t, 4, 10, nil)
+	restored, failed := c.listNonMembers()[0], c.nodes[2]
+	backup := restored.copyDisk()
+	c.runFor(3 * time.Second)
+	restored.killProcess()
+	c.runFor(2 * time.Second)
+	failed.killProcess()
+	restored.restartOn(backup)
+	c.waitUntil("the old disk is live", 15*time.Second, restored.process.agent.IsLive)
+}

@@ -49,6 +49,7 @@ type session struct {
 	endingEpoch meta.Epoch
 	// isChangePending is true while a command that ends the epoch, or marks or removes the node, is in flight.
 	isChangePending bool
+	oldDiskQuery    oldDiskQuery
 	// hints and isStoreEmpty come from the last heartbeat.
 	hints        placementHints
 	isStoreEmpty bool

@@ -32,6 +32,9 @@ func (l *leader) handleDiskQuery(node *nodeState, query *receivedHeartbeat, isDi
 			return !l.state.getNode(id.getNodeID()).isRevoked() && l.isResponsive(id, query.receivedAt)
 		})
 	}
+	if isDiskOld {
+		l.getSession(node.id).recordOldDiskQuery(query)
+	}
 	switch {
 	case !isDiskOld && isAcceptable:
 		outcome = outcomeDiskAccepted
@@ -44,8 +47,8 @@ func (l *leader) handleDiskQuery(node *nodeState, query *receivedHeartbeat, isDi
 		l.recordFatalError(fmt.Errorf("%w: it ends at disk counter %d, and %d was synced", ErrLogEndLost, query.command.heartbeat.BootCounter, record.Counter))
 	case !node.getRecord().IsWrittenOff():
 		// Each choice must see the previous write-off.
-		if !slices.ContainsFunc(l.sessions, func(s *session) bool { return s.isChangePending }) {
-			l.changeNode(node, l.chooseOldDiskCommand(node, query.command.heartbeat.BootCounter))
+		if c := l.chooseOldDiskCommand(node, query.command.heartbeat.BootCounter); c != nil && !slices.ContainsFunc(l.sessions, func(s *session) bool { return s.isChangePending }) {
+			l.changeNode(node, c)
 		}
 	case len(l.voters.listAll()) == 1 || hasQuorumWithout():
 		outcome = outcomeWrittenOff

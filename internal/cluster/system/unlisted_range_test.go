@@ -1,0 +1,25 @@
+package system
+
+import (
+	"testing"
+	"time"
+)
+
+func TestRangesThatTheDirectoryOrTheNodesLackAreUnderReplicated(t *testing.T) {
+	c := startTestCluster(t, 3, 1, nil)
+	left, right := c.splitFirstRange()
+	requireCount := func(replicaCount, expected int) {
+		t.Helper()
+		for _, node := range c.nodes {
+			node.process.store.load.ReplicaCount = replicaCount
+		}
+		c.runFor(2 * time.Second)
+		requireEqual(t, "the under-replicated count", c.getSummary().UnderReplicatedCount, expected)
+	}
+	requireCount(1, 0)
+	c.nodes[0].runOnStore(func(agent *Agent) { agent.PublishRange(left) })
+	requireCount(1, 1)
+	c.nodes[0].runOnStore(func(agent *Agent) { agent.PublishRange(right) })
+	requireCount(1, 1)
+	requireCount(2, 0)
+}
