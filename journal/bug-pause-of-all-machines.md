@@ -9,7 +9,7 @@ The time follows the wall clocks only after a minute, because a wrong time serve
 
 ## The fix
 
-Clock reports carry the unfiltered wall clock. While most are over 500 ms ahead of the cluster time, the leader's answers name a possible pause: where it began, and its length.
+Clock reports carry the unfiltered wall clock. While most are over 500 ms ahead of the cluster time or of their filters, and then until half agree with that time, the leader's answers name a possible pause: where it began, and its length.
 The leader also names one as soon as its own clock jumps, until later reports outvote it. A node whose own wall clock agrees with the cluster time is told of none.
 `staleness` is not served below the start of the pause, and `max_staleness` counts its length.
 
@@ -26,12 +26,12 @@ If only the system leader's clock steps, its own such reads wait for up to one m
 ## What remains
 
 A pause that stops the wall clocks too [cannot be detected](bug-resumed-clock.md#what-cannot-be-detected).
-By the code, neither is one after which they are still behind the cluster time. That looks like a partial correction of slow clocks, and no step would end the refusals.
+If they are still behind the cluster time after the pause, no step follows, and only that leader knows of it. By the code, a staleness that reaches back across both the pause and a change of the leader then misses it.
 By the code, a report that a node sent after the leader's pause began, but before its own, also delays the detection by one heartbeat.
 
 ## Tests
 
-`TestPauseOfAllMachinesHidesNoWrite` and `TestNoReadWithAStalenessIgnoresASuspectedPause`, with mutations. `TestStepOfTheSystemLeadersClockIsNoPauseOfAllMachines`
+`TestPauseOfAllMachinesHidesNoWrite` and `TestNoReadWithAStalenessIgnoresASuspectedPause`, with mutations. `TestPauseOfAllMachinesWithSlowClocksHidesNoWrite` has slow clocks. `TestStepOfTheSystemLeadersClockIsNoPauseOfAllMachines`
 and `TestReturnOfAllClocksEndsTheSuspicionOfAPause` bound the cost.
 
 Three real processes were also stopped for 20 s, with their monotonic clocks rewound. At 05ed0db, 507 of 738 reads with a staleness of 10 s then missed the last write. With the fix, none did in three runs.

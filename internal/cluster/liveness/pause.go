@@ -8,46 +8,53 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
-// When all machines are suspended at once, the cluster time stands still, and afterwards most wall clocks are ahead of it.
+// When all machines are suspended at once, the cluster time stands still, and afterwards most wall clocks have gained on it.
 // A wrong time server has the same effect, so the time follows only after the delay of the WallFilter. Until then, the answers carry an hlc.Pause.
 
 type pauseDetector struct {
 	pause hlc.Pause
+	// isConfirmed is true if most reports have shown pause.
+	isConfirmed bool
 	// ownLead is the leader's wall clock minus the cluster time, at the last check.
 	ownLead time.Duration
-	// jumpedAt is the cluster time at which ownLead last jumped above hlc.MaxSampleError. It is zero while ownLead is below that.
-	jumpedAt hlc.Timestamp
+	// ownJump is the last jump of ownLead that did not end at the cluster time.
+	ownJump hlc.Pause
 }
 
 // checkOwnWall suspects a pause as soon as the leader's wall clock jumps, because it answers heartbeats before a majority has reported.
 func (k *Timekeeper) checkOwnWall(present hlc.Timestamp) {
 	lead, _ := k.clock.MeasureWallOffset()
-	if lead <= hlc.MaxSampleError {
-		k.pauses.jumpedAt = 0
-	} else if lead-k.pauses.ownLead > hlc.MaxSampleError {
-		k.pauses.jumpedAt, k.pauses.pause = present, hlc.Pause{Floor: present, Duration: lead}
+	if jump := lead - k.pauses.ownLead; jump > hlc.MaxSampleError && lead.Abs() > hlc.MaxSampleError {
+		k.pauses.ownJump = hlc.Pause{Floor: present, Duration: max(lead, jump)}
+		k.pauses.pause = hlc.Pause{Floor: present, Duration: max(lead, jump+k.pauses.pause.Duration)}
 	}
 	k.pauses.ownLead = lead
 }
 
-// updatePause keeps a pause while most reports are ahead. For a report from before the jump of the leader's wall clock, that clock counts.
+// updatePause confirms a pause if most wall clocks are ahead of the cluster time or of their filters, and keeps it until half of them agree with that time.
+// For a report from before the jump of the leader's wall clock, that jump counts.
 func (k *Timekeeper) updatePause(now hlc.Instant) {
 	present := k.clock.GetReading(now).Time
 	k.checkOwnWall(present)
-	aheadCount, maxLead := 0, time.Duration(0)
+	aheadCount, outdatedCount, wrongCount, maxGain := 0, 0, 0, time.Duration(0)
 	for _, report := range k.reports {
 		lead := report.getWallLead(present, now)
-		if report.ClusterTime != 0 && min(report.ClusterTime, present.Add(report.receivedAt.Sub(now))) <= k.pauses.jumpedAt {
-			lead = k.pauses.ownLead
+		if lead.Abs() > hlc.MaxSampleError {
+			wrongCount++
 		}
-		if lead > hlc.MaxSampleError {
-			aheadCount, maxLead = aheadCount+1, max(maxLead, lead)
+		gain := max(lead, report.RawWall.Sub(report.Wall))
+		if report.ClusterTime != 0 && min(report.ClusterTime, present.Add(report.receivedAt.Sub(now))) <= k.pauses.ownJump.Floor {
+			outdatedCount, maxGain = outdatedCount+1, max(maxGain, k.pauses.ownJump.Duration)
+		} else if gain > hlc.MaxSampleError {
+			aheadCount, maxGain = aheadCount+1, max(maxGain, gain)
 		}
 	}
-	if 2*aheadCount > len(k.reports) {
-		k.pauses.pause = hlc.Pause{Floor: cmp.Or(k.pauses.pause.Floor, present), Duration: maxLead}
-	} else if len(k.reports) > 0 {
-		k.pauses.pause = hlc.Pause{}
+	switch reportCount := len(k.reports); {
+	case 2*(aheadCount+outdatedCount) > reportCount:
+		k.pauses.pause = hlc.Pause{Floor: cmp.Or(k.pauses.pause.Floor, present), Duration: max(maxGain, k.pauses.pause.Duration)}
+		k.pauses.isConfirmed = k.pauses.isConfirmed || 2*aheadCount > reportCount
+	case reportCount > 0 && (!k.pauses.isConfirmed || 2*wrongCount <= reportCount):
+		k.pauses.pause, k.pauses.isConfirmed = hlc.Pause{}, false
 	}
 }
 

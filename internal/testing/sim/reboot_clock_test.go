@@ -36,6 +36,15 @@ func (s *scenario) requireNoHiddenWrite(staleness time.Duration) {
 	}
 }
 
+// requireBoundAboveLastWrite is requireNoHiddenWrite for a max_staleness, on nodes that are live.
+func (s *scenario) requireBoundAboveLastWrite(maxStaleness time.Duration) {
+	for _, p := range s.listProcesses() {
+		reading, written := p.readClock(), s.model.GetVersionTimestamp(0)
+		bound := max(reading.Time.Add(-maxStaleness), reading.Era.GetStalenessFloor())
+		oracle.Require(bound >= written, "%v would bound a max_staleness of %v at %v below an older write", p.machine, maxStaleness, written.Sub(bound))
+	}
+}
+
 func TestRebootWithAllClocksSetBackHidesNoWrite(t *testing.T) {
 	t.Parallel()
 	const downtime = time.Minute
@@ -44,6 +53,7 @@ func TestRebootWithAllClocksSetBackHidesNoWrite(t *testing.T) {
 		s.stepAllClocks(-time.Hour)
 		s.restartAll(downtime)
 		s.requireNoHiddenWrite(downtime)
+		s.requireBoundAboveLastWrite(downtime)
 		s.runFor(downtime)
 		oracle.Require(s.holder.process.canMeasureStaleness(downtime), "%v refuses a staleness that has elapsed since the reboot", s.holder)
 	})
@@ -64,7 +74,8 @@ func TestRebootOfAMajorityWithHalfOfTheClocksSlowHidesNoWrite(t *testing.T) {
 				}
 			}
 			s.runFor(downtime + time.Millisecond)
-			if s.requireNoHiddenWrite(downtime); lag > downtime {
+			s.requireNoHiddenWrite(downtime)
+			if s.requireBoundAboveLastWrite(downtime); lag > downtime {
 				s.requireClusterOffset(0)
 			}
 		})
