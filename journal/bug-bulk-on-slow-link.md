@@ -33,9 +33,9 @@ Three nodes, and a `tbf` link with a queue of 100 ms; one run each unless there 
 
 | Case | Before | After | On the link |
 |---|---|---|---|
-| 36 MB at 4 Mbit/s, after empty ranges | Failed | 80 s | 40 MB |
+| 36 MB at 4 Mbit/s, after empty ranges | Failed | 79 and 86 s | 40 and 43 MB |
 | 72 MB, falling from 200 to 4 Mbit/s | Failed | 105 s | 83 MB |
-| 18 MB at 2 Mbit/s | Failed | 79 s | 20 MB |
+| 18 MB at 2 Mbit/s | Failed | 79 and 107 s | 20 and 26 MB |
 | 12 MB at 1 Mbit/s, after empty ranges | Not run | 132 and 188 s | 16 and 23 MB |
 | 12 MB at 2 Mbit/s, with `--max-staleness` | Failed | 52 s | 13 MB |
 | Six gets of 1 MiB at 100 Mbit/s | 11 to 14 MB | | 6.7 MB |
@@ -44,3 +44,9 @@ Cost: a client that has never had a fast large reply assumes a link of 1 MiB/s. 
 
 Tests: `TestLargeReadIsNotHedgedWhileItsReplyArrives`, `TestProgressTimeoutLetsASlowPageFinish`, `TestProgressTimeoutBoundsOnlyTheTimeWithoutInput` and `TestTimeoutsLowerTheConcurrencyOfAnExport`.
 `TestLargeReadLeavesANodeThatIsSlowerThanTheLink` and `TestLargeReadIsHedgedOnceItsReplyStops` cover the hedges that must remain.
+
+## A batch that exceeds its timeout
+
+An independent tester (a model) suspected that `import` cannot finish below 1 Mbit/s. It did at 500 kbit/s, and failed after 70 s at 200: no attempt of 1 MiB fitted into 10 s.
+After a timeout, a request now takes only 32 KiB of its batch, and each prompt success doubles that. 4 MB took 273 s at 200 kbit/s, and 81 instead of 100 s at 500, in one run each.
+One row must still fit into 10 s. Cost: five smaller requests after any timeout. Test: `TestImportDividesBatchesThatExceedTheirTimeout`.

@@ -63,8 +63,8 @@ func (b *batch) writeRows(ctx context.Context, writer BatchWriter, options Impor
 // of another writer. It sets no MaxTimestamp, since a rejection for that would be recorded too, and end every later attempt.
 func (b *batch) insertRows(ctx context.Context, writer BatchWriter, limit *concurrencyLimit) error {
 	writeOptions := client.WriteOptions{IfTimestamp: new(client.Timestamp), RequestID: rand.Text()}
-	return limit.repeatRequest(ctx, func() error {
-		_, err := b.attemptWrites(ctx, writer, writeOptions)
+	return b.repeatUntilWritten(ctx, limit, func() error {
+		_, err := b.attemptWrites(ctx, writer, writeOptions, &limit.requestSize)
 		return err
 	})
 }
@@ -73,14 +73,14 @@ func (b *batch) insertRows(ctx context.Context, writer BatchWriter, limit *concu
 // the next one commits above it. So a delayed attempt can never overwrite a write that follows the import.
 func (b *batch) overwriteRows(ctx context.Context, writer BatchWriter, limit *concurrencyLimit) error {
 	writeOptions := client.WriteOptions{SkipRequestID: true}
-	return limit.repeatRequest(ctx, func() error {
+	return b.repeatUntilWritten(ctx, limit, func() error {
 		if writeOptions.MinTimestamp != 0 {
 			if err := retry.SleepFor(ctx, writeOptions.MinTimestamp.Sub(writer.ReadClock())); err != nil {
 				return err
 			}
 		}
 		writeOptions.MaxTimestamp = writer.ReadClock().Add(attemptTimeout)
-		isAmbiguous, err := b.attemptWrites(ctx, writer, writeOptions)
+		isAmbiguous, err := b.attemptWrites(ctx, writer, writeOptions, &limit.requestSize)
 		if isAmbiguous {
 			writeOptions.MinTimestamp = writeOptions.MaxTimestamp + 1
 		}
@@ -88,10 +88,23 @@ func (b *batch) overwriteRows(ctx context.Context, writer BatchWriter, limit *co
 	})
 }
 
-// attemptWrites writes b.rows once, and leaves in it the rows that failed.
-func (b *batch) attemptWrites(ctx context.Context, writer BatchWriter, options client.WriteOptions) (isAmbiguous bool, err error) {
-	writes := make([]client.Write, len(b.rows))
-	for i, row := range b.rows {
+// repeatUntilWritten calls attempt until b.rows is empty, and releases the caller's token.
+func (b *batch) repeatUntilWritten(ctx context.Context, limit *concurrencyLimit, attempt func() error) error {
+	for {
+		if err := limit.repeatRequest(ctx, attempt); err != nil || len(b.rows) == 0 {
+			return err
+		}
+		if err := limit.acquireToken(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// attemptWrites writes as many of b.rows as size permits once, and removes those that have succeeded.
+func (b *batch) attemptWrites(ctx context.Context, writer BatchWriter, options client.WriteOptions, size *requestSize) (isAmbiguous bool, err error) {
+	defer func(startTime time.Time) { size.recordAttempt(time.Since(startTime), err) }(time.Now())
+	writes := make([]client.Write, size.countRows(b.rows))
+	for i, row := range b.rows[:len(writes)] {
 		writes[i] = client.Write{Key: row.Key, Value: row.Value, WriteOptions: options}
 	}
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
@@ -116,6 +129,6 @@ func (b *batch) attemptWrites(ctx context.Context, writer BatchWriter, options c
 			}
 		}
 	}
-	b.rows = failedRows
+	b.rows = slices.Concat(failedRows, b.rows[len(writes):])
 	return isAmbiguous, err
 }

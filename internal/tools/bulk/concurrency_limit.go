@@ -23,6 +23,8 @@ type concurrencyLimit struct {
 	// hasTimedOut is true once a request has failed for all of retry.Timeout.
 	hasTimedOut     atomic.Bool
 	lastSuccessTime atomic.Pointer[time.Time]
+	// requestSize applies to an import.
+	requestSize requestSize
 }
 
 func newConcurrencyLimit(maxLimit int) *concurrencyLimit {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -138,12 +139,14 @@ func writeExport(ctx context.Context, output io.Writer, partsByPartition [][]sca
 
 func chooseTimestamp(ctx context.Context, database *client.Client, options ExportOptions) (client.Timestamp, error) {
 	// A strong scan asks every leaseholder for a timestamp, which can take longer than one request may.
-	ctx, cancel := context.WithTimeout(ctx, retry.Timeout)
-	defer cancel()
+	ctx = router.WithTimeout(ctx, retry.Timeout)
 	if options.Timestamp != 0 {
 		// The read refuses a timestamp that is in the future, or has been collected.
-		_, err := database.ScanPage(ctx, client.ScanRequest{Prefix: options.Prefix, Limit: 1}, client.ReadOptions{Timestamp: options.Timestamp})
-		return options.Timestamp, err
+		canRetry := func(err error) bool { return isTransient(err) && !errors.Is(err, client.ErrTimestampRefused) }
+		return options.Timestamp, retry.RepeatAttempt(ctx, canRetry, func() error {
+			_, err := database.ScanPage(ctx, client.ScanRequest{Prefix: options.Prefix, Limit: 1}, client.ReadOptions{Timestamp: options.Timestamp})
+			return err
+		})
 	}
 	var page client.ReadResult
 	err := retry.RepeatAttempt(ctx, isTransient, func() (err error) {

@@ -151,3 +151,42 @@ func TestRetriesContinueWhileOtherRequestsSucceed(t *testing.T) {
 		}))
 	})
 }
+
+// narrowLink takes rowTransferTime for each row. An attempt that times out writes none.
+type narrowLink struct {
+	fakeLink
+	writtenCount atomic.Int64
+}
+
+const rowTransferTime = 40 * time.Millisecond
+
+func (l *narrowLink) WriteBatch(_ context.Context, writes []client.Write) ([]client.WriteResult, error) {
+	l.mutex.Lock()
+	duration := max(time.Until(l.busyUntil), 0) + time.Duration(len(writes))*rowTransferTime
+	l.busyUntil = time.Now().Add(duration)
+	l.mutex.Unlock()
+	if time.Sleep(min(duration, attemptTimeout)); duration > attemptTimeout {
+		return nil, client.ErrUnavailable
+	}
+	l.writtenCount.Add(int64(len(writes)))
+	return make([]client.WriteResult, len(writes)), nil
+}
+
+func TestImportDividesBatchesThatExceedTheirTimeout(t *testing.T) {
+	const rowCount = 5 * maxBatchRows
+	input := []byte("key,value\n")
+	for index := range rowCount {
+		input = fmt.Appendf(input, "%06d,%01000d\n", index, index)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		plan, err := PlanImport(t.Context(), openText(t, string(input)), PlanOptions{})
+		testkit.RequireNoError(t, err)
+		defer plan.Close()
+		link, startTime := &narrowLink{}, time.Now()
+		result, err := Import(t.Context(), link, openText(t, string(input)), plan, ImportOptions{})
+		testkit.RequireNoError(t, err)
+		if duration := time.Since(startTime); result.WrittenCount != rowCount || link.writtenCount.Load() != rowCount || duration > rowCount*rowTransferTime*3/2 {
+			t.Errorf("%d of %d rows were written in %s, and %d were reported", link.writtenCount.Load(), rowCount, duration, result.WrittenCount)
+		}
+	})
+}
