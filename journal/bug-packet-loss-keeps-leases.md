@@ -11,3 +11,11 @@ A stream that delivers 128 KiB meanwhile is busy, not stalled, so a bulk load de
 
 **Still open.** The handover uses the stalled connections, so writes were late in three of five seeds instead of five (`TestKnownIssuePacketLossDelaysWrites`).
 On six nodes with the same total load, too few links stalled at once for a verdict, and up to 65 of 1,101 writes were late.
+
+Two further changes were simulated, in 20 runs on three and six nodes, and not kept. Without them, 16 runs had late writes.
+
+| Change | Runs with late writes |
+|---|---|
+| A suspect peer whose stream has stalled for 600 ms counts as failed | 12 |
+| A stream's delay decays by a quarter per interval, instead of ending with the stall | 14, and every run had a verdict. By calculation, so would a single stall of 400 ms |
+| Both | 10 |

@@ -12,8 +12,9 @@ import (
 // Every node's liveness waits for the leader, so a degraded one hands over (journal/bug-slow-system-leader.md).
 
 // isDegraded reports the verdict in the last heartbeat of the member's node.
+// A probation alone is not worth a handover, which delays the end of a failed node's epoch by up to a TTL.
 func (l *leader) isDegraded(id memberID) bool {
-	return l.getSession(id.getNodeID()).hints.degradation != nil
+	return l.getSession(id.getNodeID()).hints.degradation.IsOngoing()
 }
 
 // getHealthRank is highest for a healthy member, and higher for one on probation than for one that is still slow.

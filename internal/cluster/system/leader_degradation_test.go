@@ -34,3 +34,11 @@ func TestLeadershipStaysAmongEquallyDegradedVoters(t *testing.T) {
 		}
 	}
 }
+
+// A new leader gives every node a full TTL.
+func TestLeaderOnProbationDoesNotDelayTheEndOfAnEpoch(t *testing.T) {
+	c := startTestCluster(t, 9, 10, nil)
+	store := c.getLeaderNode().process.store
+	c.scheduleEvent(c.now.Add(time.Second), func() { store.degradation = &peerhealth.Degradation{HasEnded: true} })
+	c.requirePromptEpochEnd(c.listNonMembers()[0])
+}
