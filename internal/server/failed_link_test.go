@@ -54,3 +54,24 @@ func (n *testNode) checkPutLatency() error {
 	}
 	return nil
 }
+
+// Each attempt takes longer than the silence after which a healthy node counts as down.
+func TestLoneWriteSucceedsThroughADelayedGateway(t *testing.T) {
+	gateway, _, _ := startClusterWithRemoteLease(t)
+	gateway.putValue("a", "before")
+	gateway.expectHTTP("/v1/faults", `{"network_delay": "1s"}`, http.StatusOK, "")
+	gateway.expectHTTP("/v1/put", `{"key": "a", "value": "during", "timeout": "15s"}`, http.StatusOK, `"timestamp"`)
+	gateway.expectHTTP("/v1/faults", "{}", http.StatusOK, "")
+}
+
+// Neither the forwarded request nor the reply can avoid the gateway's network.
+func TestKnownIssueWriteThroughADelayedGatewayIsLate(t *testing.T) {
+	const failoverDuration = 3500 * time.Millisecond
+	gateway, _, _ := startClusterWithRemoteLease(t)
+	gateway.putValue("a", "before")
+	gateway.expectHTTP("/v1/faults", `{"network_delay": "1s"}`, http.StatusOK, "")
+	time.Sleep(failoverDuration)
+	violation := gateway.checkPutLatency()
+	gateway.expectHTTP("/v1/faults", "{}", http.StatusOK, "")
+	testkit.RequireKnownIssue(t, violation)
+}

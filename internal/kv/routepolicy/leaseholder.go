@@ -19,3 +19,13 @@ func (n *Node) IsDegraded(roundTrip time.Duration, now hlc.Instant) bool {
 func (n *Node) CanFinishWrite(timeout time.Duration) bool {
 	return timeout >= 2*time.Duration(n.latency.Load())
 }
+
+// GetSustainedDelay returns the delay that both of the node's last pings had, so a single pause does not count.
+// Silence for that long is no failure: each attempt of a lone call would otherwise be abandoned before its reply.
+func (n *Node) GetSustainedDelay(now hlc.Instant) time.Duration {
+	pings := n.getPings()
+	if now.Sub(pings.takenAt) >= sampleLifetime {
+		return 0
+	}
+	return min(pings.delays[0], pings.delays[1], 2*maxOwnDelay)
+}

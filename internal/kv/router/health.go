@@ -224,7 +224,7 @@ func (c *connection) measureIdleDurationLocked(current *check) time.Duration {
 	current.hasReceived = current.hasReceived || hasReceived
 	isPingOverdue := isUnresponsive && state.isPingInFlight && current.now.Sub(state.ping.SentAt) >= pingInterval+roundTrip
 	current.hasOverduePing = current.hasOverduePing || isPingOverdue && !state.isMarkedDown
-	return state.idleDuration - 2*roundTrip - congestion.GetTimeoutExtension()
+	return state.idleDuration - 2*roundTrip - max(congestion.GetTimeoutExtension(), c.node.policy.GetSustainedDelay(current.now))
 }
 
 // hedgeLateReadsLocked times the follower reads in flight, and returns hedges for the caller to dispatch.

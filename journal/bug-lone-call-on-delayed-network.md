@@ -1,0 +1,13 @@
+# A lone call through a delayed gateway never succeeded
+
+**Found by** writing a test for a gateway with a degraded network. With 1 s of delay on its node, 9 of 10 consecutive puts timed out, although each needs only 2.2 s.
+
+**Cause.** Without other calls, the connection was silent until the reply. After 500 ms the node counted as down, and the attempt was abandoned. Its late reply marked the node as up, and the next attempt ended likewise.
+
+**Fix.** The delay that both of a node's last two pings had extends that timeout, by up to 2.5 s and for 3 s. All 10 puts now succeed. At 2 s of delay, the first two still fail.
+
+**Cost.** The failure of a node that was already slow is noticed later, by its delay.
+
+**Tests:** `TestLoneWriteSucceedsThroughADelayedGateway`, `TestOnlyARecentRepeatedPingDelayIsSustained`.
+
+**Still open.** Such calls stay slow after the node's leases have left, because the request and the reply cross its network (`TestKnownIssueWriteThroughADelayedGatewayIsLate`).
