@@ -97,6 +97,7 @@ func (fc *flowControl) takeThrottled() *localReplica {
 //
 // A slow follower thus costs no write at a load that the others can serve. Under overload it would never catch up, and
 // writes are being refused anyway. One that has just failed counts too, so that after a pause it needs no snapshots.
+// One that needs a snapshot applies no entry, so it would hold each until it expires, and thereby sustain the overload.
 func (fc *flowControl) isReplicated(e inflightEntry) bool {
 	leader := e.replica.leader
 	if leader == nil {
@@ -107,6 +108,7 @@ func (fc *flowControl) isReplicated(e inflightEntry) bool {
 	}
 	return !fc.admission.IsLimiting(fc.now) || !slices.ContainsFunc(leader.followers, func(follower raftdriver.Follower) bool {
 		p := fc.peers.getPeer(follower.NodeID)
-		return follower.Applied < e.index && !follower.IsLearner && !p.Status.IsDegraded && (p.IsLive() || p.HasFailedRecently(fc.now))
+		followsLog := follower.Applied >= max(e.replica.group.Log.GetCompactedIndex(), 1)
+		return followsLog && follower.Applied < e.index && !follower.IsLearner && !p.Status.IsDegraded && (p.IsLive() || p.HasFailedRecently(fc.now))
 	})
 }

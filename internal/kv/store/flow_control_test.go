@@ -14,8 +14,9 @@ import (
 func fillWindow(s *Store, rangeID meta.RangeID) *leadership {
 	r := s.replicas.GetReplica(rangeID)
 	r.leader = &leadership{followers: raftdriver.Followers(nil).Update(r.state.Descriptor, r.group.GetID())}
-	r.leader.followers[0].Applied = r.group.GetLastIndex()
-	s.flow.recordInflightEntry(r, s.config.MinWindowBytes)
+	index := r.group.GetLastIndex() + 1
+	r.leader.followers[0].Applied, r.leader.followers[1].Applied = index, index-1
+	s.flow.window.AddEntry(inflightEntry{replica: r, index: index}, s.config.MinWindowBytes, s.now)
 	return r.leader
 }
 
@@ -23,18 +24,23 @@ func TestWindowWaitsForASlowFollowerOnlyUnderOverload(t *testing.T) {
 	for _, test := range []struct {
 		name                    string
 		isOverloaded, isLearner bool
+		needsSnapshot           bool
 		failedFor               time.Duration
 		isExpectedFull          bool
 	}{
 		{name: "no overload"},
 		{name: "overload", isOverloaded: true, isExpectedFull: true},
 		{name: "learner", isOverloaded: true, isLearner: true},
+		{name: "missing replica", isOverloaded: true, needsSnapshot: true},
 		{name: "recent failure", isOverloaded: true, failedFor: time.Second, isExpectedFull: true},
 		{name: "lasting failure", isOverloaded: true, failedFor: peerhealth.FailureGracePeriod},
 	} {
 		s := openFollowerStore(t)
 		s.now = s.now.Add(time.Hour)
-		fillWindow(s, 1).followers[1].IsLearner = test.isLearner
+		follower := &fillWindow(s, 1).followers[1]
+		if follower.IsLearner = test.isLearner; test.needsSnapshot {
+			follower.Applied = 0
+		}
 		slow := s.peers.getPeer(3)
 		if slow.SetState(peerhealth.StateLive, s.now); test.failedFor > 0 {
 			slow.SetState(peerhealth.StateFailed, s.now.Add(-test.failedFor))

@@ -28,4 +28,6 @@ var overloadMutations = []Mutation{
 		newEdit("kv/router/write_throttle.go", "; shedding.isShedding(now)", "; true")),
 	newMutation("Overload: a very slow node queues writes until their timeout", inPackage("kv/flowcontrol", "TestSlowNodeRefusesWritesBeforeTheyWouldTimeOut"),
 		newEdit("kv/flowcontrol/admission.go", "minSlowLimitBytes = 256 << 10", "minSlowLimitBytes = 2 << 20")),
+	newMutation("Overload: a follower that needs a snapshot sustains it", inPackage("kv/store", "TestWindowWaitsForASlowFollowerOnlyUnderOverload"),
+		newEdit("kv/store/flow_control.go", ">= max(e.replica.group.Log.GetCompactedIndex(), 1)", ">= 0")),
 }
