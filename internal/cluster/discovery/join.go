@@ -23,6 +23,8 @@ const (
 	maxJoinInterval = time.Second
 	// maxHeldJoinDuration leaves most of callTimeout for the join itself.
 	maxHeldJoinDuration = 5 * time.Second
+	// firstJoinTimeout passes over a contact that is cut off from the system group, for which it would search for 10 s.
+	firstJoinTimeout = 2 * time.Second
 	// waitingLogInterval is the period at which a node says why it has not joined.
 	waitingLogInterval = 30 * time.Second
 )
@@ -99,8 +101,13 @@ func (s *Service) listContacts() []string {
 func (s *Service) requestJoinFromContacts(ctx context.Context, isCompatible map[string]bool) (system.JoinResult, error) {
 	request := &tidemarkv1.JoinRequest{Candidate: encodeCandidate(s.config.Self), ClusterId: s.config.ClusterID, ProtocolVersion: transport.ProtocolVersion}
 	var failures []error
-	for _, address := range s.listContacts() {
+	contacts := s.listContacts()
+	for index, address := range contacts {
+		timeout := callTimeout
 		if !isCompatible[address] {
+			if index < len(contacts)-1 {
+				timeout = firstJoinTimeout
+			}
 			probed, err := callAddress(ctx, s, address, tidemarkv1.ClusterClient.Probe, &tidemarkv1.ProbeRequest{})
 			if err != nil {
 				failures = append(failures, err)
@@ -112,7 +119,9 @@ func (s *Service) requestJoinFromContacts(ctx context.Context, isCompatible map[
 			}
 			isCompatible[address] = true
 		}
-		response, err := callAddress(ctx, s, address, tidemarkv1.ClusterClient.Join, request)
+		callContext, cancel := context.WithTimeout(ctx, timeout)
+		response, err := callAddress(callContext, s, address, tidemarkv1.ClusterClient.Join, request)
+		cancel()
 		if err == nil {
 			s.setGeneration(meta.ClusterGeneration(response.GetGeneration()))
 			return decodeJoinResponse(response)

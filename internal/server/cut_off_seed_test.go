@@ -1,0 +1,25 @@
+package server
+
+import (
+	"net/http"
+	"testing"
+	"time"
+)
+
+func TestNodeJoinsWithoutWaitingForACutOffSeed(t *testing.T) {
+	// The seed searches for the system group for this long.
+	const forwardTimeout = 10 * time.Second
+	nodes := startCluster(t, 3)
+	nodes[2].expectHTTP("/v1/faults", `{"blocked_nodes": [1, 2, 3]}`, http.StatusOK, "")
+	nodes[2].waitForHTTP("/metrics", "", "tidemark_live 0\n")
+	nodes[0].waitForHTTP("/metrics", "", "tidemark_live 1\n")
+	added := newTestNode(t, func(c *Config) {
+		c.JoinAddresses = []string{nodes[2].config.ListenAddress, nodes[0].config.ListenAddress}
+	})
+	start := time.Now()
+	added.startNode()
+	added.waitForHTTP("/metrics", "", "tidemark_live ")
+	if elapsed := time.Since(start); elapsed >= forwardTimeout {
+		t.Errorf("the node has joined after %s, expected less than %s", elapsed, forwardTimeout)
+	}
+}
