@@ -12,7 +12,7 @@ A client that does not slow down must still get prompt errors. So the queue ends
 
 Two options were not built. A node that stops reading a connection also stops its reads and pings. Retries with a backoff send each write many times, and starve a few.
 
-**Result.** No refusal in `ascending-load`, at a load average of 80 to 150 on 32 cores.
+**Result.** `ascending-local` had no refusal in three runs on a busy machine. `ascending-load` had [a third cause](bug-lagging-follower-sustains-overload.md).
 
 **Cost.** The first refusals of an overload reach the caller after up to half of its timeout, instead of at once. A refused write crosses the network again.
 A client that keeps being refused, because it ignores the errors, stays without the queue.

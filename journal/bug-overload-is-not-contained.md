@@ -1,13 +1,23 @@
-# Overload is not contained (open)
+# Overload is not contained (partly open)
 
 The fault suite, the benchmarks and the audit found several cases. These have their own files: [floods](bug-flood-refuses-other-clients.md), [bulk writers](bug-bulk-writers-refused.md),
-[refused reads](bug-overloaded-reads-time-out.md), [very slow nodes](bug-slow-node-queues-until-timeout.md) and [stalled clients](bug-stalled-clients-refuse-others.md).
+[refused reads](bug-overloaded-reads-time-out.md), [very slow nodes](bug-slow-node-queues-until-timeout.md), [lagging followers](bug-lagging-follower-sustains-overload.md),
+[the longest failover](bug-cut-off-seed-delays-join.md) and [stalled clients](bug-stalled-clients-refuse-others.md).
+
+## Recovery from stalled disks (open)
+
+It [had taken over 30 s](memory-under-faults.md#what-remains), and is now reproduced: three nodes with one thread each on a busy machine, 40,000 ranges, 6,000 writes a second, and all disks stalled for 15 s.
+The last write failed about 30 s after the stall. With 20,000 ranges and two threads, it was within 15 s.
+
+**Cause.** A heartbeat needs a sync, so the system leader ends every epoch, although no node could take over. Each range then needs a new lease. A CPU profile showed mostly Raft's work and its garbage, and no dominant function.
+
+**Not tried.** The leader could end no epoch while no node at all sends heartbeats. Restarts and witness waits also have such periods, and there was no time to show that none of them needs an epoch to end.
+
+**Test.** `TestKnownIssueStallOfAllDisksEndsEveryLease`. It shows the cause, since the simulation does not model CPU time.
 
 ## Not reproduced
 
 | Case | Attempt |
 |---|---|
-| [A failover takes 4 to 14 s](fault-tests.md#results) | The simulation, with 3 and 6 nodes, round trips of 146 ms and five seeds each. After a crash, isolation or disk stall of the system leader, and a crash or stall of a leaseholder, every range took a write and a strong read within 3.75 s. After a restart beside a dead node, it did so within 3 s. The long figures are maxima of hundreds of overlapping faults on real processes |
-| [Recovery from stalled disks takes over 30 s](memory-under-faults.md#what-remains) | In the same setups, with 12 ranges, it took at most 1.5 s after all disks had stalled for 10 s. The run that showed it had 83,000 ranges and lacked CPU time, which the simulation does not model |
-| [Writes are refused after the bulk load of `dense`](background-pacing.md#what-is-left) | Not run: it needs 32 idle cores. The limit that refused them is unknown, so there is nothing to script |
-| [A slow follower sustains an overload](overload.md#options) | Not run. It needs a follower with a low rate but no degradation; the simulation's stores take no time per write |
+| [Other failovers take 4 to 11 s](fault-tests.md#results) | The simulation, with 3 and 6 nodes, round trips of 146 ms and five seeds each. After a crash, isolation or disk stall of the system leader, and a crash or stall of a leaseholder, every range took a write and a strong read within 3.75 s. The long figures are maxima of hundreds of overlapping faults on real processes |
+| [Writes are refused after the bulk load of `dense`](background-pacing.md#what-is-left) | Three nodes of 1 GiB loaded 3 M keys and then took 6,000 writes a second for a minute. Three of 512 MiB loaded 1 M and then took 12,000. Neither had a refusal, now that the client waits out short ones. The full size needs 32 idle cores |

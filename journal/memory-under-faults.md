@@ -20,6 +20,17 @@ Three nodes with simulated round trips and 20,000 reads a second, on an 8-core v
 | 4,096 | 0.85 M of 4 KiB, more than the cache holds | 20,000 | 9,000 | One node stalls, receives nothing, and stalls again; the real disk goes low | 3,961 |
 | 8,192 | 13 M | 83,000 | 40,000 | One disk is full, then all; one node stalls, and is cut off | 7,452 |
 
+A later attempt used three small nodes on a busy 32-core machine, and took a heap profile at each new peak. One run each; none came near the documented limit.
+
+| `--memory`, MiB | Load | Faults | Peak, MiB |
+|---|---|---|---|
+| 512 | 3,000 ranges, 15,000 writes/s | The shared disk is low, then full; one node's is full, then stalled; it returns to a low disk; all disks stall | 456 |
+| 512 | 100 ranges, 12,000 writes/s of 1 KiB | One node stalls, and takes its snapshots over a link of 2 MB/s, then on a disk of 4 MiB/s | 492 |
+| 512 | 20,000 ranges, 12,000 writes/s | One disk is full; all disks stall | 485 |
+| 256 | 90 HTTP clients, in 12 bursts | They read no replies of 0.5 to 8 MiB or of escaped text, or never finish a header of 30,000 fields | 260 |
+
+The read cache borrows from the heap only on larger nodes, so that was not exercised.
+
 ## The backlog's allocations
 
 In the last run, both other nodes grew by 1.3 GB within 5 s when the stalled one returned. The heap profiles were from before the burst, so they do not show its source.
