@@ -14,6 +14,7 @@ It also let a delayed refusal stop a copy that had since been kept, in 9 of 26,1
 and the leader does not refuse a delayed query of the live process.
 A third tester found that a voter which had failed a second earlier still had its epoch, and counted as remaining; 10 of 20 puts then failed for good.
 A write-off now needs a majority that has sent a heartbeat since the copy learned that it is old, which can take half a second more. `TestOldDiskIsKeptIfAnotherVoterHasJustFailed` shows that.
+In 2 of 31,000 seeds, a sole voter had promoted the second node and crashed before it told the directory. So a copy is also kept while any range is listed with one voter; see `TestOldDiskIsKeptWhileARangeMayHavePromotedItUnlisted`.
 
 **What the simulation still omits.** Restoring the first node at any time failed 22 of 4,000 seeds. In 18 it replaced entries that were committed, as a sole voter can.
 In the other four it was the sole system voter too, and rightly waited for good, because a learner had applied entries that it had lost. Both are the loss of a majority's disks.

@@ -47,7 +47,9 @@ func (l *leader) isOldDiskNeeded(node *nodeState, renewedSince hlc.Instant) bool
 		})
 		return 2*len(remaining) <= len(voters)
 	}
-	return node.isVoter() && losesMajority(listMemberNodes(l.voters.current)) || l.state.counts.HasVoterSet(node.id, losesMajority)
+	// A sole voter may have promoted the node, and restarted before it told the directory.
+	return l.state.counts.GetRedundancyCounts().SoleVoterCount > 0 ||
+		node.isVoter() && losesMajority(listMemberNodes(l.voters.current)) || l.state.counts.HasVoterSet(node.id, losesMajority)
 }
 
 // keepOldDiskCommand lowers a node's disk counter to that of a copy, unless a later heartbeat than lastCounter has applied.

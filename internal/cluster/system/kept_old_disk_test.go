@@ -89,3 +89,12 @@ func TestOldDiskIsKeptIfAnotherVoterHasJustFailed(t *testing.T) {
 	restored.restartOn(backup)
 	c.waitUntil("the old disk is live", 15*time.Second, restored.process.agent.IsLive)
 }
+
+func TestOldDiskIsKeptWhileARangeMayHavePromotedItUnlisted(t *testing.T) {
+	c := startSoleVoterOfTwoNodes(t)
+	second := c.nodes[1]
+	backup := second.copyDisk()
+	c.runFor(2 * time.Second)
+	second.restartOn(backup)
+	c.waitUntil("the old disk is live", 15*time.Second, second.process.agent.IsLive)
+}

@@ -69,7 +69,11 @@ func (s *simulation) recoverFromLoss(lossPercent int) bool {
 		return false
 	}
 	s.removeFaults()
-	d.recoverCluster()
+	if d.recoverCluster(); d.generation == 0 {
+		// No known node was lost. But the next leader may commit the join of a lost machine, which can be named only then.
+		s.waitUntil(progressTimeout, func() bool { return s.findSystemLeader() != nil })
+		d.recoverCluster()
+	}
 	s.requireProgress()
 	for _, m := range s.machines {
 		if m.isRetired && !slices.Contains(formerlyRetired, m) {
