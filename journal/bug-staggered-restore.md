@@ -8,24 +8,27 @@
 | A range waited for good for the end of an epoch | That node's records were later than the log, so it ignored updates. Or its lease named an epoch that the log had not reached | Fixed |
 | `status` counted no fault meanwhile | No replica reports a range that is unlisted, or that no node holds | Fixed: it counts at least one as under-replicated. `TestRangesThatTheDirectoryOrTheNodesLackAreUnderReplicated` |
 | Keys were unavailable | The latest copy's directory had splits that no replica had | Open |
-| Rows that were older than all copies were deleted | The latest copy had one half of a split, and had handed on the other. Its snapshot replaced the unsplit replicas | Open |
+| Rows that were older than all copies were deleted | The latest copy had one half of a split, and had handed on the other. Its snapshot replaced the unsplit replicas | Fixed: the rows stay, and are unavailable until `recover` |
 | At new addresses, all but the latest copy exited with status 7 | Their current disks [may still exist](bug-sole-voter-copies.md). They keep their data | Intended |
 
 **Fix.** A restarted member that leads without having followed another skips a million range IDs and 20,000 versions of the node records, if some node is no voter.
 It cannot wait for evidence, because the later node may start after the IDs have been handed out. A request to end a later epoch than a node's now ends its current one, and is repeated until it is reached, at about 10 s per epoch.
 
-**Cost.** One more command. Range IDs jump after a restart of all nodes.
+A restarted replica also learns from its witnesses if one has applied an entry that no quorum still has. It then takes a snapshot that shortens it only once other nodes have reported ranges with all the remaining keys.
+With `recover` run afterwards, the tester's case has 1,000 of 1,000 rows in 3 of 3 runs, where one run without this had 930.
+
+**Cost.** One more command, and a question to all nodes for such a snapshot. Range IDs jump after a restart of all nodes.
 
 **What remains.** No fix can keep every row. If all replicas of a range move between the copies, from nodes that are copied late to nodes that were copied early, no copy has it.
-In the two open cases some copy does have the rows. All three disks of a range have gone back there, which the guarantees count as their loss. No fix was built; these were rejected on paper:
+A later copy can also tell older ones of their removal, although their successors' copies lack the range.
+The unavailable ranges have had all three disks go back, which the guarantees count as their loss; they do not repair themselves. For the deleted rows, these were rejected on paper:
 
 | Option | Why not |
 |---|---|
 | Refuse a snapshot that shortens an old replica until the other half offers one | A half that has since moved away never does, so two old disks beside current ones would no longer catch up |
 | Refuse it until the directory lists the other half | The directory can be as late as the snapshot |
-| Refuse it until a listed voter confirms that it holds the other half | This would work, as a new exchange by key. The ranges would still need `recover` |
 
 `recover` takes each key from its latest copy, and rebuilds the directory. No range runs while a system voter stays down, so the manual has the operator use that.
 It kept 1,000 of 1,000 rows in the tester's case. Run after the nodes had served, it made 400 of 400 readable again with 4, 5 and 7 nodes. One run each.
 
-**Tests.** `restart_gap_test.go` in `internal/cluster/system`, with two mutations, and `TestKnownIssueStaggeredRestoreKeepsSplitsThatNoReplicaHas`.
+**Tests.** `restart_gap_test.go` in `internal/cluster/system`, `TestOldDisksDropSplitOffRowsOnlyIfAnotherNodeHasThem`, three mutations, and `TestKnownIssueStaggeredRestoreKeepsSplitsThatNoReplicaHas`.

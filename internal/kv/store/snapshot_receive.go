@@ -45,7 +45,7 @@ func (sd *snapshotDestination) ReviewOffer(header *snapshot.Offer) (after hlc.Ti
 	} else {
 		after, isNeeded = r.getIncrementStart(&header.State), sd.admitLearner(header)
 	}
-	return after, isNeeded && (after != 0 || sd.admitReplacement(header))
+	return after, isNeeded && (after != 0 || sd.admitReplacement(header) && sd.admitShorterSpan(header))
 }
 
 // admitReplacement reports whether a whole snapshot may replace the replica's data. It must not while the replica may serve

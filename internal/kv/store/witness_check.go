@@ -54,6 +54,9 @@ type witnessCheck struct {
 	isWaitReported bool
 	// hasDirectoryEntry is true once the directory has answered a lookup of the range.
 	hasDirectoryEntry bool
+	// highestApplied is the last entry that a witness has applied, and splitOffSpans are those that other nodes hold; see split_off_rows.go.
+	highestApplied witness.Position
+	splitOffSpans  []meta.Span
 	// hasPassed is true once no witness is awaited. Until then the replica takes no part in Raft.
 	hasPassed bool
 	startedAt hlc.Instant

@@ -18,6 +18,8 @@ type witnessMessage struct {
 	// applied is the witness's applied descriptor, or nil unless it is newer than generation.
 	applied *meta.Descriptor
 	logged  []*meta.Descriptor
+	// isAboutSplitOffRanges marks a request with the requester's descriptor as applied, and its answer with the ranges in that span as logged.
+	isAboutSplitOffRanges bool
 }
 
 func (m *witnessMessage) appendTo(buffer []byte) []byte {
@@ -25,7 +27,7 @@ func (m *witnessMessage) appendTo(buffer []byte) []byte {
 	if buffer = wire.AppendBool(buffer, m.applied != nil); m.applied != nil {
 		buffer = m.applied.AppendTo(buffer)
 	}
-	buffer = wire.AppendInt(buffer, len(m.logged))
+	buffer = wire.AppendInt(wire.AppendBool(buffer, m.isAboutSplitOffRanges), len(m.logged))
 	for _, descriptor := range m.logged {
 		buffer = descriptor.AppendTo(buffer)
 	}
@@ -37,6 +39,7 @@ func decodeWitnessMessage(decoder *wire.Decoder) *witnessMessage {
 	if decoder.ReadBool() {
 		m.applied = meta.DecodeDescriptor(decoder)
 	}
+	m.isAboutSplitOffRanges = decoder.ReadBool()
 	for range decoder.ReadCount() {
 		m.logged = append(m.logged, meta.DecodeDescriptor(decoder))
 	}
@@ -63,6 +66,9 @@ func (wc *witnessChecks) commitReportedChange(r *localReplica, e *envelope) {
 func (wc *witnessChecks) answerWitnessRequest(requester meta.Replica, r *localReplica, e *envelope) {
 	answer := &witnessMessage{startEpoch: e.witness.startEpoch}
 	switch {
+	case e.witness.isAboutSplitOffRanges && e.witness.applied != nil:
+		wc.reportSplitOffRanges(requester, e)
+		return
 	case r == nil && wc.storage.local.WasDestroyed(e.rangeID, e.to):
 		return // Its log is gone. The requester must learn which replicas have succeeded it.
 	case r == nil:
@@ -84,6 +90,13 @@ func (wc *witnessChecks) answerWitnessRequest(requester meta.Replica, r *localRe
 func (wc *witnessChecks) handleWitnessReport(r *localReplica, sender meta.NodeID, e *envelope) {
 	if r.check == nil || e.to != r.group.GetID() || e.witness.startEpoch != wc.health.startEpoch {
 		return
+	}
+	if e.witness.isAboutSplitOffRanges {
+		r.check.addSplitOffRanges(e.witness.logged)
+		return
+	}
+	if applied := e.witness.report.Applied; r.check.highestApplied.IsBefore(applied) {
+		r.check.highestApplied = applied
 	}
 	wc.addCheckedDescriptors(r, e.witness.applied, e.witness.logged)
 	r.check.AddReport(sender, e.witness.report, &r.group)

@@ -81,6 +81,8 @@ var oldDiskMutations = []Mutation{
 		newEdit("cluster/system/member.go", "m.proposeRestartGap()", "")),
 	newMutation("Old disks of all voters never end the epoch of a later copy's lease", inPackage("cluster/system", "TestEpochOfALeaseOnALaterCopyEnds"),
 		newEdit("cluster/system/leader.go", "l.limitRequestedEpochs(r.epochEnds)", "")),
+	newMutation("Old disks drop the last copies of a right half", inPackage("testing/sim", "TestOldDisksDropSplitOffRowsOnlyIfAnotherNodeHasThem"),
+		newEdit("kv/store/snapshot_receive.go", " && sd.admitShorterSpan(header)", "")),
 	newMutation("An old disk at another address votes in the system group", inPackage("cluster/system", "TestOldCopiesAtOtherAddressesElectNoLeader"),
 		newEdit("cluster/system/member.go", "m.isOutdatedCopy(from, message.address, message.bootCounter)", "false")),
 	newMutation("A checkpoint drops the exclusions, so that a restart looks like an old disk", restartWithOneOut,
