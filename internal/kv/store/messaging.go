@@ -190,6 +190,10 @@ func (dp *dispatcher) handleRaftMessage(r *localReplica, sender meta.Replica, e 
 			follower.ResendCommit()
 			r.group.AcknowledgeApplied(sender.ID, e.applied)
 		}
+		// A target that answers in this term has dropped the first request, and this node may not apply the transfer for long.
+		if r.leader != nil && r.leader.handover.isEagerFor(sender) {
+			dp.outboxes.requestCampaign(r)
+		}
 	default:
 	}
 	dp.roles.stepMessage(r, &e.message)

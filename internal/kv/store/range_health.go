@@ -83,6 +83,8 @@ func (dg *diagnostics) findLeaderFault(r *localReplica, isLagging bool) meta.Ran
 	switch {
 	case isEstablished && !r.state.Descriptor.HasQuorum(canAppend):
 		return meta.FaultMajorityBehind
+	case isLagging && r.announced == nil:
+		return meta.FaultNoLeaseholder // The followers report the same, and another fault would be added to theirs.
 	case isEstablished && !isWritable:
 		return meta.FaultUnusableLease
 	case !isRedundant && (r.waiting != nil || isEstablished && r.state.Descriptor.CountVoters() == 1):

@@ -51,6 +51,7 @@ func (rc *reconciler) reconcileLeader(r *localReplica) {
 		rc.leases.continueHandover(r)
 	case r.state.AppliedTerm != leader.term || leader.controlIndex > r.state.AppliedIndex:
 		rc.awaitCommit(r)
+		rc.leases.shedLeadership(r)
 	case !isServing:
 		rc.leases.acquireLease(r)
 	case !r.state.Lease.IsSettled():

@@ -140,8 +140,12 @@ func (ls *leaseManager) reclaimLease(r *localReplica) {
 // requestCampaign asks the target of the handover to campaign if it has the whole log.
 // Raft would first wait a round trip for its acknowledgement.
 func (ob *outboxSet) requestCampaign(r *localReplica) {
+	ob.sendCampaignRequest(r, r.leader.handover.target)
+}
+
+func (ob *outboxSet) sendCampaignRequest(r *localReplica, target meta.Replica) {
 	request := raftpb.Message{Type: raftpb.MsgTimeoutNow, Term: uint64(r.leader.term), Index: uint64(r.group.GetLastIndex())}
-	ob.sendToReplica(r, r.leader.handover.target, &envelope{kind: envelopeRaft, message: request})
+	ob.sendToReplica(r, target, &envelope{kind: envelopeRaft, message: request})
 }
 
 // isEagerFor reports whether the request to campaign should follow an append to a replica. h may be nil.
@@ -165,6 +169,16 @@ func (ls *leaseManager) shedLease(r *localReplica) {
 		ls.scheduler.wakeAfter(r, retransmitTimeout)
 	} else if ls.admitTransfer(r) {
 		ls.startTransfer(r, successor.Replica, nil)
+	}
+}
+
+// shedLeadership lets another replica take over from an impaired leader that has applied no entry of its term, and so can propose no lease.
+func (ls *leaseManager) shedLeadership(r *localReplica) {
+	if !ls.health.judge.IsImpaired() || r.state.AppliedTerm == r.leader.term {
+		return
+	}
+	if successor := ls.peers.chooseSuccessor(r, ls.peers.isFitOrOnProbation); successor != nil {
+		ls.outboxes.sendCampaignRequest(r, successor.Replica)
 	}
 }
 
