@@ -7,11 +7,12 @@
 **Fix.** The leader records the end of the last correction: a step, a start ahead of the time that the boot clocks have carried forward, or a slew while most wall clocks are behind by more than the clock bound.
 Its answers carry that timestamp, and each node saves it and reports it to the next leader. An exact read at an earlier RFC 3339 time is refused, and a bound is raised to it.
 A record that each node keeps by itself would miss new nodes, and would refuse reads after a brief fault of one clock.
+An independent tester (a model) found that a restart soon after a sleep of all machines was no step, because the boot clock includes the sleep. A node now renews its anchor within a second of learning of the pause. A restart before that still goes unrecorded.
 
 **Cost.** A step after a sleep of all machines also ends such reads of the time before it, which was right. The field is in version 4 of the data directory and of both protocols. Corrections before the upgrade are not known.
 
 **What cannot be detected.** Clocks that are all an hour slow give a node the same inputs as correct clocks an hour earlier. If they are corrected during a reboot of all nodes, they give the inputs of a downtime that is an hour longer.
 In both other executions, the read must be served, because history lasts for the retention period and a downtime expires nothing.
 
-**Tests.** `TestReadAtATimeOfDayBeforeACorrectionIsRefused` and `TestEveryNodeLearnsOfACorrectionOfTheClusterTime`, with mutations, and `TestWrongClocksThatDoNotMoveTheClusterTimeAreNoCorrection`.
+**Tests.** `TestReadAtATimeOfDayBeforeACorrectionIsRefused` and `TestEveryNodeLearnsOfACorrectionOfTheClusterTime`, with mutations, `TestSuspectedPauseRenewsTheTimeAnchor` and `TestWrongClocksThatDoNotMoveTheClusterTimeAreNoCorrection`.
 `TestKnownIssueCorrectionDuringARebootPassesForADowntime` is expected to fail.

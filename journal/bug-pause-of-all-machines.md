@@ -26,7 +26,8 @@ If only the system leader's clock steps, its own such reads wait for up to one m
 ## What remains
 
 A pause that stops the wall clocks too [cannot be detected](bug-resumed-clock.md#what-cannot-be-detected).
-If they are still behind the cluster time after the pause, no step follows, and only that leader knows of it. By the code, a staleness that reaches back across both the pause and a change of the leader then misses it.
+My first version missed a pause after which they are still behind the cluster time, as an independent tester (a model) showed. No step follows such a pause, so each leader inherits it.
+It is not saved: by the code, a leader that has restarted and has had no answer since forgets it, and a staleness that reaches back that far then misses it.
 By the code, a report that a node sent after the leader's pause began, but before its own, also delays the detection by one heartbeat.
 
 ## Tests

@@ -1,16 +1,21 @@
 package server
 
 import (
+	"context"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/storage/datadir"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 	"github.com/tidemark-db/tidemark/internal/tools/bulk"
 	"github.com/tidemark-db/tidemark/internal/tools/rpcclient"
@@ -151,4 +156,40 @@ func waitForTimeAnchors(t *testing.T, nodes ...*testNode) {
 			return err == nil
 		})
 	}
+}
+
+func TestSuspectedPauseDoesNotAgeALaterSnapshot(t *testing.T) {
+	t.Parallel()
+	n := startNodes(t, 1, func(config *Config) { config.HasFaultInjection = true })[0]
+	testkit.RequireNoError(t, n.requestInit(1))
+	waitUntilReady(n)
+	n.waitForHTTP("/v1/faults", `{"clock_offset":"1h"}`, "clock_offset")
+	n.waitForHTTP("/v1/get?key=a&staleness=5m&timeout=200ms", "", "pause of all nodes")
+	n.waitForExport(10*time.Minute, "<nil>")
+}
+
+// The boot clock runs through a sleep. With the former anchor, the next start would not count as a step of the cluster time.
+func TestSuspectedPauseRenewsTheTimeAnchor(t *testing.T) {
+	t.Parallel()
+	directory, err := datadir.Open(t.TempDir(), "east")
+	testkit.RequireNoError(t, err)
+	defer func() { testkit.RequireNoError(t, directory.Close()) }()
+	testkit.RequireNoError(t, os.MkdirAll(filepath.Dir(directory.GetLogPath()), 0o700))
+	p := &process{config: Config{Logger: slog.New(slog.DiscardHandler)}, time: hlc.NewSystemSource(), directory: directory}
+	clock := hlc.NewClusterClock(p.time, time.Second, 0)
+	clock.SetTime(p.time.ReadWall(), clock.ReadMonotonic())
+	ctx, cancel := context.WithCancel(t.Context())
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer cancel()
+	tasks.Go(func() { p.maintainTimeAnchor(ctx, clock) })
+	var saved datadir.TimeAnchor
+	isRenewed := func() bool {
+		previous := saved
+		saved, _ = directory.ReadTimeAnchor()
+		return saved != previous
+	}
+	testkit.WaitUntil(t, testTimeout, "the first anchor", isRenewed)
+	clock.Confirm(hlc.Sample{Reading: hlc.Reading{Pause: hlc.Pause{Floor: hlc.ReadTime(clock), Duration: time.Minute}}, SentAt: hlc.Never / 2})
+	testkit.WaitUntil(t, testTimeout, "the second anchor", isRenewed)
 }

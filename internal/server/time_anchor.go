@@ -74,17 +74,19 @@ func (p *process) restoreClock(clock *hlc.ClusterClock) {
 // maintainTimeAnchor saves an anchor once clock is synchronized, and again whenever it has stepped or drifted from that.
 func (p *process) maintainTimeAnchor(ctx context.Context, clock hlc.ClusterSource) {
 	var anchor datadir.TimeAnchor
-	var savedOrigin hlc.Timestamp
+	var savedOrigin, savedPauseFloor hlc.Timestamp
 	for interval := minStartupSampleInterval; retry.SleepFor(ctx, interval) == nil; {
 		now := clock.ReadMonotonic()
 		reading := clock.GetReading(now)
 		origin := reading.Time.Add(-now.Sub(0))
-		if reading.Era == 0 || origin.Sub(savedOrigin).Abs() < maxTimeAnchorError && reading.Era == anchor.Era && reading.TimeOfDayFloor == anchor.TimeOfDayFloor {
+		// In a sleep of all machines, the boot clock gains on the cluster time, but origin stays.
+		isUnchanged := reading.Era == anchor.Era && reading.TimeOfDayFloor == anchor.TimeOfDayFloor && reading.Pause.Floor == savedPauseFloor
+		if reading.Era == 0 || isUnchanged && origin.Sub(savedOrigin).Abs() < maxTimeAnchorError {
 			continue
 		}
 		p.time.ClearWallFloor()
 		anchor = p.readMachineClocks()
-		anchor.TimeOfDayFloor = reading.TimeOfDayFloor
+		anchor.TimeOfDayFloor, savedPauseFloor = reading.TimeOfDayFloor, reading.Pause.Floor
 		anchor.ClusterTime, anchor.Era, savedOrigin, interval = reading.Time, reading.Era, origin, timeAnchorCheckInterval
 		if err := p.directory.WriteTimeAnchor(anchor); err != nil {
 			p.config.Logger.Warn("cannot persist the time anchor", "error", err)

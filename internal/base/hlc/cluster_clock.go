@@ -147,7 +147,7 @@ func (c *ClusterClock) getEstimate(now Instant, minUptime time.Duration) Reading
 	return reading
 }
 
-// ReadAgeClock returns the cluster time plus any time for which it may have stood still, or zero if the length of that is unknown.
+// ReadAgeClock returns the cluster time plus any time for which this copy may have stood still, or zero if the length of that is unknown.
 // Unlike a reading, it relies on a plausible wall clock from the start of the process.
 func (c *ClusterClock) ReadAgeClock() Timestamp {
 	now := c.ReadMonotonic()
@@ -159,7 +159,7 @@ func (c *ClusterClock) ReadAgeClock() Timestamp {
 	if reading.MayLag || reading.Quality == QualityUnknown {
 		return 0
 	}
-	return reading.Time.Add(reading.Pause.Duration)
+	return reading.Time
 }
 
 // GetOneWayDelay returns half of the shortest round trip of a sample, or zero before the first.

@@ -38,8 +38,12 @@ func (s *Service) GetTopology(context.Context, *tidemarkv1.GetTopologyRequest) (
 		topology.ExcessClockOffset = durationpb.New(offset)
 	}
 	clock := s.config.Node.Clock
-	topology.TimeOfDayFloor = int64(clock.GetReading(clock.ReadMonotonic()).TimeOfDayFloor)
 	topology.AgeClock, topology.AgeFloor = int64(clock.ReadAgeClock()), int64(clock.GetLastEra().GetStalenessFloor())
+	reading := clock.GetReading(clock.ReadMonotonic())
+	topology.TimeOfDayFloor = int64(reading.TimeOfDayFloor)
+	if pause := reading.Pause; pause.Floor != 0 {
+		topology.PauseFloor, topology.PauseDuration = int64(pause.Floor), durationpb.New(pause.Duration)
+	}
 	isLive := s.config.Node.IsLive()
 	for _, record := range s.config.Node.GetView().Nodes {
 		// Without a majority, the system group cannot record that a node has restarted at another address.

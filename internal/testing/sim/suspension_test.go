@@ -178,5 +178,8 @@ func TestPauseOfAllMachinesWithSlowClocksHidesNoWrite(t *testing.T) {
 			s.requireNoHiddenWrite(20 * time.Second)
 		}
 		oracle.Require(s.holder.process.canMeasureStaleness(10*time.Second), "%v refuses a staleness that has elapsed since the pause", s.holder)
+		s.findSystemLeader().machine.restartAfter(5 * time.Second)
+		s.runFor(10 * time.Second)
+		s.requireNoHiddenWrite(40 * time.Second)
 	})
 }

@@ -483,7 +483,10 @@ type Topology struct {
 	// Zero if the node knows that clock can be behind, but not by how much.
 	AgeClock int64 `protobuf:"varint,9,opt,name=age_clock,json=ageClock,proto3" json:"age_clock,omitempty"`
 	// The age of a timestamp below this one is unknown, because no clock has measured a later downtime of all nodes.
-	AgeFloor      int64 `protobuf:"varint,10,opt,name=age_floor,json=ageFloor,proto3" json:"age_floor,omitempty"`
+	AgeFloor int64 `protobuf:"varint,10,opt,name=age_floor,json=ageFloor,proto3" json:"age_floor,omitempty"`
+	// A timestamp below pause_floor may be older by pause_duration, because all nodes may have been paused there.
+	PauseFloor    int64                `protobuf:"varint,11,opt,name=pause_floor,json=pauseFloor,proto3" json:"pause_floor,omitempty"`
+	PauseDuration *durationpb.Duration `protobuf:"bytes,12,opt,name=pause_duration,json=pauseDuration,proto3" json:"pause_duration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -588,6 +591,20 @@ func (x *Topology) GetAgeFloor() int64 {
 	return 0
 }
 
+func (x *Topology) GetPauseFloor() int64 {
+	if x != nil {
+		return x.PauseFloor
+	}
+	return 0
+}
+
+func (x *Topology) GetPauseDuration() *durationpb.Duration {
+	if x != nil {
+		return x.PauseDuration
+	}
+	return nil
+}
+
 var File_tidemark_v1_types_proto protoreflect.FileDescriptor
 
 const file_tidemark_v1_types_proto_rawDesc = "" +
@@ -627,7 +644,7 @@ const file_tidemark_v1_types_proto_rawDesc = "" +
 	"\tRoundTrip\x12!\n" +
 	"\ffirst_region\x18\x01 \x01(\tR\vfirstRegion\x12#\n" +
 	"\rsecond_region\x18\x02 \x01(\tR\fsecondRegion\x125\n" +
-	"\bduration\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bduration\"\x9d\x03\n" +
+	"\bduration\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bduration\"\x80\x04\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -642,7 +659,10 @@ const file_tidemark_v1_types_proto_rawDesc = "" +
 	"\x11time_of_day_floor\x18\b \x01(\x03R\x0etimeOfDayFloor\x12\x1b\n" +
 	"\tage_clock\x18\t \x01(\x03R\bageClock\x12\x1b\n" +
 	"\tage_floor\x18\n" +
-	" \x01(\x03R\bageFloor*\x90\x01\n" +
+	" \x01(\x03R\bageFloor\x12\x1f\n" +
+	"\vpause_floor\x18\v \x01(\x03R\n" +
+	"pauseFloor\x12@\n" +
+	"\x0epause_duration\x18\f \x01(\v2\x19.google.protobuf.DurationR\rpauseDuration*\x90\x01\n" +
 	"\n" +
 	"Membership\x12\x1a\n" +
 	"\x16MEMBERSHIP_UNSPECIFIED\x10\x00\x12\x15\n" +
@@ -682,11 +702,12 @@ var file_tidemark_v1_types_proto_depIdxs = []int32{
 	2, // 3: tidemark.v1.Topology.nodes:type_name -> tidemark.v1.Node
 	5, // 4: tidemark.v1.Topology.simulated_round_trips:type_name -> tidemark.v1.RoundTrip
 	7, // 5: tidemark.v1.Topology.excess_clock_offset:type_name -> google.protobuf.Duration
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 6: tidemark.v1.Topology.pause_duration:type_name -> google.protobuf.Duration
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_tidemark_v1_types_proto_init() }
