@@ -128,3 +128,16 @@ func TestKnownIssueSaturatedLeaseholderDelaysWrites(t *testing.T) {
 	})
 	testkit.RequireKnownIssue(t, violation)
 }
+
+// The successor waits for the former holder's floor, which has the same delay.
+func TestKnownIssueDelayedLeaseholderDelaysWrites(t *testing.T) {
+	t.Parallel()
+	p := newManyRangeParameters(3)
+	p.regionLatency = 73 * time.Millisecond
+	var violation error
+	runScenario(t, p, func(s *scenario) {
+		s.slowDownNetwork(s.holder, slowNetwork{delay: 2200 * time.Millisecond}, degradationDuration)
+		violation = errors.Join(violation, s.checkWritesResume())
+	})
+	testkit.RequireKnownIssue(t, violation)
+}
