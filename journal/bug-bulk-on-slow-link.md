@@ -40,10 +40,20 @@ Three nodes, and a `tbf` link with a queue of 100 ms; one run each unless there 
 | 12 MB at 2 Mbit/s, with `--max-staleness` | Failed | 52 s | 13 MB |
 | Six gets of 1 MiB at 100 Mbit/s | 11 to 14 MB | | 6.7 MB |
 
-Cost: a client that has never had a fast large reply assumes a link of 1 MiB/s. It stays with a node that sends at least an eighth of that, where it used to hedge. A node that fails within a large reply can be noticed 2 s later.
+Cost: a node that fails within a large reply can be noticed 2 s later.
 
 Tests: `TestLargeReadIsNotHedgedWhileItsReplyArrives`, `TestProgressTimeoutLetsASlowPageFinish`, `TestProgressTimeoutBoundsOnlyTheTimeWithoutInput` and `TestTimeoutsLowerTheConcurrencyOfAnExport`.
 `TestLargeReadLeavesANodeThatIsSlowerThanTheLink` and `TestLargeReadIsHedgedOnceItsReplyStops` cover the hedges that must remain.
+
+## A regression: one slow node
+
+An independent tester (a model) limited the nearest node to 450 to 1,000 kB/s. Exports took up to 43 s instead of 3, and the p99 of a client's scans was 1.6 s instead of 0.13.
+A new client assumes a link of 1 MiB/s, and never learned better. In a warm one, each hedge lowered the estimate, and a distant reply could not restore it, because its rate included the round trip.
+
+The rate now omits the round trip, and hedges outside an export lower it once per 100 ms. After a second of waiting, one read that has the time is hedged as a trial, and then one per 20 transfer times.
+Eight such exports took 3.2 to 4.2 s, and that p99 was 0.15 s. The first four exports of the table took 87, 124, 107 and 181 s.
+
+Cost: about a second until a new client leaves a slow node, and one repeated reply per trial on a slow link. Test: `TestClientWithoutAFastReplyTriesAnotherReplica`; the change for warm clients was checked only on processes.
 
 ## A batch that exceeds its timeout
 

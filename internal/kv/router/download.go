@@ -20,8 +20,12 @@ const (
 	assumedLinkRate = 1 << 20
 	// A download that is slowNodeFactor times slower than the link is limited by its node.
 	slowNodeFactor = 8
-	// hedgeRateDivisor lowers the link's rate at each hedge of such a download. A fast reply to the hedge restores it.
+	// hedgeRateDivisor lowers the link's rate while such downloads are hedged. A fast reply to a hedge restores it.
 	hedgeRateDivisor = 4
+	// Only another replica can show that the link is faster than it seems. Such trial hedges are at least minTrialInterval apart,
+	// and repeat at most one of trialRatio bytes.
+	minTrialInterval = time.Second
+	trialRatio       = 20
 	// starvationTimeout extends downTimeout for a download while others use the link. A lease takes longer than both to move.
 	starvationTimeout = 2 * time.Second
 	// maxDownloadGap is how long after the last progress a read of WithProgressTimeout may expire.
@@ -42,6 +46,8 @@ type linkState struct {
 	// progressAt is when a part of a large reply last arrived, and busyUntil until when one that uses most of the link
 	// explains the silence of other connections. Both are values of hlc.Instant, or zero.
 	progressAt, busyUntil atomic.Int64
+	// Only the monitor uses these. nextTrialAt is zero until a read has waited for a download.
+	nextTrialAt, rateLoweredAt hlc.Instant
 }
 
 func (l *linkState) getRate() int64 { return cmp.Or(l.rate.Load(), assumedLinkRate) }
@@ -62,9 +68,9 @@ func computeRate(byteCount int, duration time.Duration) int64 {
 
 // download is a sequence of large replies that a connection receives without a gap. The zero value means none.
 type download struct {
-	// callID and missingBytes belong to the incomplete reply.
-	callID       dataprotocol.CallID
-	missingBytes int
+	// callID, frameBytes and missingBytes belong to the incomplete reply.
+	callID                   dataprotocol.CallID
+	frameBytes, missingBytes int
 	// receivedBytes covers the time from startedAt to receivedAt.
 	receivedBytes         int
 	startedAt, receivedAt hlc.Instant
@@ -77,8 +83,10 @@ func (d *download) getTolerance() time.Duration {
 
 // recordLargeReplyLocked precedes the release of the reply's slot.
 func (c *connection) recordLargeReplyLocked(frame dataprotocol.Frame, now hlc.Instant) {
-	link := &c.node.client.monitor.link
-	if rate := computeRate(len(frame.Body), now.Sub(c.slots[frame.CallID].timing.SentAt)); rate > link.getRate() && !c.node.isInProcess {
+	link, roundTrip := &c.node.client.monitor.link, c.node.getRoundTrip()
+	// The measured round trip may include a queue, so it is never subtracted in full.
+	duration := max(now.Sub(c.slots[frame.CallID].timing.SentAt)-roundTrip, roundTrip/8)
+	if rate := computeRate(len(frame.Body), duration); rate > link.getRate() && !c.node.isInProcess {
 		link.rate.Store(rate)
 	}
 }
@@ -98,7 +106,7 @@ func (c *connection) trackDownloadLocked(reader *dataprotocol.FrameReader, now h
 		current.missingBytes += frameBytes
 	}
 	current.receivedBytes += current.missingBytes - missingBytes
-	current.callID, current.missingBytes, current.receivedAt = callID, missingBytes, now
+	current.callID, current.frameBytes, current.missingBytes, current.receivedAt = callID, frameBytes, missingBytes, now
 	link, duration := &c.node.client.monitor.link, now.Sub(current.startedAt)
 	link.progressAt.Store(int64(now))
 	if duration >= routepolicy.MinHedgeDelay && !c.isNodeLimitingLocked() {
@@ -131,9 +139,25 @@ func (c *connection) shouldAwaitDownloadLocked(waiting *slot, callID dataprotoco
 		return link.isBusy(now)
 	}
 	if c.isNodeLimitingLocked() {
-		link.rate.Store(max(link.getRate()/hedgeRateDivisor, 1))
+		// The link itself may have become slow, and the pages of an export are too large to repeat all of them.
+		if waiting.hasProgressTimeout || now.Sub(link.rateLoweredAt) >= pingInterval {
+			link.rate.Store(max(link.getRate()/hedgeRateDivisor, 1))
+			link.rateLoweredAt = now
+		}
 		return false
 	}
+	return !isArriving || !link.startTrial(current, waiting, now)
+}
+
+// startTrial reports whether to hedge a read although its reply arrives. The read must have time for both replies to share the link.
+func (l *linkState) startTrial(current *download, waiting *slot, now hlc.Instant) bool {
+	l.nextTrialAt = cmp.Or(l.nextTrialAt, now.Add(minTrialInterval))
+	transferTime := time.Duration(current.frameBytes) * time.Second / time.Duration(max(current.getRate(), 1))
+	hasTime := waiting.hasProgressTimeout || waiting.expiresAt.Sub(now) > 4*transferTime
+	if now < l.nextTrialAt || current.receivedAt.Sub(current.startedAt) < pingInterval || !hasTime {
+		return false
+	}
+	l.nextTrialAt = now.Add(max(trialRatio*transferTime, minTrialInterval))
 	return true
 }
 

@@ -26,6 +26,7 @@ func dialThrottledNode(t *testing.T, linkRate int64) (*fakecluster.Cluster, *rou
 
 func TestLargeReadIsNotHedgedWhileItsReplyArrives(t *testing.T) {
 	_, db := dialThrottledNode(t, 64<<10)
+	db.DisableTrialHedges()
 	result, err := db.GetMany(newContext(t), convertToBytes("a", "b"), stale)
 	testkit.RequireNoError(t, err)
 	page, err := db.ScanPage(newContext(t), router.ScanRequest{}, stale)
@@ -36,6 +37,7 @@ func TestLargeReadIsNotHedgedWhileItsReplyArrives(t *testing.T) {
 
 func TestLargeReadLeavesANodeThatIsSlowerThanTheLink(t *testing.T) {
 	cluster, db := dialThrottledNode(t, 1<<30)
+	db.DisableTrialHedges()
 	testkit.RequireNoError(t, getError(db.GetMany(newContext(t), convertToBytes("a", "b"), stale)))
 	testkit.WaitUntil(t, testTimeout, "another replica has answered", func() bool {
 		return cluster.GetNode(1).CountSentBytes()+cluster.GetNode(2).CountSentBytes() > meta.MaxValueBytes
@@ -44,6 +46,7 @@ func TestLargeReadLeavesANodeThatIsSlowerThanTheLink(t *testing.T) {
 
 func TestLargeReadIsHedgedOnceItsReplyStops(t *testing.T) {
 	cluster, db := dialThrottledNode(t, 64<<10)
+	db.DisableTrialHedges()
 	cluster.GetNode(3).StopDownloadsAfter(256 << 10)
 	page, err := db.ScanPage(router.WithProgressTimeout(t.Context(), testTimeout), router.ScanRequest{}, stale)
 	testkit.RequireNoError(t, err)
@@ -58,4 +61,14 @@ func TestProgressTimeoutLetsASlowPageFinish(t *testing.T) {
 	page, err := db.ScanPage(router.WithProgressTimeout(t.Context(), 1800*time.Millisecond), router.ScanRequest{}, options)
 	testkit.RequireNoError(t, err)
 	expectEqual(t, "item count", len(page.Items), 3)
+}
+
+func TestClientWithoutAFastReplyTriesAnotherReplica(t *testing.T) {
+	cluster, db := dialThrottledNode(t, 64<<10)
+	for range 2 {
+		testkit.RequireNoError(t, getError(db.ScanPage(router.WithProgressTimeout(t.Context(), testTimeout), router.ScanRequest{}, stale)))
+	}
+	if sentBytes := cluster.GetNode(1).CountSentBytes() + cluster.GetNode(2).CountSentBytes(); sentBytes < meta.MaxValueBytes {
+		t.Errorf("other replicas have sent %d bytes, expected a page", sentBytes)
+	}
 }
