@@ -27,7 +27,9 @@ The plan keeps 8 bytes per batch, and the first pass copies each row once more.
 ## A title that joins a cell
 
 If the first file lacks its last line break and only the second has a title or `sep=;`, `cat` joins that line to a cell. `import` now refuses this where the line leaves a trace:
-a byte order mark, or more cells than any earlier row. Three cases of the first test show it.
+a byte order mark, `sep=`, or more cells than any earlier row. Four cases of the first test show it.
+An independent tester (a model) found that the first version refused a file of one row with a trailing delimiter, and missed a title of two lines. Both are corrected.
+A file whose last row alone has a trailing delimiter stays refused before a repeated header, because a spreadsheet's title gives the same bytes.
 
 The rest is open (`TestKnownIssueTitleAfterAMissingLineBreakJoinsACell`). `key,value⏎a,late` followed by `Report⏎key,value⏎b,lost⏎` has the same bytes as
 `key,value⏎a,lateReport⏎` followed by `key,value⏎b,lost⏎`. The released docs promise to import the second pair, so no reader can be right for both.

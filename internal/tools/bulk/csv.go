@@ -40,9 +40,11 @@ type csvSource struct {
 	repeatedHeaderCount int
 	// previousLine and previousCellCount describe the latest row since a header or a delimiter declaration. The line is zero without one.
 	previousLine, previousCellCount int
-	// hasJoinedLine is true if that row shows signs of the next file's first line. maxRowWidth is the most cells of any row.
-	hasJoinedLine bool
-	maxRowWidth   int
+	// joinedLine is the latest row with signs of the next file's first line, or zero. maxRowWidth is the most cells of any row.
+	joinedLine  int
+	maxRowWidth int
+	// isWidestRow is true if the latest row has more cells than the header and all earlier rows.
+	isWidestRow bool
 	// unparsed is the text from unparsedOffset, where the next record starts.
 	unparsed       bytes.Buffer
 	unparsedOffset int64
@@ -184,7 +186,7 @@ func (s *csvSource) readRow() (Row, error) {
 			return Row{}, newLineError(line, err)
 		}
 		s.previousLine, s.previousCellCount = line, cellCount
-		s.detectJoinedLine(cells)
+		s.detectJoinedLine(cells, line)
 		row, err := s.buildRow(cells)
 		if err != nil {
 			return Row{}, newLineError(line, err)

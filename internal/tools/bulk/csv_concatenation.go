@@ -23,13 +23,19 @@ func isSameName(cell, name string) bool {
 
 // mayFollowTitle reports whether the row before a repeated header may be the next file's title, or end with its first line for lack of a line break.
 func (s *csvSource) mayFollowTitle(headerLine int) bool {
-	return s.previousLine != 0 && (s.layout.hasTitle || s.layout.hasDeclaration || s.hasJoinedLine || s.previousCellCount == 1 ||
+	return s.previousLine != 0 && (s.layout.hasTitle || s.layout.hasDeclaration || s.previousCellCount == 1 || s.isWidestRow ||
+		s.joinedLine != 0 && headerLine-s.joinedLine < maxHeaderLine ||
 		headerLine > s.previousLine+1 && !s.layout.isMostColumns(s.previousCellCount))
 }
 
-// detectJoinedLine looks for what a first line adds to a row without a line break: a byte order mark, or further delimiters.
-func (s *csvSource) detectJoinedLine(cells []string) {
-	s.hasJoinedLine = len(cells) > max(s.maxRowWidth, len(s.schema.names)) || strings.Contains(cells[len(cells)-1], byteOrderMark)
+// detectJoinedLine looks for what a first line adds to a row without a line break: a byte order mark, "sep=", or more delimiters than earlier rows have.
+func (s *csvSource) detectJoinedLine(cells []string, line int) {
+	columnCount := len(s.schema.names)
+	hasDeclaration := len(cells) > columnCount && strings.HasSuffix(cells[columnCount-1], "sep=")
+	if hasDeclaration || strings.Contains(cells[min(len(cells), columnCount)-1], byteOrderMark) {
+		s.joinedLine = line
+	}
+	s.isWidestRow = s.maxRowWidth > 0 && len(cells) > max(s.maxRowWidth, columnCount)
 	s.maxRowWidth = max(s.maxRowWidth, len(cells))
 }
 
