@@ -9,7 +9,7 @@ The time follows the wall clocks only after a minute, because a wrong time serve
 
 ## The fix
 
-Clock reports carry the unfiltered wall clock. While most are over 500 ms ahead of the cluster time or of their filters, and then until half agree with that time, the leader's answers name a possible pause: where it began, and its length.
+Clock reports carry the unfiltered wall clock. Once most have jumped by over 500 ms, or are that far ahead of the cluster time or of their filters, and until half agree with that time, the leader's answers name a possible pause: where it began, and its length.
 The leader also names one as soon as its own clock jumps, until later reports outvote it. A node whose own wall clock agrees with the cluster time is told of none.
 `staleness` is not served below the start of the pause, and `max_staleness` counts its length.
 

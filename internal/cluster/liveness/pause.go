@@ -31,7 +31,7 @@ func (k *Timekeeper) checkOwnWall(present hlc.Timestamp) {
 	k.pauses.ownLead = lead
 }
 
-// updatePause confirms a pause if most wall clocks are ahead of the cluster time or of their filters, and keeps it until half of them agree with that time.
+// updatePause confirms a pause if most wall clocks have jumped, or are ahead of the cluster time or of their filters. It keeps it until half of them agree with that time.
 // For a report from before the jump of the leader's wall clock, that jump counts.
 func (k *Timekeeper) updatePause(now hlc.Instant) {
 	present := k.clock.GetReading(now).Time
@@ -42,7 +42,7 @@ func (k *Timekeeper) updatePause(now hlc.Instant) {
 		if lead.Abs() > hlc.MaxSampleError {
 			wrongCount++
 		}
-		gain := max(lead, report.RawWall.Sub(report.Wall))
+		gain := max(lead, report.RawWall.Sub(report.Wall), report.wallJump)
 		if report.ClusterTime != 0 && min(report.ClusterTime, present.Add(report.receivedAt.Sub(now))) <= k.pauses.ownJump.Floor {
 			outdatedCount, maxGain = outdatedCount+1, max(maxGain, k.pauses.ownJump.Duration)
 		} else if gain > hlc.MaxSampleError {
@@ -71,4 +71,16 @@ func (k *Timekeeper) GetPause(nodeID meta.NodeID, now hlc.Instant) hlc.Pause {
 // getWallLead returns the node's wall clock minus present, the cluster time at now. The report's delay lowers it.
 func (r *receivedReport) getWallLead(present hlc.Timestamp, now hlc.Instant) time.Duration {
 	return r.RawWall.Add(now.Sub(r.receivedAt)).Sub(present)
+}
+
+// sumWallJumps returns the sum of the forward jumps of a node's wall clock since that last agreed with the cluster time. previous may be zero.
+func sumWallJumps(previous receivedReport, report ClockReport) time.Duration {
+	lead := report.RawWall.Sub(report.ClusterTime)
+	if previous.ClusterTime == 0 || report.ClusterTime == 0 || lead.Abs() <= hlc.MaxSampleError {
+		return 0
+	}
+	if jump := lead - previous.RawWall.Sub(previous.ClusterTime); jump > hlc.MaxSampleError {
+		return previous.wallJump + jump
+	}
+	return previous.wallJump
 }

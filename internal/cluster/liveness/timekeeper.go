@@ -82,6 +82,8 @@ type receivedReport struct {
 	receivedAt hlc.Instant
 	// isLate marks a report whose clocks were moved forward for its possible delay. They may be ahead.
 	isLate bool
+	// wallJump is the result of sumWallJumps.
+	wallJump time.Duration
 }
 
 // NewTimekeeper returns the timekeeper of the leader of term. expirations has the highest one of each node, also of removed nodes.
@@ -169,6 +171,7 @@ func (k *Timekeeper) RecordReport(nodeID meta.NodeID, report ClockReport, now hl
 			received.ResumedTime = report.ResumedTime.Add(excessDelay)
 		}
 	}
+	received.wallJump = sumWallJumps(k.reports[nodeID], report)
 	k.reports[nodeID] = received
 }
 

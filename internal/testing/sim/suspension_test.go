@@ -166,20 +166,23 @@ func TestPauseOfAllMachinesWithSlowClocksHidesNoWrite(t *testing.T) {
 	const pause = 30 * time.Second
 	p := newParameters(3)
 	p.node.System.ClockStepDelay = 5 * time.Second
-	runScenario(t, p, func(s *scenario) {
-		s.stepAllClocks(-time.Hour)
-		s.runFor(10 * time.Second)
-		s.requirePut(s.holder)
-		for _, m := range s.machines {
-			s.suspendMachine(m, pause)
-		}
-		s.runFor(pause + time.Millisecond)
-		for end := s.now + 15*time.Second; s.now < end; s.runFor(20 * time.Millisecond) {
-			s.requireNoHiddenWrite(20 * time.Second)
-		}
-		oracle.Require(s.holder.process.canMeasureStaleness(10*time.Second), "%v refuses a staleness that has elapsed since the pause", s.holder)
-		s.findSystemLeader().machine.restartAfter(5 * time.Second)
-		s.runFor(10 * time.Second)
-		s.requireNoHiddenWrite(40 * time.Second)
-	})
+	// After 2 s the filters still hide the step back.
+	for _, slowDuration := range []time.Duration{2 * time.Second, 10 * time.Second} {
+		runScenario(t, p, func(s *scenario) {
+			s.stepAllClocks(-time.Hour)
+			s.runFor(slowDuration)
+			s.requirePut(s.holder)
+			for _, m := range s.machines {
+				s.suspendMachine(m, pause)
+			}
+			s.runFor(pause + time.Millisecond)
+			for end := s.now + 15*time.Second; s.now < end; s.runFor(20 * time.Millisecond) {
+				s.requireNoHiddenWrite(20 * time.Second)
+			}
+			oracle.Require(s.holder.process.canMeasureStaleness(10*time.Second), "%v refuses a staleness that has elapsed since the pause", s.holder)
+			s.findSystemLeader().machine.restartAfter(5 * time.Second)
+			s.runFor(10 * time.Second)
+			s.requireNoHiddenWrite(40 * time.Second)
+		})
+	}
 }
