@@ -9,10 +9,11 @@
 | A gateway kept a relay that had become slow | It probed only the direct link | It also dials through its relay, and moves if another is faster by 500 ms | `TestTunnelLeavesARelayThatIsSlowerThanAnother` |
 | The first puts took over 2 s, and failed early if another replica was down | After the silence, the direct link got another 500 ms. The stream that proved the relay was then closed, and dialed again | The relays start at once, and that stream becomes the connection | `TestExpectedRelayIsDialedBesideTheDirectLink` |
 | An idle Go client's put timed out after a node had changed its address without a FIN, or a NAT had dropped the connection | The silent connection stayed for 5 s | A changed address replaces a node's connections. So does a new connection that opens while the old one is silent, as in a gateway | `TestPutSucceedsAfterItsConnectionHasSilentlyEnded` |
+| If a NAT had dropped all connections, the put still failed, after 3 s | The outages counted from the start of the silence, so the range had no majority before any replacement could open | A replacement has 500 ms before calls fail early | `TestPutSucceedsAfterAllConnectionsHaveSilentlyEnded` |
 
 With only the first row's fix, 54 puts still failed in the tester's four link failures, against 148 before. With the fourth row's, none did.
 
 **Still open.** The handshakes through a relay run in sequence. With TLS and round trips of 220 and 170 ms to the relay, the first put took 3.3 s (`TestKnownIssueFirstWriteThroughADistantRelayIsLate`).
 A client that loses all of its connections takes the silence for its own congestion, and replaces them only after 3 s.
 
-**Cost.** One dial for each connection of a Go client that falls silent. One relayed dial per second for each relayed connection, and one per region and second for each stopped node that a gateway needs.
+**Cost.** One dial for each connection of a Go client that falls silent, and up to 500 ms more until a client that reaches no node fails its calls. One relayed dial per second for each relayed connection, and one per region and second for each stopped node that a gateway needs.

@@ -31,3 +31,17 @@ func TestPutSucceedsAfterItsConnectionHasSilentlyEnded(t *testing.T) {
 		})
 	}
 }
+
+func TestPutSucceedsAfterAllConnectionsHaveSilentlyEnded(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{})
+	db, nodeIDs := dialNode(t, cluster, 3), []router.NodeID{3, 2, 1}
+	for _, nodeID := range nodeIDs {
+		cluster.MoveLease("a", nodeID)
+		putKey(t, db, "a", "before")
+	}
+	for _, nodeID := range nodeIDs {
+		cluster.GetNode(nodeID).DropConnections()
+		cluster.GetNode(nodeID).SetUploadTimePerByte(2 * time.Millisecond) // A hello then outlasts the marking of all nodes as down.
+	}
+	putKey(t, db, "a", "after")
+}

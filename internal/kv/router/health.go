@@ -170,7 +170,8 @@ func (c *connection) checkHealth(current *check) {
 		state.isMarkedDown = true
 		cause = meta.NewError(meta.CodeUnavailable, "node %d has been silent for %s", c.node.id, state.idleDuration.Round(time.Millisecond))
 		if !c.isDraining {
-			c.node.markDown(cause, now.Add(-state.idleDuration))
+			// The replacement has probeTimeout to open before the outage makes calls fail early.
+			c.node.markDown(cause, now.Add(-min(state.idleDuration, quorumTimeout-probeTimeout)))
 		}
 		abandoned = c.abandonCallsLocked(func(waiting *slot) bool { return waiting.encodedBytes == 0 || waiting.call.canRepeat() })
 	case !c.isEstablished.Load() && down != nil:
