@@ -33,6 +33,7 @@ After such a start, `staleness=D` fails for about D minus 3 s if the clocks are 
 A machine without a battery-backed clock resumes at its last saved time. Such clocks agree, and are not behind the last heartbeat, so a staleness of 30 s missed a write from before a downtime of a minute.
 Now every start that only wall clocks have measured begins an era with a floor, marked by its second bit. `staleness` is refused below it.
 The cost is that `staleness=D` also fails after a reboot of all nodes on correct clocks, until D plus 3 s after they went down. Outside Linux, that holds for every restart of all nodes.
+An era holds one floor. So after a downtime of unknown length, each later reboot also raises the floor of `max_staleness` and of exports, until the time steps.
 
 That floor does not apply to `max_staleness`, and no fix is possible there. A node that has lost the downtime has the disk and clocks of one that was down briefly.
 That one must serve bounded reads from what it had closed, also without a majority. A range with a majority closes the present again soon after the start, and its bounded reads are then current.

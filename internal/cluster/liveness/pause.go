@@ -21,6 +21,17 @@ type pauseDetector struct {
 	ownJump hlc.Pause
 }
 
+// newPauseDetector continues from the previous leader's last answer, which covers the wall clock's lead unless that has jumped since.
+func newPauseDetector(clock *hlc.ClusterClock, now hlc.Instant) pauseDetector {
+	lead, _ := clock.MeasureWallOffset()
+	clock.DetectSuspension(now)
+	own := clock.GetReading(now)
+	if own.Era == 0 || own.MayLag {
+		lead = min(lead-own.WallJump, 0)
+	}
+	return pauseDetector{pause: own.Pause, isConfirmed: own.Pause.Floor != 0, ownLead: lead}
+}
+
 // checkOwnWall suspects a pause as soon as the leader's wall clock jumps, because it answers heartbeats before a majority has reported.
 func (k *Timekeeper) checkOwnWall(present hlc.Timestamp) {
 	lead, _ := k.clock.MeasureWallOffset()

@@ -97,9 +97,8 @@ func NewTimekeeper(clock *hlc.ClusterClock, maxOffset, ttl time.Duration, term m
 	for _, expiration := range expirations {
 		k.floor = max(k.floor, expiration.Add(-ttl))
 	}
-	own := clock.GetReading(now)
-	k.pauses = pauseDetector{pause: own.Pause, isConfirmed: own.Pause.Floor != 0}
-	if own.Era != 0 && k.isPlausible(own.Time) && k.hasMissedNoStep(own.Time.Add(own.Notice)) {
+	k.pauses = newPauseDetector(clock, now)
+	if own := clock.GetReading(now); own.Era != 0 && k.isPlausible(own.Time) && k.hasMissedNoStep(own.Time.Add(own.Notice)) {
 		k.isRunning = true
 	}
 	return k

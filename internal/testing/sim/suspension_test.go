@@ -186,3 +186,16 @@ func TestPauseOfAllMachinesWithSlowClocksHidesNoWrite(t *testing.T) {
 		})
 	}
 }
+
+func TestNewSystemLeaderKeepsTheFloorOfASuspectedPause(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newParameters(3), func(s *scenario) {
+		s.stepAllClocks(time.Hour)
+		s.runFor(20 * time.Second)
+		s.findSystemLeader().machine.restartAfter(5 * time.Second)
+		s.runFor(10 * time.Second)
+		for _, p := range s.listProcesses() {
+			oracle.Require(p.canMeasureStaleness(20*time.Second), "%v refuses a staleness that has elapsed since the step", p.machine)
+		}
+	})
+}
