@@ -18,13 +18,16 @@ At the recorded address, one with a lower counter had the node written off.
 - A data directory records the counter from which it has run at each of its last eight addresses. The system group has the address and the counter of a node's last heartbeat.
   A disk that made that write elsewhere, or that ended elsewhere before it, is *foreign*. So is one with another store ID.
 - Members drop such a process's messages, without needing a leader. One that has passed its own disk check tells it to exit with status 7. One that has not only logs it, because it may be the foreign one.
-- A starting node takes no records or addresses from a seed that has it at an address that is not its own. So `--join` across the halves no longer connects them.
+- A node exits if a seed's later records have it at an address where its disk has not run since its own records. So `--join` across the halves no longer connects them.
 
-Exiting at such a seed's answer was tried first. A single foreign seed would then have stopped the current nodes as they restarted.
+**What failed.** At first the node only ignored such a seed, so that a foreign one could not stop the current nodes.
+An independent tester (a model) then restored a copy from before its cluster had grown and its node had moved. The seeds' answers were the only evidence against it, so it ran alone:
+223 strong reads were wrong, and 223 puts were lost. Copies of two nodes did the same. All of them now exit before they serve.
 
 **Cost.** One small file, and about 50 bytes in probes and in the heartbeats of a node that is not live. A copy from before a node moved now exits at the new address too, where it used to join again by itself.
+A foreign seed with later records stops the current nodes that start or are not live, with their data intact. They cannot tell which half is current.
 
 **What remains.** The halves still run separately, and the ID is still assigned twice. Halves that have used the same addresses, in separate networks, are told apart only by their counters.
 A foreign node's ranges answer as witnesses until it exits.
 
-**Tests.** `disk_origin_test.go` in `internal/cluster/system`, `TestNodeOfASecondClusterOfCopiesExitsWithItsData`, `TestViewWithTheNodeAtAForeignAddressIsNotTaken`, and four mutations.
+**Tests.** `disk_origin_test.go` in `internal/cluster/system`, `TestNodeOfASecondClusterOfCopiesExitsWithItsData`, `TestViewWithTheNodeAtAForeignAddressStopsTheNode`, `TestCopiesFromBeforeAMoveExitAtTheAnswerOfALaterNode`, and five mutations.

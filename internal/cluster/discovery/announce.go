@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -34,9 +33,6 @@ type AnnounceResult struct {
 	MovedNodes []meta.NodeRecord
 	// views has that of each response. A sole voter and its copy have separate versions, so View need not show the copy.
 	views []*system.View
-	// ownAddresses are those that the cluster of this data directory can have recorded for nodeID.
-	nodeID       meta.NodeID
-	ownAddresses []string
 }
 
 // listOtherAddresses returns the addresses that the responses have for the node of stored, other than its own.
@@ -74,6 +70,7 @@ func (s *Service) AnnounceSelf(ctx context.Context, nodeID meta.NodeID, view *sy
 		for _, address := range result.listOtherAddresses(stored) {
 			err = cmp.Or(err, s.checkDuplicate(ctx, address))
 		}
+		err = cmp.Or(err, s.checkRecordedAddress(stored, result.View))
 		if err != nil || !isRestart || isAnswered {
 			return result, err
 		}
@@ -99,9 +96,7 @@ func (s *Service) announceOnce(ctx context.Context, nodeID meta.NodeID, view *sy
 	if record.Address != s.config.Self.Address {
 		request.MovedNode = apiconvert.EncodeNode(meta.NodeRecord{ID: nodeID, Region: record.Region, Address: s.config.Self.Address})
 	}
-	// The previous process may have ended before it saved the record of its move.
-	previousAddress := s.config.AddressHistory.FindAddress(math.MaxUint64)
-	result := AnnounceResult{View: view, nodeID: nodeID, ownAddresses: []string{record.Address, previousAddress, s.config.Self.Address}}
+	result := AnnounceResult{View: view}
 	local, _ := s.Announce(ctx, request)
 	result.addResponse(local)
 
@@ -154,9 +149,6 @@ func (r *AnnounceResult) addResponse(response *tidemarkv1.AnnounceResponse) {
 	view, err := system.DecodeView(response.GetView())
 	if err == nil {
 		r.views = append(r.views, view)
-		if own, isKnown := view.GetNode(r.nodeID); isKnown && !slices.Contains(r.ownAddresses, own.Address) {
-			return // It may be that of a separate cluster of copies, which must not get this node's messages.
-		}
 	}
 	if err == nil && cmp.Or(cmp.Compare(len(view.Nodes), len(r.View.Nodes)), cmp.Compare(view.Version, r.View.Version)) > 0 {
 		r.View = view

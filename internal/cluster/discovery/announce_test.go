@@ -1,21 +1,21 @@
 package discovery
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
-	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
-func TestViewWithTheNodeAtAForeignAddressIsNotTaken(t *testing.T) {
-	for address, isTaken := range map[string]bool{"own:7400": true, "copy:7400": false} {
-		stored := &system.View{Version: 1, Nodes: []meta.NodeRecord{{ID: 1, Address: "own:7400"}}}
-		later := &system.View{Version: 2, Nodes: []meta.NodeRecord{{ID: 1, Address: address}}}
-		result := AnnounceResult{View: stored, nodeID: 1, ownAddresses: []string{"own:7400"}}
-		result.addResponse(&tidemarkv1.AnnounceResponse{View: later.Encode(), MovedNodes: []*tidemarkv1.Node{{Id: 2, Address: "moved:7400"}}})
-		if (result.View != stored) != isTaken || (len(result.MovedNodes) > 0) != isTaken {
-			t.Errorf("with address %s, the result is %+v; expected that taking the response is %t", address, result, isTaken)
+func TestViewWithTheNodeAtAForeignAddressStopsTheNode(t *testing.T) {
+	var s Service
+	s.config.Self.Address = "current"
+	s.config.AddressHistory = meta.AddressHistory{}.AddStart(0, "former").AddStart(10, "stored").AddStart(20, "unsaved").AddStart(30, "previous")
+	for address, isForeign := range map[string]bool{"former": true, "stored": false, "unsaved": false, "previous": false, "current": true, "copy": true} {
+		err := s.checkRecordedAddress(meta.NodeRecord{ID: 1, Address: "stored"}, &system.View{Nodes: []meta.NodeRecord{{ID: 1, Address: address}}})
+		if errors.Is(err, system.ErrDuplicateNode) != isForeign {
+			t.Errorf("with the recorded address %q, the error is %v; expected that ErrDuplicateNode is %t", address, err, isForeign)
 		}
 	}
 }

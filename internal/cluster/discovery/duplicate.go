@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -28,6 +30,26 @@ func (s *Service) checkDuplicate(ctx context.Context, recordedAddress string) er
 			"to test a restore, start the copies where they cannot reach the cluster", system.ErrDuplicateNode, recordedAddress)
 	}
 	return nil
+}
+
+// checkRecordedAddress returns a system.ErrDuplicateNode if newest has the node at an address where this disk has not run since stored.
+// With the stored view, copies would run beside the cluster. With newest, they would send their logs to nodes of another history.
+func (s *Service) checkRecordedAddress(stored meta.NodeRecord, newest *system.View) error {
+	recorded, _ := newest.GetNode(stored.ID)
+	// Earlier processes may have ended before they saved the record of their move.
+	history := s.config.AddressHistory
+	storedIndex := slices.IndexFunc(history, func(period meta.AddressPeriod) bool { return period.Address == stored.Address })
+	hasRunThere := slices.ContainsFunc(history[storedIndex+1:], func(period meta.AddressPeriod) bool { return period.Address == recorded.Address })
+	// The history precedes this process, and a directory of a former release has none.
+	if _, running := s.getState(); running != nil || len(history) == 0 {
+		hasRunThere = hasRunThere || recorded.Address == s.config.Self.Address
+	}
+	if hasRunThere || recorded.Address == stored.Address {
+		return nil
+	}
+	return fmt.Errorf("%w: this one does not continue the history of node %d, which has since run at another address, %s, according to the --join addresses; "+
+		"its data is intact; if the current disk is lost, start this machine on an empty data directory and run 'tidemark decommission %[2]d'",
+		system.ErrDuplicateNode, stored.ID, recorded.Address)
 }
 
 // checkAdvertisedAddress precedes a join, which replaces any node at the same address.

@@ -75,6 +75,8 @@ var oldDiskMutations = []Mutation{
 		newEdit("cluster/system/member.go", "m.hasForeignDisk(from, message.diskOrigin, message.bootCounter)", "false")),
 	newMutation("A server records no address, so that the old disk of a separate cluster passes", inPackage("server", "TestNodeOfASecondClusterOfCopiesExitsWithItsData"),
 		newEdit("server/address_history.go", "p.directory.WriteAddressHistory(history)", "nil")),
+	newMutation("An old disk ignores a seed that has its node at a later address", inPackage("server", "TestCopiesFromBeforeAMoveExitAtTheAnswerOfALaterNode"),
+		newEdit("cluster/discovery/announce.go", "err = cmp.Or(err, s.checkRecordedAddress(stored, result.View))", "")),
 	newMutation("A diverged copy ends the wait of an old disk that lacks node records", inPackage("cluster/system", "TestDivergenceReportEndsNoWaitOfMembersThatLackNodeRecords"),
 		newEdit("cluster/system/override.go", " && m.replica.checkLoggedRecords(nodeID) == nil", "")),
 	newMutation("Old disks of all voters allocate the range IDs of a later copy", inPackage("cluster/system", "TestRestoreWithALaterCopyOfANonVoter"),

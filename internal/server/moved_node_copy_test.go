@@ -1,0 +1,32 @@
+package server
+
+import (
+	"fmt"
+	"testing"
+)
+
+// The copies know neither the later node nor a current address, so only the seed's answer shows that they are old.
+func TestCopiesFromBeforeAMoveExitAtTheAnswerOfALaterNode(t *testing.T) {
+	t.Parallel()
+	for _, copyCount := range []int{2, 3} {
+		t.Run(fmt.Sprint(copyCount, " copies"), func(t *testing.T) {
+			nodes := startCluster(t, copyCount)
+			stopNodes(nodes...)
+			var copies, moved []*testNode
+			for _, n := range nodes {
+				copies, moved = append(copies, n.copyNode()), append(moved, n.copyNode())
+			}
+			startWithSeeds(moved, moved...)
+			waitUntilReady(moved...)
+			later := newTestNode(t, func(c *Config) { c.Region = nodes[0].config.Region })
+			startWithSeeds(moved, later)
+			waitUntilReady(later)
+			stopNodes(moved...)
+
+			startWithSeeds([]*testNode{later}, copies...)
+			for _, n := range copies {
+				n.requireExit("does not continue the history")
+			}
+		})
+	}
+}
