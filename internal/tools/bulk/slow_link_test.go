@@ -109,19 +109,19 @@ func (l *slowingLink) WriteBatch(_ context.Context, writes []client.Write) ([]cl
 	return make([]client.WriteResult, len(writes)), nil
 }
 
-func TestTimeoutsLowerTheConcurrency(t *testing.T) {
+func TestTimeoutsLowerTheConcurrency(t *testing.T) { checkSlowingLinks(t, importBatches) }
+
+func TestTimeoutsLowerTheConcurrencyOfAnExport(t *testing.T) { checkSlowingLinks(t, exportPages) }
+
+// checkSlowingLinks requires sendRequests to succeed on a link with little capacity, and to fail in time on one with none.
+func checkSlowingLinks(t *testing.T, sendRequests func(*testing.T, BatchWriter) error) {
+	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
-		testkit.RequireNoError(t, importBatches(t, &slowingLink{fastCount: 100, capacity: 2}))
+		testkit.RequireNoError(t, sendRequests(t, &slowingLink{fastCount: 100, capacity: 2}))
 		startTime := time.Now()
-		if err := importBatches(t, &slowingLink{fastCount: 100}); err == nil || time.Since(startTime) > 2*time.Minute {
+		if err := sendRequests(t, &slowingLink{fastCount: 100}); err == nil || time.Since(startTime) > 2*time.Minute {
 			t.Errorf("a link without capacity gave %v after %s, expected an error within 2m", err, time.Since(startTime))
 		}
-	})
-}
-
-func TestTimeoutsLowerTheConcurrencyOfAnExport(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		testkit.RequireNoError(t, exportPages(t, &slowingLink{fastCount: 100, capacity: 2}))
 	})
 }
 
