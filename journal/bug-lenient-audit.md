@@ -14,3 +14,6 @@ Two runs of the failures, link cuts and degradations, with seeds 1 and 5 on a bu
 | 30% loss, a low bandwidth, or a delay of the system leader | Up to about 1,000 requests per fault through other nodes were late or failed | Open, and still fails the run |
 | One link | In two of five cuts, 2 relayed requests took up to 2.25 s | Open, and fails the run |
 | Recoveries | 49 of the Go clients' 3 s reads left their region | [Open](bug-reads-leave-after-recovery.md), and still fails the run |
+
+**A further excuse**, found by an independent reviewer (a model). The staleness checks allowed a suspended node the length of its suspension, also if its wall clock had run, and a disaster's survivors their downtime.
+Both allowances are gone. In one run each of `--faults suspend --duration 70s --rate 400` at cb57a49, 98 of 32,804 observations missed a write, and none of 36,094 with the wall clocks left running. The disaster stage was not run again.

@@ -86,8 +86,8 @@ func hideWrite(h *history.History) {
 }
 
 // stopClock hides 15 s from the node at index 0.
-func stopClock(h *history.History, reconnectAt int) {
-	h.ClockStops = []history.ClockStop{{Nodes: []history.NodeIndex{0}, Start: newInstant(3000), End: newInstant(18000), ReconnectAt: newInstant(reconnectAt)}}
+func stopClock(h *history.History) {
+	h.ClockStops = []history.ClockStop{{Nodes: []history.NodeIndex{0}, Start: newInstant(3000), End: newInstant(18000)}}
 }
 
 // createHistory returns a valid history with observations for every promise. Keys a and b share a range.
@@ -237,10 +237,10 @@ var defects = []struct {
 	}},
 	{"a stale read", "hidden write", hideWrite},
 	{"a stale read", "hidden write after a step of the cluster time", func(h *record) { hideWrite(h); h.TimeOfDayUntil = newInstant(1) }},
-	{"a stale read", "hidden write after a suspended node has reconnected", func(h *record) { hideWrite(h); stopClock(h, 19000) }},
+	{"a stale read", "hidden write through a node whose monotonic clock has stopped", func(h *record) { hideWrite(h); stopClock(h) }},
 	{"a stale read", "the Go client follows a suspended node", func(h *record) {
 		hideWrite(h)
-		stopClock(h, 22000)
+		stopClock(h)
 		h.Reads[failoverRead].Interface = history.InterfaceGo
 	}},
 	{"versions stay", "collected after a step of the cluster time", func(h *record) {
@@ -333,7 +333,6 @@ func TestDocumentedBehaviorIsNoViolation(t *testing.T) {
 			h.Boundaries["b"], h.Writes[boundedPut].Calls[0].Timestamp = 0, newTimestamp(8040)
 			h.Reads[export].Keys, h.Reads[export].Items = nil, nil
 		},
-		"a stale read through a node whose monotonic clock has stopped": func(h *record) { hideWrite(h); stopClock(h, 22000) },
 		"recover gives up a write above complete_through": func(h *record) {
 			h.Writes = append(h.Writes, history.Write{Key: "a", Value: "a5", Calls: []history.Call{createCall(79500, 79550)}})
 		},

@@ -16,19 +16,6 @@ func (m *model) isTimeOfDay(call history.Call) bool {
 	return m.TimeOfDayUntil == 0 || call.End < m.TimeOfDayUntil
 }
 
-// getStoppedTime returns for how long the monotonic clock that chose read's timestamp had not run, without a chance to learn of it.
-// A Go client has its own clock.
-func (m *model) getStoppedTime(read *history.Read) (total time.Duration) {
-	const heartbeatTimeout = time.Second
-	for _, stop := range m.ClockStops {
-		isAffected := read.Interface != history.InterfaceGo && slices.Contains(stop.Nodes, read.Gateway)
-		if isAffected && read.End >= stop.Start && read.Start <= stop.ReconnectAt.Add(heartbeatTimeout) {
-			total += time.Duration(stop.End - stop.Start)
-		}
-	}
-	return total
-}
-
 // trustsStoppedClock reports whether read has relied on a lease that its holder measured on a monotonic clock that had stopped.
 func (m *model) trustsStoppedClock(read *history.Read) bool {
 	return read.TrustsLease && slices.ContainsFunc(m.ClockStops, func(stop history.ClockStop) bool {
@@ -38,7 +25,7 @@ func (m *model) trustsStoppedClock(read *history.Read) bool {
 
 func checkReadModes(m *model, result *Result) {
 	for _, read := range m.successfulReads {
-		oldest := history.Timestamp(read.Start.Add(-read.Staleness - maxClockOffset - m.getStoppedTime(read)))
+		oldest := history.Timestamp(read.Start.Add(-read.Staleness - maxClockOffset))
 		newest := history.Timestamp(read.End.Add(-read.Staleness + maxClockOffset))
 		switch {
 		case read.Mode == history.ModeTimestamp:
@@ -58,7 +45,7 @@ func checkReadModes(m *model, result *Result) {
 func checkStaleness(m *model, result *Result) {
 	for _, read := range m.successfulReads {
 		if read.Mode == history.ModeStaleness || read.Mode == history.ModeMaxStaleness {
-			m.observeRecency(result, read, read.Staleness+read.Staleness/25+time.Second+m.getStoppedTime(read))
+			m.observeRecency(result, read, read.Staleness+read.Staleness/25+time.Second)
 		}
 	}
 }

@@ -178,11 +178,10 @@ type ClockSample struct {
 }
 
 // ClockStop is a period in which the monotonic clocks of Nodes did not run.
-// Staleness assumes running monotonic clocks.
+// Only trust_lease assumes running monotonic clocks.
 type ClockStop struct {
-	Nodes       []NodeIndex
-	Start, End  Instant
-	ReconnectAt Instant // From then on, Nodes could reach a node whose clock had run, if there is one.
+	Nodes      []NodeIndex
+	Start, End Instant
 }
 
 // MemorySample is the resident memory of a node, and the documented limit for its --memory.

@@ -56,12 +56,12 @@ func (r *recorder) leaveTimeOfDay() {
 	r.updateHistory(func(h *history.History) { h.TimeOfDayUntil = cmp.Or(h.TimeOfDayUntil, r.getNow()) })
 }
 
-// addClockStop records that the affected nodes' clocks have not run since start, and that they reconnect after isolation.
+// addClockStop records that the affected nodes' clocks have not run since start.
 // To a node, a stop looks like a step of its wall clock, which it ignores for a minute. If most do, the cluster time slews.
-func (in *injection) addClockStop(start history.Instant, isolation time.Duration) {
+func (in *injection) addClockStop(start history.Instant) {
 	recentNodes := map[history.NodeIndex]bool{}
 	in.updateHistory(func(h *history.History) {
-		h.ClockStops = append(h.ClockStops, history.ClockStop{Nodes: in.nodes, Start: start, End: in.getNow(), ReconnectAt: in.getNow().Add(isolation)})
+		h.ClockStops = append(h.ClockStops, history.ClockStop{Nodes: in.nodes, Start: start, End: in.getNow()})
 		for _, stop := range h.ClockStops {
 			for _, index := range stop.Nodes {
 				if stop.End.Add(outageDuration) > start {

@@ -21,12 +21,7 @@ func (in *injection) loseRegions() error {
 		return nil
 	}
 	restart := func() error {
-		stoppedAt := in.getNow()
-		err := runSteps(chooseElement(in.random, survivors.killNodes, survivors.terminateNodes), survivors.startNodes)
-		if in.history.TimeOfDayUntil != 0 { // No clock then measures the downtime, and the survivors never reconnect.
-			survivors.addClockStop(stoppedAt, time.Hour)
-		}
-		return err
+		return runSteps(chooseElement(in.random, survivors.killNodes, survivors.terminateNodes), survivors.startNodes)
 	}
 	delay := in.createDelay(0, 8*time.Second)
 	if in.random.IntN(3) == 0 {

@@ -62,7 +62,7 @@ func (in *injection) suspendNodes() error {
 	}
 	stoppedAt := in.getNow()
 	sleepFor(in.ctx, pollInterval+suspendDuration) // A signal is asynchronous, and the clock must not go back.
-	in.addClockStop(stoppedAt, isolationDuration)
+	in.addClockStop(stoppedAt)
 	err = in.forEachNode(func(_ history.NodeIndex, n *node) error {
 		return errors.Join(rewindMonotonicClock(n.process.Pid, address, suspendDuration), n.ensureRunning())
 	})
