@@ -19,6 +19,6 @@ Asking all nodes would cost a message per node and range. A lookup at every rest
 **Cost.** A restart beside a node that is down takes one round trip to the system group's leader per 1,000 shared ranges.
 
 **What remains.** The directory is no evidence if a majority of the system group is restored too. And a kept disk is no longer known to be old once it restarts,
-so copies of all three former voters, of which two restart before they have caught up, still confirm each other. Both are the loss of a majority's disks.
+so copies of all three former voters, of which two restart before they have caught up, still confirm each other (`TestKnownIssueRestartedOldDisksOfAllFormerVotersFormAQuorum`, in which raised disk counters stand for the restarts). Both are the loss of a majority's disks.
 
 **Tests.** `former_quorum_test.go` in `internal/testing/sim` and `internal/cluster/system`, with three mutations.

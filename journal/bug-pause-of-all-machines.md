@@ -27,7 +27,7 @@ If only the system leader's clock steps, its own such reads wait for up to one m
 
 A pause that stops the wall clocks too [cannot be detected](bug-resumed-clock.md#what-cannot-be-detected).
 My first version missed a pause after which they are still behind the cluster time, as an independent tester (a model) showed. No step follows such a pause, so each leader inherits it.
-It is not saved: by the code, a leader that has restarted and has had no answer since forgets it, and a staleness that reaches back that far then misses it.
+It is not saved: a leader that has restarted and has had no answer since forgets it, and a staleness that reaches back that far then misses it (`TestKnownIssueRestartForgetsASuspectedPause`, in which a clock step stands for the pause).
 By the code, a report that a node sent after the leader's pause began, but before its own, also delays the detection by one heartbeat.
 
 ## Tests

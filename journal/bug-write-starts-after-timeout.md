@@ -20,7 +20,7 @@ Tests: `TestLaterPipelinedRequestsDoNotRestartAWritesTimeout` and `TestWriteTime
 A node cannot measure a wait outside its socket, as behind another large request in the client's send buffer.
 For a pause of its process it has only the kernel's time of the last input, and only on Linux. An independent tester (a model) showed that later requests then still hide the wait, which is open (`TestKnownIssuePauseHidesTheAgeOfAPipelinedWrite`).
 Dating all input of a pause to its start would also refuse timely writes, and net/http and TLS hide whether further requests follow one. Neither was built.
-`max_timestamp` bounds a write in every case. The macOS code was compiled, not run.
+The leaseholder's [margin of a second](conflicting-promises.md) is open too. `max_timestamp` bounds a write in every case. The macOS code was compiled, not run.
 
 **Cost.** Two calls of `getsockopt` per HTTP write, one clock reading per read of an HTTP socket, ten timers a second per busy HTTP connection, one timer per gRPC write, and one clock reading per Pipeline frame.
 

@@ -99,7 +99,6 @@ I guessed that the waiting class admits too many large replies, and moved them t
 
 - Stalled clients [still hold](bug-stalled-clients-refuse-others.md) memory that other clients' large requests could use, until the sweep closes them after 2 s.
 - A write is copied more often than the four times that the pools assume.
-- An HTTP header is charged by its bytes, so one with a million short fields takes several times its charge.
 
 ## Reads after the engine's close
 
