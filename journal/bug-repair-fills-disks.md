@@ -24,11 +24,17 @@ Excising the spans was rejected on paper: it frees only whole tables.
 
 Without space, ranges stay under-replicated, and `status` warns of the disks. A low node rewrites its history while replicas leave it.
 
-## Still open
+## After `recover`
 
-A range with fewer than three voters ignores the new limit, since its writes wait for a copy. So survivors of a `recover` that lack the space for three copies still fill their disks.
-In the tester's case even two copies nearly reach the low mark. A fix must defer every third copy until all ranges have a second; none was tried.
-`TestKnownIssueRecoveryFillsTheSurvivingDisks` shows it.
+A range with fewer than three voters ignored the limit, since its writes wait for a copy. Survivors without the space for three copies filled their disks, while 34 of 200 ranges still had one.
+
+A sole voter now sends one copy of a range at a time, and third copies only while it owes no second. With that alone, one range kept a single copy, and all puts still failed.
+So a third copy also obeys the limit, unless the majority needs it. The offer has a flag for that, because the right half of a missed split looks the same to the receiver. The tester's case then passed in 3 of 3 runs.
+
+Ranges on such disks keep two copies. The wait for second copies did not shrink: 18 s against 14 s before, in one run each under different loads of the machine.
+Tests: `TestThirdCopiesWaitForAllSecondCopies` and `TestThirdCopyAfterARecoveryLeavesTheSpaceThatPutsNeed`.
+
+**Still open.** The flag comes from memory, so a restart can lose it (`TestKnownIssueRestartAfterARecoveryFillsTheSurvivingDisks`), and the right half of a later split lacks it.
 
 ## Tests
 

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 func (c *testCluster) requireReplicaCount(nodeID meta.NodeID, expectedCount int) {
@@ -98,14 +97,6 @@ func TestReliefGivesEveryRangeAMajorityWithSpaceFirst(t *testing.T) {
 			t.Errorf("with %d rounds between the joins: %v", roundsPerJoin, err)
 		}
 	}
-}
-
-// The disks have space for two copies of each range, but third copies are made at the same time.
-func TestKnownIssueRecoveryFillsTheSurvivingDisks(t *testing.T) {
-	c := newEmptyCluster(t, 3)
-	c.addRanges(buildRanges(makeSplitKeys(3000), func(rangeIndex int) []meta.NodeID { return []meta.NodeID{meta.NodeID(1 + rangeIndex%3)} }))
-	c.runWithDiskLimits(300, 2200, 2500)
-	testkit.RequireKnownIssue(t, c.findRangeWithoutSpace())
 }
 
 func TestFourthRegionStoresReplicasOnlyInPlaceOfAnother(t *testing.T) {

@@ -59,6 +59,8 @@ type Offer struct {
 	Closed hlc.Timestamp
 	// IsNeededForQuorum tells a receiver with a full disk that the range cannot commit without it.
 	IsNeededForQuorum bool
+	// IsThirdCopy tells a voter without a replica that it has never had the data, and that the range commits without it.
+	IsThirdCopy bool
 }
 
 // IsReply reports whether the message is for a Sender, and not for a Receiver.
@@ -69,6 +71,7 @@ func (m *Message) encodeMessage() []byte {
 	if buffer = wire.AppendInt(wire.AppendInt(buffer, m.sequence), m.after); m.kind == kindOffer {
 		buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, m.offer.From), m.offer.To), m.offer.LeaderTerm)
 		buffer = wire.AppendBool(wire.AppendInt(m.offer.State.AppendTo(buffer), m.offer.Closed), m.offer.IsNeededForQuorum)
+		buffer = wire.AppendBool(buffer, m.offer.IsThirdCopy)
 	}
 	return wire.AppendBytes(buffer, m.chunk)
 }
@@ -90,7 +93,7 @@ func DecodeMessage(payload []byte) (*Message, error) {
 			State:      replica.DecodeState(decoder),
 			Closed:     wire.ReadInt[hlc.Timestamp](decoder),
 		}
-		m.offer.IsNeededForQuorum = decoder.ReadBool()
+		m.offer.IsNeededForQuorum, m.offer.IsThirdCopy = decoder.ReadBool(), decoder.ReadBool()
 	} else if m.kind > kindRefuse {
 		decoder.Fail()
 	}

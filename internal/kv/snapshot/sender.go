@@ -34,7 +34,7 @@ type Source interface {
 	// OpenSnapshot returns a nil exporter if the request has become pointless.
 	OpenSnapshot(request Request) (Offer, *Exporter)
 	// FinishRequest is called once for each request, whatever its result. err is that of the exporter.
-	FinishRequest(request Request, err error)
+	FinishRequest(request Request, isDelivered bool, err error)
 	NewTransferID() TransferID
 	IsLive(nodeID meta.NodeID) bool
 }
@@ -84,6 +84,8 @@ type outgoing struct {
 	unsent                            []byte
 	exporter                          *Exporter
 	isExported, isReading, isFinished bool
+	// isDelivered means that the target has accepted the whole snapshot.
+	isDelivered bool
 	// replyDeadline applies while inflight is not empty.
 	replyDeadline hlc.Instant
 }
@@ -132,7 +134,7 @@ func (s *Sender) AdvanceTransfers() hlc.Instant {
 			for _, sent := range t.inflight {
 				t.link.inflightBytes -= sent.sizeBytes
 			}
-			s.finishRequest(t.Request, t.exporter.closeViews())
+			s.finishRequest(t.Request, t.isDelivered, t.exporter.closeViews())
 		}
 		return isDone
 	})
@@ -163,10 +165,10 @@ func (s *Sender) needsRead(t *outgoing) bool {
 	return len(t.unsent) < s.getChunkBytes(t) && !t.isExported
 }
 
-func (s *Sender) finishRequest(request Request, err error) {
+func (s *Sender) finishRequest(request Request, isDelivered bool, err error) {
 	delete(s.requested, request)
 	delete(s.urgent, request)
-	s.Source.FinishRequest(request, err)
+	s.Source.FinishRequest(request, isDelivered, err)
 }
 
 // startTransfers takes the links in turn, and moves a long snapshot that cannot start behind the others of its link.
@@ -174,7 +176,7 @@ func (s *Sender) startTransfers() {
 	for hasStarted := true; hasStarted; {
 		hasStarted = false
 		for _, l := range s.links {
-			if len(l.waiting) == 0 || len(s.active) == maxOutgoingCount {
+			if len(l.waiting) == 0 || len(s.active) == maxOutgoingCount || s.awaitsOtherOffer(l.waiting[0].Request) {
 				continue
 			}
 			if next := l.waiting[0]; s.canStart(l, next.unsentBytes) {
@@ -188,6 +190,12 @@ func (s *Sender) startTransfers() {
 	if len(s.links) > 1 && len(s.active) == maxOutgoingCount {
 		s.links = append(s.links[1:], s.links[0])
 	}
+}
+
+// awaitsOtherOffer reports whether an urgent request's range has an unanswered offer. The source may drop the request once that is accepted.
+func (s *Sender) awaitsOtherOffer(request Request) bool {
+	_, isUrgent := s.urgent[request]
+	return isUrgent && slices.ContainsFunc(s.active, func(t *outgoing) bool { return t.RangeID == request.RangeID && t.acceptedCount == 0 })
 }
 
 // canStart admits only as many transfers as keep the link busy, so that each gets a turn often. None waits for a far larger one.
@@ -208,7 +216,7 @@ func (s *Sender) canStart(l *link, sizeBytes int64) bool {
 func (s *Sender) sendOffer(l *link, request sizedRequest) {
 	offer, exporter := s.Source.OpenSnapshot(request.Request)
 	if exporter == nil {
-		s.finishRequest(request.Request, nil)
+		s.finishRequest(request.Request, false, nil)
 		return
 	}
 	t := &outgoing{sizedRequest: request, link: l, id: s.Source.NewTransferID(), exporter: exporter}
@@ -278,7 +286,8 @@ func (s *Sender) HandleReply(from meta.NodeID, m *Message) {
 		t.link.recordReply(sent.sizeBytes, now.Sub(sent.sentAt))
 	}
 	t.inflight, t.acceptedCount, t.replyDeadline = t.inflight[count:], t.acceptedCount+count, now.Add(progressTimeout)
-	t.isFinished = t.isFinished || m.kind == kindRefuse || len(t.inflight) == 0 && t.isAllSent()
+	t.isDelivered = m.kind == kindAccept && len(t.inflight) == 0 && t.isAllSent()
+	t.isFinished = t.isFinished || m.kind == kindRefuse || t.isDelivered
 }
 
 // ExpireTransfers abandons the transfers whose target has failed or stopped answering. Call it periodically.

@@ -134,11 +134,11 @@ func (p *pair) OpenSnapshot(request Request) (Offer, *Exporter) {
 	return Offer{State: machine.State}, exporter
 }
 
-func (p *pair) FinishRequest(_ Request, err error)       { testkit.RequireNoError(p.t, err) }
-func (p *pair) NewTransferID() TransferID                { p.lastID++; return p.lastID }
-func (p *pair) IsLive(meta.NodeID) bool                  { return true }
-func (p *pair) ReviewOffer(*Offer) (hlc.Timestamp, bool) { return p.after, true }
-func (p *pair) AfterInstallation(done func())            { p.tasks = append(p.tasks, done) }
+func (p *pair) FinishRequest(_ Request, _ bool, err error) { testkit.RequireNoError(p.t, err) }
+func (p *pair) NewTransferID() TransferID                  { p.lastID++; return p.lastID }
+func (p *pair) IsLive(meta.NodeID) bool                    { return true }
+func (p *pair) ReviewOffer(*Offer) (hlc.Timestamp, bool)   { return p.after, true }
+func (p *pair) AfterInstallation(done func())              { p.tasks = append(p.tasks, done) }
 
 func (p *pair) AcceptSnapshot(_ meta.NodeID, _ *Offer, complete *Snapshot) Verdict {
 	p.received = append(p.received, complete)

@@ -43,6 +43,8 @@ type leadership struct {
 	isExpiringRequests bool
 	// growthAwaitedSince is when a write first waited for more voters, or zero.
 	growthAwaitedSince hlc.Instant
+	// promotionDeadline is how long a sole voter waits for the learner that has its snapshot, before it sends one to another.
+	promotionDeadline hlc.Instant
 	// requestCount counts the requests of the current load window.
 	requestCount uint32
 	// measureAt and loadSplitAt are the earliest times of the next size measurement and split by load.

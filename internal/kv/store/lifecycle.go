@@ -43,6 +43,7 @@ func (lf *lifecycle) handleDescriptorChange(r *localReplica, previous *meta.Desc
 	lf.peers.unlinkReplica(previous)
 	lf.peers.linkReplica(r, r.state.Descriptor)
 	r.unlistedSenders = nil
+	r.hasGrown = r.hasGrown || !previous.ToleratesVoterLoss()
 	if r.leader != nil {
 		r.updateFollowers()
 	}

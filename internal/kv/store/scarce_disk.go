@@ -27,10 +27,10 @@ func (s *Store) SetMinFreeBytes(freeBytes int64) { s.health.scarcity.minFreeByte
 func (h *health) isDiskScarce() bool { return h.scarcity.isScarce || h.now < h.scarcity.refusedUntil }
 
 // admitLearner reports whether the offer leaves minFreeBytes, beside the other incoming snapshots. The planner learns
-// of a scarce disk too late to stop those that it has assigned. Only a new learner of a range with three voters is refused.
+// of a scarce disk too late to stop those that it has assigned. Only a new learner or the third copy of a range with three voters is refused.
 func (sd *snapshotDestination) admitLearner(header *snapshot.Offer) bool {
 	descriptor := header.State.Descriptor
-	if member, _ := descriptor.FindReplica(header.To); !member.IsLearner || !descriptor.ToleratesVoterLoss() || sd.replicas.GetReplica(descriptor.RangeID) != nil {
+	if member, _ := descriptor.FindReplica(header.To); !header.IsThirdCopy && (!member.IsLearner || !descriptor.ToleratesVoterLoss()) || sd.replicas.GetReplica(descriptor.RangeID) != nil {
 		return true
 	}
 	remainingBytes := sd.deps.Engine.GetFreeBytes() - sd.health.scarcity.minFreeBytes - header.State.SizeBytes

@@ -23,6 +23,12 @@ func (ss *snapshotSource) handleMissingReplica(r *localReplica, missing meta.Rep
 func (ss *snapshotSource) requestSnapshot(r *localReplica, target meta.Replica) {
 	request := snapshot.Request{RangeID: r.getRangeID(), From: r.group.GetID(), Target: target}
 	sizeBytes := r.state.SizeBytes + int64(r.machine.Retries.GetSizeBytes())
+	if r.lacksSecondCopy(ss.deps.Cluster) {
+		if ss.secondCopies == nil {
+			ss.secondCopies = map[snapshot.Request]bool{}
+		}
+		ss.secondCopies[request] = true
+	}
 	if r.lacksSecondCopy(ss.deps.Cluster) || ss.hasOutpacedSnapshot(r, target) {
 		ss.outgoing.AddUrgentRequest(request, sizeBytes)
 	} else {
@@ -50,6 +56,8 @@ type snapshotSource struct {
 	splitter  *splitter
 
 	transferCount uint32
+	// secondCopies holds the unfinished requests of ranges that had one voter.
+	secondCopies map[snapshot.Request]bool
 }
 
 // findReplica returns nil if the replica has been destroyed.
@@ -72,9 +80,13 @@ func (ss *snapshotSource) OpenSnapshot(request snapshot.Request) (snapshot.Offer
 	if ss.peers.isDiskFull(request.Target.NodeID) && !ss.prepareOfferToFullDisk(r, request.Target) {
 		return snapshot.Offer{}, nil
 	}
+	if ss.mustDeferThirdCopy(r, request.Target) {
+		return snapshot.Offer{}, nil
+	}
 	ss.splitter.pruneSplitRecords(r)
 	offer := snapshot.Offer{From: request.From, To: request.Target.ID, State: *r.state, Closed: r.getClosed()}
 	offer.IsNeededForQuorum = !request.Target.IsLearner && !ss.peers.hasQuorumWithout(r.state.Descriptor, request.Target.NodeID)
+	offer.IsThirdCopy = r.hasGrown && r.state.Descriptor.CountVoters() >= meta.MinRedundantVoterCount && !offer.IsNeededForQuorum
 	exporter, err := snapshot.NewExporter(&r.machine, ss.storage.data, ss.storage.requests)
 	if ss.recordFatalError(err); r.leader != nil {
 		offer.LeaderTerm = r.leader.term
@@ -83,12 +95,28 @@ func (ss *snapshotSource) OpenSnapshot(request snapshot.Request) (snapshot.Offer
 	return offer, exporter
 }
 
+// mustDeferThirdCopy reports whether target would get a third copy, while the node has second copies to send.
+// Writes wait for those, and the disks may lack the space for both.
+func (ss *snapshotSource) mustDeferThirdCopy(r *localReplica, target meta.Replica) bool {
+	if follower := r.findFollower(target.ID); follower == nil || follower.Applied != 0 {
+		return false
+	}
+	if r.lacksSecondCopy(ss.deps.Cluster) {
+		return ss.outgoing.IsSending(r.getRangeID()) || ss.now < r.leader.promotionDeadline
+	}
+	return len(ss.secondCopies) > 0 && ss.peers.hasQuorumWithout(r.state.Descriptor, target.NodeID)
+}
+
 // FinishRequest leaves the rest to the leader's heartbeats, which find out what the target has.
-func (ss *snapshotSource) FinishRequest(request snapshot.Request, err error) {
+func (ss *snapshotSource) FinishRequest(request snapshot.Request, isDelivered bool, err error) {
 	ss.recordFatalError(err)
+	delete(ss.secondCopies, request)
 	if r := ss.findReplica(request); r != nil && r.leader != nil {
 		if follower := r.findFollower(request.Target.ID); follower != nil {
 			follower.CatchUpIndex = r.state.AppliedIndex
+		}
+		if isDelivered {
+			r.leader.promotionDeadline = ss.now.Add(ss.config.PeerTimeout)
 		}
 		r.group.FinishSnapshot(request.Target.ID)
 		ss.scheduler.wakeAfter(r, 0)

@@ -1,0 +1,101 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+const scarceFreeBytes = 1 << 30
+
+func (s *scenario) setFreeBytesOfSurvivors(freeBytes int64) {
+	for _, m := range s.machines {
+		if m.process != nil {
+			m.process.node.Store.SetMinFreeBytes(scarceFreeBytes)
+			m.disk.engine.SetFreeBytes(freeBytes)
+		}
+	}
+}
+
+func (s *scenario) countCopies(key oracle.KeyIndex) (copyCount int) {
+	for _, m := range s.machines {
+		if m.process != nil && m.hasReplica(key) {
+			copyCount++
+		}
+	}
+	return copyCount
+}
+
+// recoverFromTheHolder delays all snapshots by 20 s.
+func (s *scenario) recoverFromTheHolder() {
+	d := &disaster{simulation: s.simulation, suspended: map[*machine]*suspendedMachine{}}
+	d.loseMachine(s.follower)
+	d.loseMachine(s.otherFollower)
+	s.isolateMachine(s.holder, snapshotChannel, 20*time.Second)
+	err := d.runCommand(1)
+	oracle.Require(err == nil, "the recovery has error %v", err)
+}
+
+// runScarceRecoveryScenario recovers a range from one copy, on three survivors that have no space for further replicas.
+func runScarceRecoveryScenario(t *testing.T, script func(s *scenario)) {
+	t.Helper()
+	p := newParameters(5)
+	p.node.Store.CheckpointBytes = 1000
+	runScenario(t, p, func(s *scenario) {
+		s.requirePut(s.holder)
+		s.recoverFromTheHolder()
+		s.runFor(time.Second)
+		s.setFreeBytesOfSurvivors(scarceFreeBytes - 1)
+		s.requireWritable(progressTimeout, s.listRanges())
+		s.runFor(20 * time.Second)
+		oracle.Require(s.countCopies(0) == 2, "the range has %d copies on scarce disks, expected 2", s.countCopies(0))
+		script(s)
+	})
+}
+
+func TestThirdCopyAfterARecoveryLeavesTheSpaceThatPutsNeed(t *testing.T) {
+	t.Parallel()
+	runScarceRecoveryScenario(t, func(s *scenario) {
+		s.setFreeBytesOfSurvivors(2 * scarceFreeBytes)
+		s.requireEvent(5*time.Second, "the third copy", func() bool { return s.countCopies(0) == 3 })
+	})
+	runScarceRecoveryScenario(t, func(s *scenario) {
+		s.loseOtherReplica(true)
+		s.requireWritable(availabilityTimeout, s.listRanges())
+	})
+}
+
+func TestThirdCopiesWaitForAllSecondCopies(t *testing.T) {
+	t.Parallel()
+	p := newParameters(5)
+	p.node.Store.SnapshotChunkBytes = 16
+	runScenario(t, p, func(s *scenario) {
+		s.requireWriteOfSize(splitKey, 400_000)
+		s.holder.startSplit(splitKey)
+		s.requireEvent(time.Second, "the split", func() bool { return s.model.GetRange(0) != s.model.GetRange(splitKey) })
+		s.runFor(200 * time.Millisecond)
+		s.recoverFromTheHolder()
+		s.requireEvent(10*time.Minute, "the third copy of the small range", func() bool { return s.countCopies(0) == 3 })
+		s.requireEvent(100*time.Millisecond, "the second copy of the large range", func() bool { return s.countCopies(splitKey) >= 2 })
+	})
+}
+
+func TestKnownIssueRestartAfterARecoveryFillsTheSurvivingDisks(t *testing.T) {
+	t.Parallel()
+	runScarceRecoveryScenario(t, func(s *scenario) {
+		for _, m := range s.machines {
+			if m.process != nil && m.hasReplica(0) {
+				m.restartAfter(time.Second)
+			}
+		}
+		s.runFor(30 * time.Second)
+		var violation error
+		if copyCount := s.countCopies(0); copyCount > 2 {
+			violation = fmt.Errorf("the range has %d copies on scarce disks", copyCount)
+		}
+		testkit.RequireKnownIssue(t, violation)
+	})
+}
