@@ -39,6 +39,7 @@ An independent tester (a model) cut a follower off for longer than the retention
 | Whole | The replica refuses it if the lowest hold is below the sender's threshold, and not above its own closed timestamp. A node without a valid heartbeat assumes such a hold | `TestFollowerKeepsHeldHistoryThatItsLeaderHasCollected` |
 
 **Cost.** That replica stays behind until the hold ends. A hold from within the retention never has this effect, because no sender collects above it.
+A node knows only the lowest hold. So one below the replica's own threshold keeps it behind too, since another may be above.
 
 **Still open.** A replica that the majority needs takes the snapshot, and so does a learner (`TestKnownIssueSnapshotForAMajorityCollectsHeldHistory`). Otherwise any reader could stop a range's writes for as long as it renews.
 The read then fails with `history_collected`, and no answer is wrong. By the code, so does one whose hold arrives while the snapshot is being installed, or whose keys a missed split has given to a range with a higher threshold.

@@ -9,3 +9,6 @@
 **Cost.** Two more seeks per measurement. A range boundary need not be an existing key, and can end with a zero byte.
 
 **Tests.** `TestRangeOfOneLargeKeyEndsDirectlyAfterIt` and `TestLeftHalfWithOneKeyEndsDirectlyAfterIt`.
+
+**Splits by load** had a similar fault, which the tester found by reading and the simulation confirmed. A load that moves through the keys split off an idle range in each window of 5 s.
+Such a split now needs some of the last 16 samples on each side: `TestOnlyALoadThatStaysOnBothSidesSplitsARange`.

@@ -44,6 +44,8 @@ type loadSampler struct {
 	windowStart hlc.Instant
 	sampleCount int
 	keys        [][]byte
+	// recentKeys holds the last maxSampledKeys/2 samples.
+	recentKeys [][]byte
 }
 
 // countLeaseholderRequest counts a request that only the leaseholder can serve.
@@ -108,6 +110,7 @@ func (lm *loadMeter) addSample(r *localReplica, key []byte) {
 	}
 	sampler := r.sampler
 	sampler.sampleCount++
+	sampler.recentKeys = append(sampler.recentKeys[max(len(sampler.recentKeys)+1-maxSampledKeys/2, 0):], key)
 	if len(sampler.keys) < maxSampledKeys {
 		sampler.keys = append(sampler.keys, key)
 	} else if i := lm.random.IntN(sampler.sampleCount); i < maxSampledKeys {
@@ -119,10 +122,15 @@ func (lm *loadMeter) addSample(r *localReplica, key []byte) {
 	}
 	r.sampler = nil
 	if float64(sampler.sampleCount*unitsPerSample)/elapsed.Seconds() > float64(lm.config.SplitRequestsPerSecond) && !r.isRemoved() {
-		if splitKey := findBalancedKey(sampler.keys); splitKey != nil {
+		if splitKey := findBalancedKey(sampler.keys); splitKey != nil && sampler.isRecentLoadDividedBy(splitKey) {
 			lm.splitter.splitForLoad(r, splitKey)
 		}
 	}
+}
+
+// isRecentLoadDividedBy is false for a load that has moved past key. It would leave another idle range in every window.
+func (s *loadSampler) isRecentLoadDividedBy(key []byte) bool {
+	return bytes.Compare(slices.MinFunc(s.recentKeys, bytes.Compare), key) < 0 && bytes.Compare(key, slices.MaxFunc(s.recentKeys, bytes.Compare)) <= 0
 }
 
 // findBalancedKey returns the key that divides samples most evenly, or nil if every key leaves

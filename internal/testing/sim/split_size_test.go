@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 )
 
@@ -50,4 +51,29 @@ func TestRangeOfOneLargeKeyEndsDirectlyAfterIt(t *testing.T) {
 		actual, expected := string(s.model.GetRange(0).Descriptor.Span.End), oracle.KeyIndex(1).String()
 		oracle.Require(actual == expected, "the range ends at %q, expected %q", actual, expected)
 	})
+}
+
+func TestOnlyALoadThatStaysOnBothSidesSplitsARange(t *testing.T) {
+	t.Parallel()
+	const stepCount, readsPerStep = 52, 2048
+	p := newParameters(3)
+	p.node.Store.SplitRequestsPerSecond = 10_000
+	for _, isMoving := range []bool{false, true} {
+		runScenario(t, p, func(s *scenario) {
+			for step := range stepCount {
+				key := oracle.KeyIndex(step % p.keyCount)
+				if isMoving {
+					key = oracle.KeyIndex(step * p.keyCount / stepCount)
+				}
+				read := meta.Read{Mode: meta.ReadBounded, IsScan: true, Span: meta.NewPrefixSpan(key.GetKey())}
+				for range readsPerStep {
+					_, err := s.holder.process.node.Store.Read(&read, nil)
+					oracle.Require(err == nil, "a read has error %v", err)
+				}
+				s.runFor(100 * time.Millisecond)
+			}
+			s.runFor(2 * time.Second)
+			oracle.Require(len(s.listRanges()) == 1 == isMoving, "there are %d ranges with isMoving %t", len(s.listRanges()), isMoving)
+		})
+	}
 }
