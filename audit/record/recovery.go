@@ -85,7 +85,10 @@ func forEachKey(keys []string, action func(key string) error) error {
 // chooseProbeKey returns a key of the range. In a range of padding keys, it is an absent one, because their values are large.
 func (r *recorder) chooseProbeKey(info rangeInfo) string {
 	if info.End != "" && info.End <= r.keys[0] {
-		return info.Start + "\x00"
+		if key := info.Start + "\x00"; key < info.End {
+			return key
+		}
+		return info.Start // The range has no other key.
 	}
 	return max(info.Start, r.keys[0])
 }
