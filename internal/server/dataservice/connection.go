@@ -14,10 +14,8 @@ import (
 )
 
 const (
-	helloTimeout = 10 * time.Second
-	// refreshInterval is how often a busy connection is authorized again.
-	refreshInterval = time.Second
-	maxHelloBytes   = 16 << 10
+	helloTimeout  = 10 * time.Second
+	maxHelloBytes = 16 << 10
 )
 
 // connection is one client's stream. While its goroutine is blocked in a write it reads no requests,
@@ -33,17 +31,16 @@ type connection struct {
 	burst                     replyBurst
 
 	// Used only by the connection's goroutine.
-	reader       *dataprotocol.FrameReader
-	input        progressReader
-	inline       responder
-	request      dataprotocol.ReadRequest
-	points       pointBatch
-	newMisses    []*deferredRead
-	newClosings  []*deferredRead
-	authorize    AuthorizeFunc
-	token        string
-	canWrite     bool
-	authorizedAt hlc.Instant
+	reader      *dataprotocol.FrameReader
+	input       progressReader
+	inline      responder
+	request     dataprotocol.ReadRequest
+	points      pointBatch
+	newMisses   []*deferredRead
+	newClosings []*deferredRead
+	authorize   AuthorizeFunc
+	token       string
+	canWrite    bool
 
 	// writeMutex keeps frames whole.
 	writeMutex sync.Mutex
@@ -109,10 +106,7 @@ func (c *connection) checkHello(body []byte) *meta.Error {
 }
 
 func (c *connection) renewAuthorization() (requestErr *meta.Error) {
-	if now := c.service.config.Time.ReadMonotonic(); c.authorizedAt == 0 || now.Sub(c.authorizedAt) >= refreshInterval {
-		c.authorizedAt = now
-		c.canWrite, requestErr = c.authorize(c.token)
-	}
+	c.canWrite, requestErr = c.authorize(c.token)
 	return requestErr
 }
 

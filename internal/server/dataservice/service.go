@@ -50,7 +50,7 @@ type Config struct {
 }
 
 // AuthorizeFunc authenticates a connection by the token of its hello, which may be empty.
-// It is called again about once a second while requests arrive, so that a revoked token stops working.
+// It is called again whenever requests arrive, so that a revoked token stops working.
 type AuthorizeFunc func(token string) (canWrite bool, err *meta.Error)
 
 // Service serves per-range requests. It is safe for concurrent use.

@@ -89,7 +89,6 @@ func TestRevokedTokenEndsItsConnection(t *testing.T) {
 		return true, nil
 	}))
 	isRevoked.Store(true)
-	time.Sleep(refreshInterval)
 	c.sendFrames(encodeGet(1))
 	if frame, err := c.reader.ReadFrame(); err == nil {
 		t.Fatalf("a revoked client got a frame of kind %d", frame.Kind)
