@@ -12,6 +12,9 @@ A client that does not slow down must still get prompt errors. So the queue ends
 
 Two options were not built. A node that stops reading a connection also stops its reads and pings. Retries with a backoff send each write many times, and starve a few.
 
+The first version had one queue per connection. An independent tester (a model) found that small puts then failed behind other callers' refused large ones, although the node would have admitted them.
+Small and large writes now have separate queues (`TestSmallWritesPassThrottledLargeOnes`).
+
 **Result.** `ascending-local` had no refusal in three runs on a busy machine. `ascending-load` had [a third cause](bug-lagging-follower-sustains-overload.md).
 
 **Cost.** The first refusals of an overload reach the caller after up to half of its timeout, instead of at once. A refused write crosses the network again.

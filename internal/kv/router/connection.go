@@ -109,7 +109,8 @@ type connection struct {
 	// nextExpiry is at or before the expiresAt of every waiting call.
 	nextExpiry hlc.Instant
 	health     health
-	throttle   writeThrottle
+	// throttles has one for small writes and one for large ones.
+	throttles [2]writeThrottle
 }
 
 func newConnection(target *node) *connection {
@@ -127,8 +128,7 @@ func (c *connection) sendRequest(request slot) *Error {
 		return err
 	}
 	wasEmpty, callID := len(c.queue) == 0, c.addRequestLocked(&request)
-	if isWrite := request.kind == kindWrite; isWrite && c.throttle.countWrites() > 0 && request.timing.SentAt < request.getWrite().getThrottleDeadline() {
-		c.throttle.queueWrite(&c.throttle.unsent, callID, request.getWrite())
+	if c.queueBehindRefusedLocked(callID) {
 		return nil
 	}
 	if c.isEstablished.Load() && len(c.backlog) == 0 && len(c.queue) < maxBatchBytes {
@@ -248,7 +248,9 @@ func (c *connection) abandonCallsLocked(isSelected func(*slot) bool) []slot {
 	}
 	isFree := func(callID dataprotocol.CallID) bool { return c.slots[callID].kind == kindNone }
 	c.backlog = slices.DeleteFunc(c.backlog, isFree)
-	c.throttle.removeWrites(isFree)
+	for i := range c.throttles {
+		c.throttles[i].removeWrites(isFree)
+	}
 	return abandoned
 }
 

@@ -19,6 +19,8 @@ const (
 	sheddingDuration  = 2 * time.Second
 	// Each check of the monitor adds probeBytes of credit, or halves the debt that a large write has left.
 	probeBytes = 2 << 10
+	// maxSmallWriteBytes of key and value are admitted by a node that refuses larger writes, so they do not queue behind those.
+	maxSmallWriteBytes = 16<<10 - 512
 )
 
 // sheddingState is shared by a client's connections, except that a gateway's bulk connections have their own.
@@ -49,8 +51,8 @@ func (m *monitor) getSheddingState(isBulk bool) *sheddingState {
 	return &m.shedding
 }
 
-func (c *connection) getSheddingState() *sheddingState {
-	return c.node.client.monitor.getSheddingState(c.throttle.isBulk)
+func (c *connection) getSheddingState(throttle *writeThrottle) *sheddingState {
+	return c.node.client.monitor.getSheddingState(throttle.isBulk)
 }
 
 // writeThrottle slows a connection's writes to the rate at which the node answers them. A write that the node has refused for
@@ -86,27 +88,52 @@ func (w *writeCall) getThrottleDeadline() hlc.Instant {
 	return w.startedAt.Add(w.deadline.Sub(w.startedAt) / 2)
 }
 
+func (c *connection) getThrottle(write *writeCall) *writeThrottle {
+	if write.reservedBytes > callOverheadBytes+maxSmallWriteBytes {
+		return &c.throttles[1]
+	}
+	return &c.throttles[0]
+}
+
+// queueBehindRefusedLocked takes each new request. It returns true if that is a write, and is queued.
+func (c *connection) queueBehindRefusedLocked(callID dataprotocol.CallID) bool {
+	request := &c.slots[callID]
+	if request.kind != kindWrite {
+		return false
+	}
+	write := request.getWrite()
+	throttle := c.getThrottle(write)
+	isQueued := throttle.countWrites() > 0 && request.timing.SentAt < write.getThrottleDeadline()
+	if isQueued {
+		throttle.queueWrite(&throttle.unsent, callID, write)
+	}
+	return isQueued
+}
+
 // throttleWriteLocked takes each reply to a write. It returns true if the write is queued, and so keeps its slot.
 func (c *connection) throttleWriteLocked(frame dataprotocol.Frame, now hlc.Instant) bool {
-	throttle, request := &c.throttle, &c.slots[frame.CallID]
-	refusal := decodeCapacityError(frame)
+	request := &c.slots[frame.CallID]
+	if request.call == nil {
+		return false
+	}
+	throttle, refusal := c.getThrottle(request.getWrite()), decodeCapacityError(frame)
 	if refusal == nil || namesOtherLeaseholder(refusal, c.node) {
-		if throttle.countWrites() > 0 && request.call != nil {
+		if throttle.countWrites() > 0 {
 			creditBytes := request.getWrite().reservedBytes
 			if request.timing.SentAt > throttle.refusedAt {
 				creditBytes *= 2 // The node has refused nothing for a round trip.
 			}
-			c.releaseWritesLocked(creditBytes, now)
+			c.releaseWritesLocked(throttle, creditBytes, now)
 		}
 		return false
 	}
 	throttle.refusal, throttle.refusedAt = refusal, now
 	throttle.isBulk = throttle.isBulk || c.node.connections[bulkConnectionIndex].Load() == c
-	if shedding := c.getSheddingState(); shedding.isShedding(now) {
+	if shedding := c.getSheddingState(throttle); shedding.isShedding(now) {
 		shedding.extendShedding(now)
 		return false
 	}
-	if request.call == nil || now >= request.getWrite().getThrottleDeadline() {
+	if now >= request.getWrite().getThrottleDeadline() {
 		return false
 	}
 	request.encodedBytes = 0
@@ -136,8 +163,7 @@ func (c *call) isRedirectedWrite(refusal *Error) bool {
 }
 
 // releaseWritesLocked moves creditBytes of the queued writes to the backlog.
-func (c *connection) releaseWritesLocked(creditBytes int, now hlc.Instant) {
-	throttle := &c.throttle
+func (c *connection) releaseWritesLocked(throttle *writeThrottle, creditBytes int, now hlc.Instant) {
 	throttle.creditBytes += creditBytes
 	for _, queue := range []*[]dataprotocol.CallID{&throttle.refused, &throttle.unsent} {
 		for ; throttle.creditBytes > 0 && len(*queue) > 0; *queue = (*queue)[1:] {
@@ -153,14 +179,19 @@ func (c *connection) releaseWritesLocked(creditBytes int, now hlc.Instant) {
 
 // checkThrottle fails the writes that have been queued for too long. It then adds a little credit, since the node may have none to answer.
 func (c *connection) checkThrottle(now hlc.Instant) {
-	c.mutex.Lock()
-	throttle := &c.throttle
-	var failed []slot
-	if c.getSheddingState().isShedding(now) || now >= throttle.nextExpiry {
-		failed = c.expireWritesLocked(now)
+	for i := range c.throttles {
+		c.checkQueuedWrites(&c.throttles[i], now)
 	}
-	c.getSheddingState().queuedCount += throttle.countWrites()
-	c.releaseWritesLocked(max(probeBytes, -throttle.creditBytes/2), now)
+}
+
+func (c *connection) checkQueuedWrites(throttle *writeThrottle, now hlc.Instant) {
+	c.mutex.Lock()
+	var failed []slot
+	if c.getSheddingState(throttle).isShedding(now) || now >= throttle.nextExpiry {
+		failed = c.expireWritesLocked(throttle, now)
+	}
+	c.getSheddingState(throttle).queuedCount += throttle.countWrites()
+	c.releaseWritesLocked(throttle, max(probeBytes, -throttle.creditBytes/2), now)
 	refusal := throttle.refusal
 	c.mutex.Unlock()
 	for _, request := range failed {
@@ -169,8 +200,8 @@ func (c *connection) checkThrottle(now hlc.Instant) {
 }
 
 // expireWritesLocked frees the slots of the queued writes that must fail, and returns copies of them.
-func (c *connection) expireWritesLocked(now hlc.Instant) (expired []slot) {
-	throttle, shedding := &c.throttle, c.getSheddingState()
+func (c *connection) expireWritesLocked(throttle *writeThrottle, now hlc.Instant) (expired []slot) {
+	shedding := c.getSheddingState(throttle)
 	throttle.nextExpiry = math.MaxInt64
 	throttle.removeWrites(func(callID dataprotocol.CallID) bool {
 		write := c.slots[callID].getWrite()

@@ -123,3 +123,20 @@ func TestQueuesOfAllNodesCountTowardsOneLimit(t *testing.T) {
 	})
 	l.startWrites(t, 2*writeCount)(router.ErrOverloaded)
 }
+
+func TestSmallWritesPassThrottledLargeOnes(t *testing.T) {
+	const largeCount = 20
+	l := startRefusingLeaseholder(t, nil, time.Hour)
+	l.cluster.GetNode(1).InterceptWrites(func(write *meta.Write, apply func() (hlc.Timestamp, *meta.Error)) (hlc.Timestamp, *meta.Error) {
+		if len(write.Value) == 0 {
+			return apply()
+		}
+		l.refusalCount.Add(1)
+		return 0, errNodeBusy
+	})
+	for range largeCount {
+		l.db.WriteAsync(router.Write{Key: []byte("a"), Value: make([]byte, 64<<10)}, nil)
+	}
+	l.waitForRefusals(t, largeCount+1)
+	l.startWrites(t, 10)(nil)
+}

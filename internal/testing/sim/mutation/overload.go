@@ -30,4 +30,6 @@ var overloadMutations = []Mutation{
 		newEdit("kv/flowcontrol/admission.go", "minSlowLimitBytes = 256 << 10", "minSlowLimitBytes = 2 << 20")),
 	newMutation("Overload: a follower that needs a snapshot sustains it", inPackage("kv/store", "TestWindowWaitsForASlowFollowerOnlyUnderOverload"),
 		newEdit("kv/store/flow_control.go", ">= max(e.replica.group.Log.GetCompactedIndex(), 1)", ">= 0")),
+	newMutation("Overload: small writes queue behind refused large ones", inPackage("kv/router", "TestSmallWritesPassThrottledLargeOnes"),
+		newEdit("kv/router/write_throttle.go", "&c.throttles[1]", "&c.throttles[0]")),
 }
