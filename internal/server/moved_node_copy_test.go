@@ -30,3 +30,15 @@ func TestCopiesFromBeforeAMoveExitAtTheAnswerOfALaterNode(t *testing.T) {
 		})
 	}
 }
+
+// No seed of the former process answers, and its peers refuse its connections.
+func TestRunningCopyWithoutASeedExitsWhenAMemberKnowsOfTheMove(t *testing.T) {
+	nodes := startCluster(t, 3)
+	former := newTestNode(t, func(c *Config) { c.Region = nodes[0].config.Region })
+	startWithSeeds(nodes, former)
+	waitUntilReady(former)
+	stopNodes(former)
+	waitUntilReady(former.copyNode().startNode())
+	startWithSeeds([]*testNode{newTestNode(t)}, former)
+	former.requireExit("another copy of this data directory")
+}

@@ -33,6 +33,8 @@ type AnnounceResult struct {
 	MovedNodes []meta.NodeRecord
 	// views has that of each response. A sole voter and its copy have separate versions, so View need not show the copy.
 	views []*system.View
+	// isConfirmed is true if a seed belongs to the node's cluster.
+	isConfirmed bool
 }
 
 // listOtherAddresses returns the addresses that the responses have for the node of stored, other than its own.
@@ -66,6 +68,10 @@ func (s *Service) AnnounceSelf(ctx context.Context, nodeID meta.NodeID, view *sy
 		isAnswered := !result.View.IsSoleNode(nodeID) || len(failures) == 0
 		if err == nil && isRestart && isAnswered && result.View.IsFirstRequiredMember(nodeID) && len(s.listSeeds()) > 0 {
 			err = s.addViewsOfAnnouncers(ctx, &result)
+		}
+		// The seeds may all have moved since the start, and the peers refuse a process whose copy has taken over.
+		if err == nil && running != nil && !result.isConfirmed {
+			err = s.addViews(ctx, listMemberAddresses(view), view.Version, &result)
 		}
 		for _, address := range result.listOtherAddresses(stored) {
 			err = cmp.Or(err, s.checkDuplicate(ctx, address))
@@ -104,13 +110,13 @@ func (s *Service) announceOnce(ctx context.Context, nodeID meta.NodeID, view *sy
 	defer cancel()
 	responses, failures := callAddresses(announceCtx, s, s.listSeeds(), tidemarkv1.ClusterClient.Announce, request)
 	var mismatch error
-	isConfirmed, hasUnknownSeed := false, false
+	hasUnknownSeed := false
 	for address, response := range responses {
 		if response.GetClusterId() == clusterID {
 			if response.GetGeneration() > request.GetGeneration() {
 				return result, failures, system.NewLostNodeError(meta.ClusterGeneration(response.GetGeneration()))
 			}
-			isConfirmed = true
+			result.isConfirmed = true
 			result.addResponse(response)
 		} else if response.GetClusterId() != "" {
 			isFormerPeer := func(record meta.NodeRecord) bool {
@@ -122,18 +128,22 @@ func (s *Service) announceOnce(ctx context.Context, nodeID meta.NodeID, view *sy
 		}
 	}
 	// One peer's machine in another cluster is that machine's fault, and must not stop this node.
-	if isConfirmed || mismatch == nil || !hasUnknownSeed && !s.isClusterReplaced(ctx, view) {
+	if result.isConfirmed || mismatch == nil || !hasUnknownSeed && !s.isClusterReplaced(ctx, view) {
 		return result, failures, nil
 	}
 	return result, failures, mismatch
 }
 
-// isClusterReplaced reports whether other clusters run at the addresses of most of the system group's members.
-func (s *Service) isClusterReplaced(ctx context.Context, view *system.View) bool {
-	var addresses []string
+func listMemberAddresses(view *system.View) (addresses []string) {
 	for _, nodeID := range view.ListMembers() {
 		addresses = append(addresses, view.Nodes[nodeID-1].Address)
 	}
+	return addresses
+}
+
+// isClusterReplaced reports whether other clusters run at the addresses of most of the system group's members.
+func (s *Service) isClusterReplaced(ctx context.Context, view *system.View) bool {
+	addresses := listMemberAddresses(view)
 	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
 	defer cancel()
 	clusterID, _ := s.getState()

@@ -16,11 +16,16 @@ func (s *Service) addViewsOfAnnouncers(ctx context.Context, result *AnnounceResu
 	if err := retry.SleepFor(ctx, initDelay); err != nil {
 		return err
 	}
-	addresses := s.listAnnouncers(ctx)
+	return s.addViews(ctx, s.listAnnouncers(ctx), 0, result)
+}
+
+// addViews adds the views of the nodes at addresses that are later than knownVersion.
+func (s *Service) addViews(ctx context.Context, addresses []string, knownVersion system.ViewVersion, result *AnnounceResult) error {
 	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
 	defer cancel()
 	// Without an address, the request does not mark an empty node as a seed of this cluster.
-	request := &tidemarkv1.AnnounceRequest{ClusterId: s.config.ClusterID, Generation: uint32(s.GetGeneration())}
+	clusterID, _ := s.getState()
+	request := &tidemarkv1.AnnounceRequest{ClusterId: clusterID, Generation: uint32(s.GetGeneration()), ViewVersion: uint64(knownVersion)}
 	responses, _ := callAddresses(ctx, s, addresses, tidemarkv1.ClusterClient.Announce, request)
 	for _, response := range responses {
 		if response.GetClusterId() == request.GetClusterId() && response.GetGeneration() > request.GetGeneration() {
