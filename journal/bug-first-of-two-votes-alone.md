@@ -25,6 +25,8 @@ And a copy of the second node from before its membership stopped the group, as o
 **Cost.** While the second node is down, the first has no epoch either. Its reads at 3 s fail after about 6 s, where they used to continue for its own leases, and no node can join. Bounded reads and exports continue; writes had stopped already.
 That cannot be avoided: a first node that hears nothing cannot tell a dead second node from one that runs with its copy.
 While the second node is still copying, its failure now also stops the ranges that it has not got yet. So does its loss while a third joins, until the group has three voters.
+If the third dies before it votes, a restart of the second now waits for it or its `decommission`, as one of the first always did.
+Relying on the first node's finished disk check was rejected: copies of both from before the third joined would confirm each other.
 
 **Tests.** `two_voters_test.go` in `internal/cluster/system`, `TestOldDiskOfTheFirstOfTwoNodesCatchesUp` in `internal/testing/sim`, and two mutations.
 The tester's restore now keeps 100 of 100 rows without `recover`.

@@ -10,8 +10,9 @@
 | A crash during a repair stopped ranges that the repair had not touched | One new voter with an unfinished check withdrew the node's whole record of exclusions. One waiting range also kept any new exclusion from being logged | The record lists the spans that it does not cover |
 | Writes to a waiting range took all of its leaseholder's memory, and the range sent a heartbeat every 400 ms | The waiting replica's node was live, so it counted toward the quorum | The replica answers that it waits, and counts as failed. A counter in the node's updates says that some wait has ended, so no lost message can prolong that |
 | A dead node's other ranges were never repaired | Assignments of waiting ranges took all 128 of the receiver's | The planner does not count a node toward a copyset's quorum if eight or more of its replicas there wait |
+| The healthy ranges of such a copyset were then not repaired | The planner did not know which ones they were | The waiting node's heartbeat names the 64 lowest IDs among them. Each repair makes room for the next |
 
-**Cost.** A new log record, in version 3 of the replica state. A write looks at one more field per voter. The healthy ranges of a copyset with eight waiting ones are not repaired until the wait ends.
+**Cost.** A new log record, in version 3 of the replica state. A write looks at one more field per voter. While a node waits for an absent witness, each heartbeat visits their shared replicas.
 The record lists up to 256 KiB of spans; beyond that a restart waits as it did before.
 
 ## What remains
@@ -24,9 +25,6 @@ A voter that is shutting down knows which case it is in, and now excludes the si
 Three voters show why no evidence can end that wait. X is cut off, Z crashes and restarts, and W sees that.
 W gets the same messages if, just before, the partition moved to W for a moment, Z and X committed an entry, and Z was restored from a copy without it.
 That is [the wait for the only witness](old-disks.md#options). Only an earlier exclusion of X rules it out, and then Z and X, a running majority without a restart, could not go on while W is cut off.
-
-The repair of a copyset's healthy ranges would need the IDs of its waiting ones in each heartbeat, which now has a size that does not depend on the ranges. That was not built.
-`status` names the `decommission` that ends the wait, and `TestKnownIssueWaitingRangesStopTheRepairOfTheirCopyset` shows the delay.
 
 Shrinking to three voters at once makes the same trade the other way, and gives one region a majority. It was not built.
 

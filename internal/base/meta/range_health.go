@@ -56,6 +56,11 @@ const (
 // IsUnavailable reports whether the range cannot commit a write.
 func (f RangeFault) IsUnavailable() bool { return f >= FaultMajorityBehind }
 
+// IsWitnessWait reports whether the reporting replica has yet to finish its disk check.
+func (f RangeFault) IsWitnessWait() bool {
+	return f == FaultUnconfirmedFollower || f == FaultAwaitedWitness
+}
+
 // IsReportedByFollowers reports whether several nodes can report the fault for one range.
 func (f RangeFault) IsReportedByFollowers() bool {
 	return f == FaultUnconfirmedFollower || f == FaultNoLeaseholder || f == FaultAwaitedWitness
@@ -74,4 +79,6 @@ type HealthReport struct {
 	SilentPeers []NodeID
 	// Faults may omit a range whose only defect is a silent peer.
 	Faults []FaultyRanges
+	// WritableRanges is an ascending sample of the ranges that can commit, although others with their voters wait for an absent witness.
+	WritableRanges []RangeID
 }

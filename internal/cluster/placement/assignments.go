@@ -11,7 +11,7 @@ import (
 // isAssignmentPending reports whether an assignment for a range of group is unfinished, and can still finish.
 func (p *planner) isAssignmentPending(group *groupState, assignment meta.Assignment) bool {
 	leaseholder := p.getNode(assignment.Leaseholder)
-	if _, hasAssignment := p.assignedLeaseholders[assignment.RangeID]; hasAssignment || !group.copyset.hasQuorum || !leaseholder.isAvailable() {
+	if _, hasAssignment := p.assignedLeaseholders[assignment.RangeID]; hasAssignment || !group.canCommit(assignment.RangeID) || !leaseholder.isAvailable() {
 		return false
 	}
 	if len(assignment.Replicas) == 0 {

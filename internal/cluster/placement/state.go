@@ -55,6 +55,8 @@ type copysetState struct {
 	rangeCount int
 	groups     []*groupState
 	hasQuorum  bool
+	// hasWaitingRanges is true if more than a few ranges may lack that quorum, because they wait for a witness.
+	hasWaitingRanges bool
 	// isAvailable is true if every node is.
 	isAvailable bool
 	// isValid is true if the nodes are members, of the right number, in the right number of regions.
@@ -130,11 +132,12 @@ func (p *planner) addNodes(nodes []Node) {
 }
 
 func (p *planner) addGroup(group *rangeGroup) {
+	assignable := p.selectAssignableRanges(group)
 	state := &groupState{
-		rangeGroup:  group,
+		rangeGroup:  assignable,
 		copyset:     p.getCopyset(group.key.voters),
 		leaseholder: p.getNode(group.key.leaseholder),
-		freeCount:   len(group.ranges),
+		freeCount:   len(assignable.ranges),
 	}
 	p.groups = append(p.groups, state)
 	p.groupsByKey[group.key] = state
@@ -165,7 +168,8 @@ func (p *planner) getCopyset(key copyset) *copysetState {
 		node.copysets = append(node.copysets, set)
 		set.nodes[i] = node
 	}
-	set.hasQuorum = countUsableNodes(key, set.nodes) > len(set.nodes)/2
+	set.hasQuorum = countLiveNodes(set.nodes) > len(set.nodes)/2
+	set.hasWaitingRanges = countUsableNodes(key, set.nodes) <= len(set.nodes)/2
 	set.isAvailable = !slices.ContainsFunc(set.nodes, func(node *nodeState) bool { return !node.isAvailable() })
 	set.isValid = p.isValidCopyset(set.nodes)
 	p.copysets = append(p.copysets, set)

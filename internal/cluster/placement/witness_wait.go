@@ -10,7 +10,7 @@ import (
 const maxWaitingAssignments = maxReplicaAssignmentsPerNode / MaxPeers
 
 // countUsableNodes omits the live nodes on which more than a few replicas of the copyset wait for a witness that is down.
-// The reports do not name those ranges, and their assignments would take the place of all others.
+// The assignments of those ranges would take the place of all others.
 func countUsableNodes(key copyset, nodes []*nodeState) int {
 	usableCount := countLiveNodes(nodes)
 	for _, node := range nodes {
@@ -26,10 +26,32 @@ func (n *Node) countWaitingReplicas(key copyset) (waitingCount int) {
 		return 0
 	}
 	for _, faulty := range n.Load.Health.Faults {
-		isWait := faulty.Fault == meta.FaultAwaitedWitness || faulty.Fault == meta.FaultUnconfirmedFollower
-		if isWait && slices.Equal(faulty.Voters.ListNodes(), key.listNodes()) {
+		if faulty.Fault.IsWitnessWait() && slices.Equal(faulty.Voters.ListNodes(), key.listNodes()) {
 			waitingCount += faulty.RangeCount
 		}
 	}
 	return waitingCount
+}
+
+// selectAssignableRanges returns group without the ranges that may wait for a witness. The result can be empty.
+func (p *planner) selectAssignableRanges(group *rangeGroup) *rangeGroup {
+	set := p.getCopyset(group.key.voters)
+	if !set.hasWaitingRanges {
+		return group
+	}
+	var rangeIDs []meta.RangeID
+	for _, node := range set.nodes {
+		for _, rangeID := range node.Load.Health.WritableRanges {
+			if node.Record.IsLive && p.index.entries.GetValue(rangeID).group == group {
+				rangeIDs = append(rangeIDs, rangeID)
+			}
+		}
+	}
+	slices.Sort(rangeIDs)
+	return &rangeGroup{key: group.key, ranges: slices.Compact(rangeIDs)}
+}
+
+// canCommit reports whether a range of the group has a quorum, as far as the reports show.
+func (g *groupState) canCommit(rangeID meta.RangeID) bool {
+	return g.copyset.hasQuorum && (!g.copyset.hasWaitingRanges || slices.Contains(g.ranges, rangeID))
 }

@@ -29,6 +29,13 @@ func checkRepairBesideWaits(t *testing.T, maxWaitingCount int) error {
 	}
 	c.killNode(dead)
 	for range 100 {
+		var writable []meta.RangeID
+		for _, info := range c.ranges {
+			if waitingCounts[info.Descriptor.GetVoterSet()] > 0 && !isWaiting[info.Descriptor.RangeID] && len(writable) < 64 {
+				writable = append(writable, info.Descriptor.RangeID)
+			}
+		}
+		restarted.Load.Health.WritableRanges = writable
 		c.assignments = Plan(c.index, c.nodes, c.assignments)
 		for _, assignment := range c.assignments {
 			if !isWaiting[assignment.RangeID] {
@@ -43,13 +50,9 @@ func checkRepairBesideWaits(t *testing.T, maxWaitingCount int) error {
 }
 
 func TestRangesThatWaitForAWitnessDoNotStopTheRepairOfOthers(t *testing.T) {
-	for name, maxWaitingCount := range map[string]int{"all shared ranges wait": 2400, "one range waits": 1} {
+	for name, maxWaitingCount := range map[string]int{"all shared ranges wait": 2400, "100 ranges wait": 100, "one range waits": 1} {
 		t.Run(name, func(t *testing.T) {
 			testkit.RequireNoError(t, checkRepairBesideWaits(t, maxWaitingCount))
 		})
 	}
-}
-
-func TestKnownIssueWaitingRangesStopTheRepairOfTheirCopyset(t *testing.T) {
-	testkit.RequireKnownIssue(t, checkRepairBesideWaits(t, 100))
 }

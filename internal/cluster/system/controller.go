@@ -114,6 +114,7 @@ func (c *controller) hasChangedNodes() bool {
 	return !slices.EqualFunc(c.nodes, c.leader.state.nodes, func(planned placement.Node, node *nodeState) bool {
 		current := c.describeNode(node)
 		hasSameWaits := slices.Equal(planned.Load.AwaitedNodes, current.Load.AwaitedNodes) &&
+			slices.Equal(planned.Load.Health.WritableRanges, current.Load.Health.WritableRanges) &&
 			(len(current.Load.AwaitedNodes) == 0 || slices.Equal(planned.Load.Health.Faults, current.Load.Health.Faults))
 		return hasSameWaits && planned.Record == current.Record && planned.IsDead == current.IsDead && planned.Load.IsDiskLow == current.Load.IsDiskLow &&
 			planned.Load.IsDiskScarce == current.Load.IsDiskScarce && planned.Load.IsDegraded == current.Load.IsDegraded

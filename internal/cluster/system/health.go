@@ -19,6 +19,8 @@ type Health struct {
 	LackingSystemVoters []meta.NodeID
 	// AbsentVoters lists the nodes that vote in a range, and are not live, are replaced or do not answer.
 	AbsentVoters []meta.NodeID
+	// HasDirectoryGap is true if some keys have been in no listed range for longer than a split explains. UnavailableCount is then at least 1.
+	HasDirectoryGap bool
 
 	liveNodes map[meta.NodeID]directory.NodeHealth
 }
@@ -65,10 +67,14 @@ func (l *leader) assessHealth(unreachableNodes []meta.NodeID) (health Health) {
 	if health.IsGroupUnderReplicated || !l.state.counts.IsContiguous() || slices.ContainsFunc(l.state.nodes, lacksReplica) {
 		health.UnderReplicatedCount = max(health.UnderReplicatedCount, 1)
 	}
+	if health.HasDirectoryGap = !l.state.counts.IsContiguous() && now.Sub(l.contiguousAt) > l.config.LivenessTTL; health.HasDirectoryGap {
+		health.UnavailableCount = max(health.UnavailableCount, 1)
+	}
 	return health
 }
 
 func appendHealthReport(report meta.HealthReport, buffer []byte) []byte {
+	buffer = appendList(buffer, report.WritableRanges, appendInt)
 	return appendList(appendList(buffer, report.SilentPeers, appendInt), report.Faults, func(faulty meta.FaultyRanges, buffer []byte) []byte {
 		return wire.AppendInt(wire.AppendInt(appendList(buffer, faulty.Voters.ListNodes(), appendInt), faulty.Fault), faulty.RangeCount)
 	})
@@ -76,7 +82,8 @@ func appendHealthReport(report meta.HealthReport, buffer []byte) []byte {
 
 func decodeHealthReport(decoder *wire.Decoder) meta.HealthReport {
 	return meta.HealthReport{
-		SilentPeers: decodeList(decoder, decodeNodeID),
+		WritableRanges: decodeList(decoder, wire.ReadInt[meta.RangeID]),
+		SilentPeers:    decodeList(decoder, decodeNodeID),
 		Faults: decodeList(decoder, func(decoder *wire.Decoder) (faulty meta.FaultyRanges) {
 			copy(faulty.Voters[:], decodeList(decoder, decodeNodeID))
 			faulty.Fault, faulty.RangeCount = decodeEnum(decoder, meta.RangeFaultCount-1), int(wire.ReadInt[uint32](decoder))

@@ -20,6 +20,8 @@ type leader struct {
 	nextExpiry    hlc.Instant
 	holdRenewedAt map[HoldID]hlc.Instant
 	lowestHold    holdPublication
+	// contiguousAt is the last tick at which the directory had no gap, or startedAt.
+	contiguousAt hlc.Instant
 
 	// pushedView is the view at the last check for urgent changes, and nextPush limits the rate of pushes.
 	pushedView *View
@@ -57,7 +59,7 @@ type session struct {
 
 func newLeader(r *replica, term meta.Term) *leader {
 	now := r.Time.ReadMonotonic()
-	l := &leader{replica: r, term: term, startedAt: now, holdRenewedAt: make(map[HoldID]hlc.Instant), pushedView: r.state.getView()}
+	l := &leader{replica: r, term: term, startedAt: now, contiguousAt: now, holdRenewedAt: make(map[HoldID]hlc.Instant), pushedView: r.state.getView()}
 	l.controller = controller{leader: l, nextRun: now.Add(r.config.LivenessTTL)}
 	l.timekeeper = newTimekeeper(r, term)
 	l.lowestHold = holdPublication{timestamp: r.state.getHistoryHold(), version: r.state.viewVersion, appliedAt: now}
@@ -101,6 +103,9 @@ func (l *leader) handleTick(now hlc.Instant) {
 	l.proposals.proposeQueued(&l.group)
 	l.repairMembership(now)
 	l.updateRedundancy(now)
+	if l.state.counts.IsContiguous() {
+		l.contiguousAt = now
+	}
 	l.isForming.Store(l.settledVersion != l.state.viewVersion || l.state.initialRanges.countRanges() > 0)
 	l.considerTransfer(now)
 	l.controller.handleTick(now)

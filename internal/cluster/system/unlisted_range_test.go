@@ -23,3 +23,21 @@ func TestRangesThatTheDirectoryOrTheNodesLackAreUnderReplicated(t *testing.T) {
 	requireCount(1, 1)
 	requireCount(2, 0)
 }
+
+func TestGapInTheDirectoryIsUnavailable(t *testing.T) {
+	c := startTestCluster(t, 3, 1, nil)
+	left, right := c.splitFirstRange()
+	requireCount := func(delay time.Duration, expected int) {
+		t.Helper()
+		c.runFor(delay)
+		summary := c.getSummary()
+		requireEqual(t, "the unavailable count", summary.UnavailableCount, expected)
+		requireEqual(t, "HasDirectoryGap", summary.HasDirectoryGap, expected > 0)
+	}
+	requireCount(5*time.Second, 0)
+	c.nodes[0].runOnStore(func(agent *Agent) { agent.PublishRange(left) })
+	requireCount(time.Second, 0)
+	requireCount(3*time.Second, 1)
+	c.nodes[0].runOnStore(func(agent *Agent) { agent.PublishRange(right) })
+	requireCount(time.Second, 0)
+}

@@ -8,6 +8,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 )
 
+// maxWritableRangeCount bounds meta.HealthReport.WritableRanges for each voter set.
+const maxWritableRangeCount = 64
+
 // listSuspectReplicas returns the replicas that can have a fault other than a silent peer: those with a timer or a waiting follower.
 func (dg *diagnostics) listSuspectReplicas() []*localReplica {
 	idle := map[meta.RangeID]*localReplica{}
@@ -44,7 +47,41 @@ func (dg *diagnostics) buildHealthReport() (report meta.HealthReport) {
 		}
 		report.Faults[indexes[key]].RangeCount++
 	}
+	report.WritableRanges = dg.listWritableRanges(report.Faults)
 	return report
+}
+
+// listWritableRanges takes the lowest IDs, so a range stays listed until its voters change, and the next one follows.
+// It costs O(replicas shared with an absent witness).
+func (dg *diagnostics) listWritableRanges(faults []meta.FaultyRanges) (rangeIDs []meta.RangeID) {
+	if len(dg.checks.absentWitnesses) == 0 {
+		return nil
+	}
+	remainingCounts := map[meta.VoterSet]int{}
+	for _, faulty := range faults {
+		if faulty.Fault.IsWitnessWait() {
+			remainingCounts[faulty.Voters] = maxWritableRangeCount
+		}
+	}
+	shared := map[meta.RangeID]*localReplica{}
+	for _, p := range dg.peers.all {
+		if !slices.Contains(dg.checks.absentWitnesses, p.id) {
+			continue
+		}
+		for rangeID, r := range p.replicas {
+			if r.check == nil {
+				shared[rangeID] = r
+			}
+		}
+	}
+	for _, rangeID := range slices.Sorted(maps.Keys(shared)) {
+		r := shared[rangeID]
+		if voters := r.state.Descriptor.GetVoterSet(); remainingCounts[voters] > 0 && !dg.findFault(r).IsUnavailable() {
+			remainingCounts[voters]--
+			rangeIDs = append(rangeIDs, rangeID)
+		}
+	}
+	return rangeIDs
 }
 
 // findFault takes a range for under-replicated until each voter has confirmed the opposite.

@@ -23,6 +23,9 @@ func listHealthWarnings(health system.Health) (warnings []string) {
 			warnings = append(warnings, fmt.Sprintf("%d ranges are unavailable, because %s.", rangeCount, unavailabilityCauses[fault]))
 		}
 	}
+	if health.HasDirectoryGap {
+		warnings = append(warnings, "Some keys are unavailable, because the directory lists no range for them. After a restore of all nodes, run 'tidemark recover'.")
+	}
 	if len(health.LackingSystemVoters) > 0 {
 		warnings = append(warnings, fmt.Sprintf("The system group is under-replicated: its voters on %s are absent or behind.", describeNodes(health.LackingSystemVoters)))
 	} else if health.IsGroupUnderReplicated {

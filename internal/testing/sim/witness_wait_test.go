@@ -123,3 +123,34 @@ func TestRangeThatWaitsForAWitnessRefusesWritesAndIsIdle(t *testing.T) {
 		s.requireProgress()
 	})
 }
+
+// The witness's disk is stalled at the restart, so it answers only for the ranges without new entries of the restarted node. Then it dies.
+func TestRangesAreRepairedBesideWaitingRangesOfTheirCopyset(t *testing.T) {
+	t.Parallel()
+	const waitingCount = 10
+	p := newParameters(4)
+	p.keyCount, p.initialRangeCount, p.node.System.DeadNodeTimeout = 96, 96, 15*time.Second
+	runScenario(t, p, func(s *scenario) {
+		restarted, witness := s.machines[1], s.machines[3]
+		listSharedRanges := func() []rangeState {
+			return slices.DeleteFunc(s.listRanges(), func(r rangeState) bool {
+				_, isMember := r.Descriptor.FindNode(witness.disk.nodeID)
+				return !isMember
+			})
+		}
+		leased := slices.DeleteFunc(listSharedRanges(), func(r rangeState) bool { return r.Leaseholder != restarted.disk.nodeID })
+		injectDiskStall(s.simulation, witness.process, time.Hour)
+		for range 2 {
+			for _, r := range leased[:waitingCount] {
+				s.startPut(s.getLeaseholder(r.key), r.key)
+			}
+			s.runFor(200 * time.Millisecond)
+		}
+		restarted.restartAfter(0)
+		s.runFor(2 * time.Second)
+		witness.crashProcess()
+		s.requireEvent(progressTimeout, "the repair of all ranges that do not wait", func() bool { return len(listSharedRanges()) <= waitingCount })
+		s.runFor(5 * time.Second)
+		oracle.Require(len(listSharedRanges()) == waitingCount, "%d ranges wait, expected %d", len(listSharedRanges()), waitingCount)
+	})
+}
