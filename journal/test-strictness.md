@@ -104,3 +104,20 @@ At 864975f, the 159 mutations of storage, disks, identity, imports and pipelines
 
 Each of the 22 tests of known issues shows its bug. Four show the cause and not the effect that the README names: an outdated epoch for the paused sole voter,
 a planner's model for the disks after `recover`, the pool for stalled clients, and one reset for the catch-up.
+
+## The bug fixes after 6512323
+
+Another independent reviewer (a model) read every changed test, checker and mutation. At cb57a49, the 63 mutations that were new or changed, or that name one of the tests with a changed setup, were all caught.
+
+| Change | Verdict |
+|---|---|
+| An export on a link without capacity must fail within 2 minutes | Weaker: dropped when the test became a known issue. Restored, and it passes |
+| The audit's allowance for suspended nodes | Unchanged, but an [excuse](bug-lenient-audit.md). Removed |
+| The test of hedges during a large reply sets a delay of 700 ms and a link rate, and disables trials | Narrower, because a busy machine hedges rightly at the default delay. The former scenario, run by itself, hedged none of 60 reads |
+| A growing cluster may need `recover` after the loss of its second node too | Wider, since that node is now a system voter. It ends with the report of three voters, and acknowledged writes must still survive |
+| The pool's bound omits oversized requests | As strict: another test has their bound |
+| The setups with two system voters, a region's first node, a follower's backlog, a slow upload and the window | The same assertions, or stricter ones |
+| A lone batch on a slow node; the disks after `recover` | Moved from a model to a node and to the simulation, where their fixes are |
+| The other former known issues | The same scenarios, with the opposite expectation. That of the full follower demanded two things that exclude each other, and is now two tests |
+
+The simulation's oracle still allows a node the length of a pause that none of its clocks shows, as [the manual](../docs/testing.md#the-simulation) says.

@@ -180,13 +180,18 @@ func TestOverrideAssignsNoRangeIDTwice(t *testing.T) {
 	}
 }
 
-func TestOverrideThatWouldAssignANodeIDTwiceIsRefused(t *testing.T) {
-	c := startTestCluster(t, 3, 10, nil)
-	var joined *testNode
-	witness, restored := c.loseWitness(func(lagging *testNode) {
+// loseWitnessOfAJoin is loseWitness for the entry that admits a new node.
+func (c *testCluster) loseWitnessOfAJoin() (witness, restored, joined *testNode) {
+	witness, restored = c.loseWitness(func(lagging *testNode) {
 		c.isolateNodes(lagging)
 		joined = c.joinNode(testRegions[0], "joined:7400")
 	})
+	return witness, restored, joined
+}
+
+func TestOverrideThatWouldAssignANodeIDTwiceIsRefused(t *testing.T) {
+	c := startTestCluster(t, 3, 10, nil)
+	witness, restored, joined := c.loseWitnessOfAJoin()
 	c.requestJoin(witness.identity.Region)
 	_, err := c.requestMembership(witness, meta.MembershipDecommissioning)
 	requireCode(t, err, meta.CodeConditionFailed)

@@ -120,11 +120,7 @@ func TestLaggingMemberAcceptsNodesThatHaveMovedTwice(t *testing.T) {
 
 func TestDivergenceReportEndsNoWaitOfMembersThatLackNodeRecords(t *testing.T) {
 	c := startTestCluster(t, 3, 10, nil)
-	var joined *testNode
-	witness, restored := c.loseWitness(func(lagging *testNode) {
-		c.isolateNodes(lagging)
-		joined = c.joinNode(testRegions[0], "joined:7400")
-	})
+	witness, restored, joined := c.loseWitnessOfAJoin()
 	restored.process.member.ReportDivergence(witness.id)
 	c.requireWait(restored, witness)
 	witness.startProcess()
