@@ -216,7 +216,8 @@ func (c *ClusterClock) Synchronize(sample Sample, now Instant) {
 	}
 	c.SetTimeOfDayFloor(sample.TimeOfDayFloor)
 	// A step can hide in a long round trip, unless the sample says that there was none.
-	isAccurate := !next.mayLag && sample.Era == next.era || latest.Sub(next.getTime(now)) <= MaxSampleError
+	// Unlike latest, this bound does not assume that the request took half of the shortest round trip.
+	isAccurate := !next.mayLag && sample.Era == next.era || sample.Time.Add(roundTrip).Sub(next.getTime(now)) <= MaxSampleError
 	if !isAccurate && c.mayRunAhead {
 		next.origin, isAccurate = latest.Add(-now.Sub(0)), true
 	}

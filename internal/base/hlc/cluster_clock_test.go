@@ -199,3 +199,15 @@ func TestWallJumpsAddUpUntilTheClockIsConfirmed(t *testing.T) {
 	clock.Synchronize(Sample{SentAt: source.now, Held: time.Minute}, source.now)
 	checkJump(time.Second, 0)
 }
+
+func TestSlowShortestRoundTripConfirmsNoClockThatIsFarBehind(t *testing.T) {
+	for inbound := time.Duration(0); inbound < 2*time.Second; inbound += 50 * time.Millisecond {
+		source := &manualSource{now: 1}
+		clock := NewClusterClock(source, testBound, 0)
+		exchangeSample(clock, 0, 200*time.Millisecond, 200*time.Millisecond)
+		source.now = source.now.Add(4 * time.Second)
+		if reading, clockError := exchangeSample(clock, time.Minute, 0, inbound); reading.CanMeasure(0) && clockError < -MaxSampleError {
+			t.Errorf("after a step and a delay of %v the clock is confirmed with an error of %v", inbound, clockError)
+		}
+	}
+}

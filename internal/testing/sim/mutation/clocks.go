@@ -31,7 +31,7 @@ var clockMutations = []Mutation{
 	newMutation("A leader that has missed a small step sets the time back", inPackage("cluster/liveness", "TestLeaderDoesNotContinueATimeThatMayHaveMissedAStep"),
 		newEdit("cluster/liveness/timekeeper.go", "return steadyUntil >= k.floor", "return true")),
 	newMutation("A slow first sample confirms a clock that is far behind", inPackage("base/hlc", "TestSlowFirstSampleConfirmsNoClockThatIsFarBehind"),
-		newEdit("base/hlc/cluster_clock.go", "roundTrip-c.getOneWayDelayLocked()", "roundTrip-c.shortestRoundTrip/2")),
+		newEdit("base/hlc/cluster_clock.go", "sample.Time.Add(roundTrip)", "sample.Time.Add(roundTrip-c.shortestRoundTrip/2)")),
 	newMutation("A delayed report sets a new leader's time back", inPackage("cluster/liveness", "TestDelayedReportDoesNotSetTheLeaderBack"),
 		newEdit("cluster/liveness/timekeeper.go", "start = max(start, own.Time)", "")),
 	newMutation("A restarted leader starts at a delayed report", inPackage("cluster/liveness", "TestStartIsNotSetBackByDelayedReports"),
