@@ -1,7 +1,6 @@
 package server
 
 import (
-	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -10,7 +9,7 @@ import (
 )
 
 // To the node, the second step is a pause of ten minutes, after which its wall clock is still slow.
-func TestKnownIssueRestartForgetsASuspectedPause(t *testing.T) {
+func TestRestartKeepsASuspectedPause(t *testing.T) {
 	t.Parallel()
 	skipWithoutBootClock(t)
 	const read = "/v1/get?key=a&staleness=5m&timeout="
@@ -27,9 +26,6 @@ func TestKnownIssueRestartForgetsASuspectedPause(t *testing.T) {
 	n.config.ClockOffset = -50 * time.Minute
 	waitUntilReady(n.startNode())
 	n.waitForHTTP("/v1/get?key=a&staleness=1s", "", "delivered")
-	var violation error
-	if status, reply := n.callHTTP(read+"10s", ""); status == http.StatusOK {
-		violation = fmt.Errorf("after the restart, the read across the pause returns %s", reply)
-	}
-	testkit.RequireKnownIssue(t, violation)
+	n.expectHTTP(read+"10s", "", http.StatusServiceUnavailable, "unavailable")
+	n.waitForHTTP(read+"10s", "", "downtime")
 }

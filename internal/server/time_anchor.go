@@ -75,12 +75,14 @@ func (p *process) restoreClock(clock *hlc.ClusterClock) {
 func (p *process) maintainTimeAnchor(ctx context.Context, clock hlc.ClusterSource) {
 	var anchor datadir.TimeAnchor
 	var savedOrigin, savedPauseFloor hlc.Timestamp
-	for interval := minStartupSampleInterval; retry.SleepFor(ctx, interval) == nil; {
+	var savedEra hlc.Era
+	for interval, isRunning := minStartupSampleInterval, true; isRunning; {
+		isRunning = retry.SleepFor(ctx, interval) == nil // The last check follows the end of ctx.
 		now := clock.ReadMonotonic()
 		reading := clock.GetReading(now)
 		origin := reading.Time.Add(-now.Sub(0))
 		// In a sleep of all machines, the boot clock gains on the cluster time, but origin stays.
-		isUnchanged := reading.Era == anchor.Era && reading.TimeOfDayFloor == anchor.TimeOfDayFloor && reading.Pause.Floor == savedPauseFloor
+		isUnchanged := reading.Era == savedEra && reading.TimeOfDayFloor == anchor.TimeOfDayFloor && reading.Pause.Floor == savedPauseFloor
 		if reading.Era == 0 || isUnchanged && origin.Sub(savedOrigin).Abs() < maxTimeAnchorError {
 			continue
 		}
@@ -88,6 +90,10 @@ func (p *process) maintainTimeAnchor(ctx context.Context, clock hlc.ClusterSourc
 		anchor = p.readMachineClocks()
 		anchor.TimeOfDayFloor, savedPauseFloor = reading.TimeOfDayFloor, reading.Pause.Floor
 		anchor.ClusterTime, anchor.Era, savedOrigin, interval = reading.Time, reading.Era, origin, timeAnchorCheckInterval
+		if savedEra = reading.Era; savedPauseFloor != 0 && anchor.Wall.Sub(reading.Time) <= hlc.MaxSampleError {
+			// No step to the wall clocks will add this pause, so to the next process it is a downtime of unknown length.
+			anchor.Era = hlc.NewUnmeasuredEra(max(savedPauseFloor, hlc.Timestamp(reading.Era)))
+		}
 		if err := p.directory.WriteTimeAnchor(anchor); err != nil {
 			p.config.Logger.Warn("cannot persist the time anchor", "error", err)
 		}
