@@ -10,15 +10,16 @@ Only a sole voter asked all nodes. The simulation showed the same with three for
 
 **Fix.**
 
-- A restarted replica also waits for its range's entry in the directory, if it has fewer than two witnesses or its node is known to be on an old disk. The voters in that entry are then witnesses.
+- A restarted replica also waits for its range's entry in the directory. The voters in that entry are then witnesses.
   It publishes its own descriptor first, so that an answer comes. It skips all this if no further node exists.
 - If a system voter is written off, and the node's records are later than its state, the members in those records must answer too.
 
-Asking all nodes would cost a message per node and range. A lookup at every restart would take 83 batches, one after another, for 83,000 replicas.
+Asking all nodes would cost a message per node and range.
+At first a replica with two witnesses asked only on a disk that was known to be old. A reviewer (a model) showed that a restart erases that knowledge, so copies of three former voters still lost writes.
 
-**Cost.** A restart beside a node that is down takes one round trip to the system group's leader per 1,000 shared ranges.
+**Cost.** In a cluster of four or more, a restart takes one commit of the system group per 1,000 replicas.
+With four nodes on one busy machine and about 30,000 ranges, a node was ready after 8.6 s instead of 4, and all four after 17 s instead of 15. With 2,000 ranges there was no difference. Larger clusters were not measured.
 
-**What remains.** The directory is no evidence if a majority of the system group is restored too. And a kept disk is no longer known to be old once it restarts,
-so copies of all three former voters, of which two restart before they have caught up, still confirm each other (`TestKnownIssueRestartedOldDisksOfAllFormerVotersFormAQuorum`, in which raised disk counters stand for the restarts). Both are the loss of a majority's disks.
+**What remains.** The directory is no evidence if a majority of the system group is restored too. That is the loss of a majority's disks.
 
 **Tests.** `former_quorum_test.go` in `internal/testing/sim` and `internal/cluster/system`, with three mutations.

@@ -56,8 +56,6 @@ type Liveness struct {
 	Expiration hlc.Timestamp
 	// ValidUntil is the instant before which the system group does not end Epoch.
 	ValidUntil hlc.Instant
-	// HasOldDisk is true if the process runs on an old copy of the disk, which the system group has kept.
-	HasOldDisk bool
 }
 
 // RangeLoad is the rate of requests that only a range's leaseholder can serve.

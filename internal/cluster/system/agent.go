@@ -61,7 +61,6 @@ type Agent struct {
 	isSyncing     bool
 	isDraining    bool
 	disk          diskVerdict
-	isOldDiskKept bool
 	// firstEpoch is the one that the process may start, according to the last acceptance of its disk.
 	firstEpoch meta.Epoch
 	// keptEpoch is the highest epoch that the process has held or that an outcomeOldDiskKept has named, or zero.
@@ -96,11 +95,7 @@ func (a *Agent) IsLive() bool {
 }
 
 // GetLiveness implements store.Cluster.
-func (a *Agent) GetLiveness() meta.Liveness {
-	held := a.holder.GetLiveness()
-	held.HasOldDisk = a.isOldDiskKept
-	return held
-}
+func (a *Agent) GetLiveness() meta.Liveness { return a.holder.GetLiveness() }
 
 // GetNode implements store.Cluster.
 func (a *Agent) GetNode(nodeID meta.NodeID) (meta.NodeRecord, bool) {

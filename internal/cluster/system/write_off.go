@@ -119,7 +119,7 @@ func (a *Agent) handleDiskOutcome(r *reply) {
 		a.disk, a.firstEpoch, a.nextHeartbeat = diskAccepted, r.record.GetNextEpoch(), 0
 	case r.outcome == outcomeOldDiskKept && a.disk == diskOld && a.GetLiveness().Epoch == 0:
 		a.dependencies.Logger.Warn("the old copy keeps its node ID and catches up, because a majority needs it")
-		a.keptEpoch, a.isOldDiskKept = max(a.keptEpoch, r.record.GetNextEpoch()), true
+		a.keptEpoch = max(a.keptEpoch, r.record.GetNextEpoch())
 		a.disk, a.firstEpoch, a.nextHeartbeat = diskAccepted, r.record.GetNextEpoch(), 0
 	case r.outcome == outcomeStaleDisk && r.record.GetNextEpoch() <= a.keptEpoch:
 		// The refusal was sent before the disk was kept.

@@ -152,7 +152,7 @@ func (wc *witnessChecks) advanceCheck(r *localReplica) bool {
 	witnesses := wc.listWitnesses(r)
 	c.RestrictReports(witnesses)
 	if !c.hasPassed {
-		if len(r.listAwaited(witnesses)) > 0 || wc.needsDirectoryEntry(c, witnesses) {
+		if len(r.listAwaited(witnesses)) > 0 || wc.needsDirectoryEntry(c) {
 			wc.requestReports(r, witnesses)
 			return false
 		}
@@ -196,7 +196,7 @@ func (wc *witnessChecks) requestReports(r *localReplica, witnesses []meta.Replic
 		for _, member := range witnesses {
 			wc.requestReport(r, member)
 		}
-		if wc.needsDirectoryEntry(r.check, witnesses) {
+		if wc.needsDirectoryEntry(r.check) {
 			wc.deps.Cluster.PublishRange(r.state.GetInfo()) // The lookup of an unlisted range gets no answer.
 			wc.deps.Cluster.LookUpRange(r.getRangeID())
 		} else if nextAt.Sub(wc.now) == election.MaxBackoff && wc.health.canLead() {
@@ -207,10 +207,8 @@ func (wc *witnessChecks) requestReports(r *localReplica, witnesses []meta.Replic
 }
 
 // needsDirectoryEntry reports whether the replica and its witnesses may all be on copies from before another voter was added.
-// With two witnesses, that is assumed only of a disk that is known to be old.
-func (wc *witnessChecks) needsDirectoryEntry(c *witnessCheck, witnesses []meta.Replica) bool {
-	return c.isRecovered && !c.hasPassed && !c.hasDirectoryEntry && (len(witnesses) < 2 || wc.health.liveness.HasOldDisk) &&
-		c.HasOtherCandidate(wc.deps.Cluster.GetNode)
+func (wc *witnessChecks) needsDirectoryEntry(c *witnessCheck) bool {
+	return c.isRecovered && !c.hasPassed && !c.hasDirectoryEntry && c.HasOtherCandidate(wc.deps.Cluster.GetNode)
 }
 
 // isAwaitingFirstDirectoryEntry reports whether the listed voters have yet to be asked. After a restore of all nodes,

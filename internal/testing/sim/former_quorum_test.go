@@ -36,6 +36,17 @@ func TestOldDisksOfTwoVotersWaitForTheLaterThird(t *testing.T) {
 
 func TestOldDisksOfAllFormerVotersWaitForTheLaterOne(t *testing.T) {
 	t.Parallel()
+	restoreAllFormerVoters(t, func(m *machine, backup *disk) { m.restoreDisk(backup, 0) })
+}
+
+// The raised disk counters stand for a restart, after which a kept old disk is undetectable.
+func TestRestartedOldDisksOfAllFormerVotersWaitForTheLaterOne(t *testing.T) {
+	t.Parallel()
+	restoreAllFormerVoters(t, (*machine).restoreUndetectably)
+}
+
+func restoreAllFormerVoters(t *testing.T, restore func(*machine, *disk)) {
+	t.Helper()
 	p := newParameters(5)
 	p.node.System.PlanInterval = time.Hour
 	runScenario(t, p, func(s *scenario) {
@@ -43,7 +54,7 @@ func TestOldDisksOfAllFormerVotersWaitForTheLaterOne(t *testing.T) {
 		backups := []*disk{s.holder.copyDisk(), s.follower.copyDisk(), s.otherFollower.copyDisk()}
 		spare := s.startReplicaMove()
 		s.requireEvent(availabilityTimeout, "the move", func() bool { return !s.otherFollower.hasReplica(0) })
-		s.restoreWithout(spare, restored, backups, func(m *machine, backup *disk) { m.restoreDisk(backup, 0) })
+		s.restoreWithout(spare, restored, backups, restore)
 		s.requireWritable(availabilityTimeout, s.listRanges())
 	})
 }
