@@ -30,4 +30,7 @@ A foreign seed with later records stops the current nodes that start or are not 
 **What remains.** The halves still run separately, and the ID is still assigned twice. Halves that have used the same addresses, in separate networks, are told apart only by their counters.
 A foreign node's ranges answer as witnesses until it exits.
 
+Keeping an old disk lowers its node's counter. A member that has missed that, and a move soon after it, takes the disk for a foreign one until another leader brings it up to date
+(`TestKnownIssueLaggingMemberIgnoresAKeptOldDiskThatHasMoved`). Trusting its node's later records instead was rejected on paper: a foreign half can supply them.
+
 **Tests.** `disk_origin_test.go` in `internal/cluster/system`, `TestNodeOfASecondClusterOfCopiesExitsWithItsData`, `TestViewWithTheNodeAtAForeignAddressStopsTheNode`, `TestCopiesFromBeforeAMoveExitAtTheAnswerOfALaterNode`, and five mutations.
