@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -24,9 +25,11 @@ func TestRequestIDPrecedesAMinTimestampBeyondTheClockBound(t *testing.T) {
 	if repeated, err := putValue("committed", future); err != nil || repeated != first {
 		t.Errorf("the repeat returned timestamp %d and error %v, expected %d", repeated, err, first)
 	}
-	for _, minTimestamp := range []client.Timestamp{future, 0} {
-		if _, err := putValue("refused", minTimestamp); !errors.Is(err, client.ErrTimestampRefused) {
-			t.Errorf("with MinTimestamp %d the error is %v, expected timestamp_refused", minTimestamp, err)
+	expectRefusal := func(minTimestamp client.Timestamp, expectedCause string) {
+		if _, err := putValue("refused", minTimestamp); !errors.Is(err, client.ErrTimestampRefused) || !strings.Contains(err.Error(), expectedCause) {
+			t.Errorf("with MinTimestamp %d the error is %v, expected timestamp_refused with %q", minTimestamp, err, expectedCause)
 		}
 	}
+	expectRefusal(future, "clock bound")
+	expectRefusal(0, "request_id")
 }

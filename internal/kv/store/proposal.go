@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
@@ -145,10 +146,7 @@ func (pr *proposer) answerWrite(r *localReplica, pending *pendingWrite, latency 
 		requestErr = meta.NewError(meta.CodeConditionFailed, "the key's version is %d, not if_timestamp %d", result.Timestamp, pending.write.IfTimestamp)
 		requestErr.Timestamp = result.Timestamp
 	case replica.OutcomeAboveMaxTimestamp:
-		requestErr = meta.NewError(meta.CodeTimestampRefused, "the write would commit at %d, above max_timestamp %d", result.Timestamp, pending.write.MaxTimestamp)
-		if result.Timestamp < pending.write.MinTimestamp {
-			requestErr = pr.newBeyondBoundError("min_timestamp", pending.write.MinTimestamp)
-		}
+		requestErr = newTimestampBoundError(pending.write, result.Timestamp)
 		requestErr.Timestamp = result.Timestamp
 	case replica.OutcomeRequestIDExpired:
 		requestErr = meta.NewError(meta.CodeRequestIDExpired, "request_id is a UUIDv7 from %s, and the results of those up to %s have expired",
@@ -159,4 +157,15 @@ func (pr *proposer) answerWrite(r *localReplica, pending *pendingWrite, latency 
 		requestErr = pr.newNotLeaseholderError(r)
 	}
 	pr.results.finishWrite(pending, 0, requestErr)
+}
+
+// newTimestampBoundError explains a refusal at timestamp, which can be that of an earlier write with the same request ID.
+func newTimestampBoundError(write *meta.Write, timestamp hlc.Timestamp) *meta.Error {
+	switch {
+	case timestamp < write.MinTimestamp:
+		return meta.NewError(meta.CodeTimestampRefused, "min_timestamp %d was beyond the clock bound when the write was refused at %d", write.MinTimestamp, timestamp)
+	case write.MaxTimestamp != 0 && timestamp > write.MaxTimestamp:
+		return meta.NewError(meta.CodeTimestampRefused, "the write would commit at %d, above max_timestamp %d", timestamp, write.MaxTimestamp)
+	}
+	return meta.NewError(meta.CodeTimestampRefused, "the first write with this request_id was refused at %d, for its min_timestamp or max_timestamp", timestamp)
 }
