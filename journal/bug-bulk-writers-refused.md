@@ -8,7 +8,7 @@
 | A writer that waits for its answers slows down only if they are late. A refusal is the quickest answer, so it sent the rest of its rows into the same limit | The client keeps a refused write, and sends it again for each answered one. Later writes queue behind it |
 | A peak of the heap that outlasted 0.5 s cut the rate to 730 writes a second. Refused writes cause no collection, so the node could take 10 s to see that the peak had passed | A refused write starts a collection, at intervals of a quarter of the shortage's age. The three such peaks that were logged afterwards ended within 0.71 s |
 
-A client that does not slow down must still get prompt errors. So the queue ends at 16,384 writes or half of a write's timeout, and refusals then pass through as before.
+A client that does not slow down must still get prompt errors. So the queue ends at 16,384 writes or half of a write's timeout ([more in a batch](bug-lone-batch-refused.md)), and refusals then pass through as before.
 
 Two options were not built. A node that stops reading a connection also stops its reads and pings. Retries with a backoff send each write many times, and starve a few.
 

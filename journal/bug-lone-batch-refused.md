@@ -8,6 +8,13 @@ Admission took this for an overload, and lowered its limit to 2 MiB.
 **A fix that was undone.** 914b970 lowered the limit only after 21 MiB. An independent tester (a model) found that this is many timeouts' worth of queue on a slow disk.
 With disks of 4 MB/s and 6,000 writes of 1 KiB a second for 30 s, nodes lost nine epochs, 621 writes a second were acknowledged, and 89,224 had an unknown outcome. Without it those were none, 2,062 and 7. Each is one run.
 
-**Fix.** The node still refuses those writes, and they [wait in the client or gateway](bug-bulk-writers-refused.md), for up to half of their timeout.
+**Fix.** Refused writes [wait in the client or gateway](bug-bulk-writers-refused.md). Another independent tester (a model) showed that this was not enough:
+of six successive batches of 10,000 rows on disks of 5 or 10 MB/s, a third of the rows failed. Three further changes followed.
 
-**Tests.** `TestSlowNodeCommitsSuccessiveBatches`, and `TestSlowNodeRefusesWritesBeforeTheyWouldTimeOut` for the regression.
+- A rising latency lowers no limit while the queue drains, as it does after one batch.
+- The writes of a batch wait for three quarters of their timeout instead of half.
+- Their expiry does not make the client fail later writes at once.
+
+With 10 MB/s, three runs then wrote all rows. With 5 MB/s, batches take nearly their whole timeout: 60,000, 55,746 and 55,800 rows were written, against 60,000, 58,839 and 60,000 with 05ed0db at the same time.
+
+**Tests.** `TestRisingLatencyWithinOneBatchLowersNoLimit`, `TestBatchWaitsLongerAndItsRefusalFailsNoLaterOne`, `TestSlowNodeCommitsSuccessiveBatches`, and `TestSlowNodeRefusesWritesBeforeTheyWouldTimeOut` for the regression.

@@ -119,7 +119,6 @@ func TestLargestBatchCommitsOnASmallNode(t *testing.T) {
 	}
 }
 
-// The growing latency of the first batch lowers the limit to far less than a batch.
 func TestSlowNodeCommitsSuccessiveBatches(t *testing.T) {
 	n, db := startFloodedNode(t, 1<<30)
 	n.expectHTTP("/v1/faults", `{"disk_bytes_per_second": 4000000}`, http.StatusOK, "")

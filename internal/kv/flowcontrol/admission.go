@@ -43,6 +43,8 @@ type Admission struct {
 	limitedUntil    hlc.Instant
 	// drainedBytes is a moving sum of what was acknowledged in maxDrainTime.
 	drainedBytes float64
+	// standingBytes is the pendingBytes of the last interval that had writes.
+	standingBytes int64
 }
 
 // SetLimit sets the limit until the next UpdateLimit. The zero Admission admits nothing.
@@ -123,15 +125,18 @@ func (a *Admission) IsLimiting(now hlc.Instant) bool { return now < a.limitedUnt
 
 // UpdateLimit runs once per interval. From the time that a queue grows until
 // limitHoldTime after the last rejection, it admits only what the node has shown that it can acknowledge within maxStandingLatency.
-// A queue that shrinks is what a pause has left, and needs no rejection.
+// A queue that shrinks is what a pause or one batch has left, and needs no rejection.
 func (a *Admission) UpdateLimit(now hlc.Instant, maxBytes int64) {
 	hasAcknowledged := a.acknowledged.intervalBytes > 0
+	pendingBytes, hasRejected := a.GetPendingBytes(), a.hasRejected.Swap(false)
+	isDraining := !hasRejected && a.standingBytes-pendingBytes > a.acknowledged.intervalBytes/2
 	elapsed := now.Sub(a.acknowledged.updatedAt)
 	a.drainedBytes = (a.drainedBytes + float64(a.acknowledged.intervalBytes)) * maxDrainTime.Seconds() / (maxDrainTime + elapsed).Seconds()
 	a.acknowledged.finishInterval(now)
-	isRejecting := a.hasRejected.Swap(false) && a.IsLimiting(now)
-	isGrowing := hasAcknowledged && a.standingLatency > 0 && a.lowestLatency >= a.standingLatency
+	isRejecting := hasRejected && a.IsLimiting(now)
+	isGrowing := hasAcknowledged && !isDraining && a.standingLatency > 0 && a.lowestLatency >= a.standingLatency
 	if hasAcknowledged {
+		a.standingBytes = pendingBytes
 		if a.standingLatency = 0; a.lowestLatency > maxStandingLatency {
 			a.standingLatency = a.lowestLatency
 		}

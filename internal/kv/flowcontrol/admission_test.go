@@ -103,3 +103,24 @@ func checkLatencyUnderOverload(t *testing.T, sizeBytes int64, offeredCount, ackn
 		}
 	}
 }
+
+func TestRisingLatencyWithinOneBatchLowersNoLimit(t *testing.T) {
+	const interval, sizeBytes, batchLength, maxBytes = 200 * time.Millisecond, 1 << 20, 15, 64 << 20
+	var a Admission
+	var now hlc.Instant
+	a.SetLimit(maxBytes)
+	for batchIndex := range 3 {
+		startedAt := now
+		for range batchLength {
+			if !a.ReserveBytes(sizeBytes) {
+				t.Fatalf("a write of batch %d is refused", batchIndex)
+			}
+		}
+		for range batchLength {
+			now = now.Add(interval)
+			a.RecordAcknowledgement(sizeBytes, now.Sub(startedAt))
+			a.ReleaseBytes(sizeBytes)
+			a.UpdateLimit(now, maxBytes)
+		}
+	}
+}

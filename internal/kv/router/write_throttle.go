@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// A client sheds writes once more than maxThrottledCount are queued, or one is refused after minSheddingDelay in the queue.
+	// A client sheds writes once more than maxThrottledCount are queued, or one outside a batch is refused after minSheddingDelay in the queue.
 	// Its callers then evidently do not slow down. It stops when no node has refused a write for sheddingDuration.
 	maxThrottledCount = 16 << 10
 	minSheddingDelay  = time.Second
@@ -83,8 +83,14 @@ func (t *writeThrottle) removeWrites(isSelected func(dataprotocol.CallID) bool) 
 // getWrite requires a slot of kindWrite whose call still waits.
 func (s *slot) getWrite() *writeCall { return s.call.(*call).operation.(*writeCall) }
 
+func (w *writeCall) isInBatch() bool { return w.group != nil && len(w.group.results) > 1 }
+
 // getThrottleDeadline leaves half of the timeout for the last attempt, so that its outcome does not become unknown.
+// A batch leaves a quarter, because its last writes wait for its first.
 func (w *writeCall) getThrottleDeadline() hlc.Instant {
+	if w.isInBatch() {
+		return w.deadline.Add(-w.deadline.Sub(w.startedAt) / 4)
+	}
 	return w.startedAt.Add(w.deadline.Sub(w.startedAt) / 2)
 }
 
@@ -209,7 +215,7 @@ func (c *connection) expireWritesLocked(throttle *writeThrottle, now hlc.Instant
 			throttle.nextExpiry = min(throttle.nextExpiry, deadline)
 			return false
 		}
-		if now.Sub(write.startedAt) >= minSheddingDelay {
+		if now.Sub(write.startedAt) >= minSheddingDelay && !write.isInBatch() {
 			shedding.extendShedding(now)
 		}
 		expired = append(expired, c.slots[callID])

@@ -140,3 +140,18 @@ func TestSmallWritesPassThrottledLargeOnes(t *testing.T) {
 	l.waitForRefusals(t, largeCount+1)
 	l.startWrites(t, 10)(nil)
 }
+
+func TestBatchWaitsLongerAndItsRefusalFailsNoLaterOne(t *testing.T) {
+	const timeout = 8 * time.Second
+	l := startRefusingLeaseholder(t, errNodeBusy, timeout)
+	start := time.Now()
+	results, err := l.db.WriteBatch(t.Context(), []router.Write{{Key: []byte("a")}, {Key: []byte("b")}})
+	testkit.RequireNoError(t, err)
+	expectError(t, results[0].Err, router.ErrOverloaded)
+	expectAtMost(t, "three quarters of the timeout", timeout*3/4, time.Since(start))
+	refusalCount := l.refusalCount.Load()
+	expectResults := l.startWrites(t, 1)
+	l.waitForRefusals(t, refusalCount+1)
+	l.refusal.Store(nil)
+	expectResults(nil)
+}
