@@ -8,6 +8,7 @@
 Its answers carry that timestamp, and each node saves it and reports it to the next leader. An exact read at an earlier RFC 3339 time is refused, and a bound is raised to it.
 A record that each node keeps by itself would miss new nodes, and would refuse reads after a brief fault of one clock.
 An independent tester (a model) found that a restart soon after a sleep of all machines was no step, because the boot clock includes the sleep. A node now renews its anchor within a second of learning of the pause. A restart before that still goes unrecorded.
+That tester's script then still got up to three wrong answers in 8 of 13 runs, to reads that arrived before the time had started. So until then a node compares its wall clock with the time that its boot clock has carried forward (`TestRestartedNodeComparesATimeOfDayWithItsResumedTime`).
 
 **Cost.** A step after a sleep of all machines also ends such reads of the time before it, which was right. The field is in version 4 of the data directory and of both protocols. Corrections before the upgrade are not known.
 

@@ -193,3 +193,13 @@ func TestSuspectedPauseRenewsTheTimeAnchor(t *testing.T) {
 	clock.Confirm(hlc.Sample{Reading: hlc.Reading{Pause: hlc.Pause{Floor: hlc.ReadTime(clock), Duration: time.Minute}}, SentAt: hlc.Never / 2})
 	testkit.WaitUntil(t, testTimeout, "the second anchor", isRenewed)
 }
+
+func TestRestartedNodeComparesATimeOfDayWithItsResumedTime(t *testing.T) {
+	skipWithoutBootClock(t)
+	nodes := startCluster(t, 3)
+	n := nodes[0]
+	waitForTimeAnchors(t, n)
+	stopNodes(nodes...)
+	n.config.ClockOffset = time.Hour
+	n.startNode().waitForHTTP("/v1/get?key=a&timestamp="+time.Now().UTC().Format(time.RFC3339Nano), "", "differs from the cluster time")
+}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -101,9 +102,11 @@ func (p *process) maintainTimeAnchor(ctx context.Context, clock hlc.ClusterSourc
 }
 
 // measureExcessClockOffset returns the wall clock without its floor minus the cluster time, or zero if that is within the clock bound.
-func (p *process) measureExcessClockOffset(clock hlc.ClusterSource) time.Duration {
+func (p *process) measureExcessClockOffset(clock *hlc.ClusterClock) time.Duration {
+	// Until the first sample, the reading follows the wall clock, and only the resumed time can differ from it.
+	readTime := func() hlc.Timestamp { return cmp.Or(clock.GetResumedTime(clock.ReadMonotonic()), hlc.ReadTime(clock)) }
 	// A delay between two readings is no offset.
-	before, wall, after := hlc.ReadTime(clock), p.time.ReadTimeOfDay(), hlc.ReadTime(clock)
+	before, wall, after := readTime(), p.time.ReadTimeOfDay(), readTime()
 	if offset := wall.Sub(min(max(wall, before), after)); offset.Abs() > p.config.MaxClockOffset {
 		return offset
 	}
