@@ -27,6 +27,7 @@ If only the system leader's clock steps, its own such reads wait for up to one m
 
 A pause that stops the wall clocks too [cannot be detected](bug-resumed-clock.md#what-cannot-be-detected).
 My first version missed a pause after which they are still behind the cluster time, as an independent tester (a model) showed. No step follows such a pause, so each leader inherits it.
+Another tester found that a leader elected after the pause had no earlier reports to compare. Each node now reports the sum of its own jumps (`TestPauseWithSlowClocksIsDetectedWithoutTheFormerLeader`).
 A restart of all nodes forgot it too. The time anchor now holds it as a downtime of unknown length, within a second or at a shutdown (`TestRestartKeepsASuspectedPause`, in which a clock step stands for the pause).
 If the clocks were behind by less than the pause, the step that follows adds only the difference, and ends the refusals (`TestKnownIssueStepAddsOnlyAPartOfAPause`). That step could begin an era with a floor; I have not tried it.
 By the code, a report that a node sent after the leader's pause began, but before its own, also delays the detection by one heartbeat.

@@ -53,7 +53,7 @@ func (k *Timekeeper) updatePause(now hlc.Instant) {
 		if lead.Abs() > hlc.MaxSampleError {
 			wrongCount++
 		}
-		gain := max(lead, report.RawWall.Sub(report.Wall), report.wallJump)
+		gain := max(lead, report.RawWall.Sub(report.Wall), report.WallJump)
 		if report.ClusterTime != 0 && min(report.ClusterTime, present.Add(report.receivedAt.Sub(now))) <= k.pauses.ownJump.Floor {
 			outdatedCount, maxGain = outdatedCount+1, max(maxGain, k.pauses.ownJump.Duration)
 		} else if gain > hlc.MaxSampleError {
@@ -84,14 +84,14 @@ func (r *receivedReport) getWallLead(present hlc.Timestamp, now hlc.Instant) tim
 	return r.RawWall.Add(now.Sub(r.receivedAt)).Sub(present)
 }
 
-// sumWallJumps returns the sum of the forward jumps of a node's wall clock since that last agreed with the cluster time. previous may be zero.
-func sumWallJumps(previous receivedReport, report ClockReport) time.Duration {
+// SumWallJumps returns the sum of the forward jumps of a node's wall clock since that last agreed with the cluster time. previous may be zero.
+func SumWallJumps(previous, report ClockReport) time.Duration {
 	lead := report.RawWall.Sub(report.ClusterTime)
 	if previous.ClusterTime == 0 || report.ClusterTime == 0 || lead.Abs() <= hlc.MaxSampleError {
 		return 0
 	}
 	if jump := lead - previous.RawWall.Sub(previous.ClusterTime); jump > hlc.MaxSampleError {
-		return previous.wallJump + jump
+		return previous.WallJump + jump
 	}
-	return previous.wallJump
+	return previous.WallJump
 }

@@ -19,6 +19,8 @@ type ClockReport struct {
 	IsWallUnfiltered bool
 	// RawWall is the wall clock without the filter.
 	RawWall hlc.Timestamp
+	// WallJump is the result of SumWallJumps.
+	WallJump time.Duration
 	// ResumedTime is the result of hlc.ClusterClock.GetResumedTime. It lacks any step after Era.
 	ResumedTime hlc.Timestamp
 	// TimeOfDayFloor is that of the node's hlc.Reading, also from an earlier process.
@@ -38,6 +40,7 @@ func (r ClockReport) AppendTo(buffer []byte) []byte {
 	buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, r.Wall), r.ClusterTime), r.SteadyUntil)
 	buffer = wire.AppendInt(wire.AppendBool(buffer, r.IsWallUnfiltered), r.Era)
 	buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, r.RawWall), r.ResumedTime), r.TimeOfDayFloor)
+	buffer = wire.AppendInt(buffer, r.WallJump)
 	return wire.AppendInt(wire.AppendInt(buffer, r.Term), r.Tenure)
 }
 
@@ -47,7 +50,7 @@ func DecodeClockReport(decoder *wire.Decoder) ClockReport {
 		Wall: wire.ReadInt[hlc.Timestamp](decoder), ClusterTime: wire.ReadInt[hlc.Timestamp](decoder), SteadyUntil: wire.ReadInt[hlc.Timestamp](decoder),
 		IsWallUnfiltered: decoder.ReadBool(), Era: wire.ReadInt[hlc.Era](decoder),
 		RawWall: wire.ReadInt[hlc.Timestamp](decoder), ResumedTime: wire.ReadInt[hlc.Timestamp](decoder), TimeOfDayFloor: wire.ReadInt[hlc.Timestamp](decoder),
-		Term: wire.ReadInt[meta.Term](decoder), Tenure: wire.ReadInt[time.Duration](decoder),
+		WallJump: wire.ReadInt[time.Duration](decoder), Term: wire.ReadInt[meta.Term](decoder), Tenure: wire.ReadInt[time.Duration](decoder),
 	}
 }
 
@@ -82,8 +85,6 @@ type receivedReport struct {
 	receivedAt hlc.Instant
 	// isLate marks a report whose clocks were moved forward for its possible delay. They may be ahead.
 	isLate bool
-	// wallJump is the result of sumWallJumps.
-	wallJump time.Duration
 }
 
 // NewTimekeeper returns the timekeeper of the leader of term. expirations has the highest one of each node, also of removed nodes.
@@ -170,7 +171,6 @@ func (k *Timekeeper) RecordReport(nodeID meta.NodeID, report ClockReport, now hl
 			received.ResumedTime = report.ResumedTime.Add(excessDelay)
 		}
 	}
-	received.wallJump = sumWallJumps(k.reports[nodeID], report)
 	k.reports[nodeID] = received
 }
 

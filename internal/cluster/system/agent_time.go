@@ -17,6 +17,8 @@ type timeFollower struct {
 	logger *slog.Logger
 	wall   liveness.WallFilter
 	ages   hlc.AgeLog
+	// lastReport is the previous result of createReport.
+	lastReport liveness.ClockReport
 	// isWallWrong is what the log said last.
 	isWallWrong bool
 	// leaderSince is no earlier than the start of the leadership of term. term is zero unless that leader has yet to start the time.
@@ -48,6 +50,8 @@ func (f *timeFollower) createReport(now hlc.Instant) liveness.ClockReport {
 	if f.term != 0 {
 		report.Term, report.Tenure = f.term, now.Sub(f.leaderSince)
 	}
+	report.WallJump = liveness.SumWallJumps(f.lastReport, report)
+	f.lastReport = report
 	return report
 }
 

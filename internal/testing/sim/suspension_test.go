@@ -199,3 +199,18 @@ func TestNewSystemLeaderKeepsTheFloorOfASuspectedPause(t *testing.T) {
 		}
 	})
 }
+
+func TestPauseWithSlowClocksIsDetectedWithoutTheFormerLeader(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newParameters(3), func(s *scenario) {
+		s.stepAllClocks(-time.Hour)
+		s.runFor(2 * time.Second)
+		s.requirePut(s.holder)
+		s.findSystemLeader().machine.restartAfter(40 * time.Second)
+		for _, m := range s.machines {
+			s.suspendMachine(m, 30*time.Second)
+		}
+		s.runFor(35 * time.Second)
+		s.requireNoHiddenWrite(20 * time.Second)
+	})
+}
