@@ -34,6 +34,10 @@ So a third copy also obeys the limit, unless the majority needs it. The offer ha
 Ranges on such disks keep two copies. The wait for second copies did not shrink: 18 s against 14 s before, in one run each under different loads of the machine.
 Tests: `TestThirdCopiesWaitForAllSecondCopies` and `TestThirdCopyAfterARecoveryLeavesTheSpaceThatPutsNeed`.
 
+That caused a regression, found by an independent tester (a model): the first link to offer a range kept it, however slow. With one survivor at 250 kB/s, up to 2 of 8 ranges of the healthy nodes refused puts for over 60 s.
+A link with no other request now also sends a second copy that has been on its way for 3 s. That offer obeys the limit of a third copy. Once the range has grown, its slow transfer no longer defers third copies.
+The cost: if the sender's own uplink is the bottleneck, its last ranges share it between two transfers. Test: `TestSlowLinkDelaysNoCopyToAnotherNode`.
+
 **Still open.** The flag comes from memory, so a restart can lose it (`TestKnownIssueRestartAfterARecoveryFillsTheSurvivingDisks`), and the right half of a later split lacks it.
 
 ## Tests

@@ -20,6 +20,8 @@ const (
 	maxBurst = 100 * time.Millisecond
 	// maxInflightChunks lets one transfer fill the window.
 	maxInflightChunks = 4
+	// hedgeDelay is how long a second copy is sent to only one target, although the link to another has no other request.
+	hedgeDelay = 3 * time.Second
 )
 
 // Request names the snapshot that a local replica owes to another.
@@ -35,6 +37,8 @@ type Source interface {
 	OpenSnapshot(request Request) (Offer, *Exporter)
 	// FinishRequest is called once for each request, whatever its result. err is that of the exporter.
 	FinishRequest(request Request, isDelivered bool, err error)
+	// IsSecondCopy reports whether the range needs one more copy, which any of its targets can provide.
+	IsSecondCopy(request Request) bool
 	NewTransferID() TransferID
 	IsLive(nodeID meta.NodeID) bool
 }
@@ -74,9 +78,10 @@ type sizedRequest struct {
 
 type outgoing struct {
 	sizedRequest
-	link  *link
-	id    TransferID
-	after hlc.Timestamp
+	link      *link
+	id        TransferID
+	after     hlc.Timestamp
+	offeredAt hlc.Instant
 	// inflight holds the unanswered messages, and acceptedCount counts those before them. The offer is the first.
 	inflight      []sentMessage
 	acceptedCount int
@@ -176,7 +181,7 @@ func (s *Sender) startTransfers() {
 	for hasStarted := true; hasStarted; {
 		hasStarted = false
 		for _, l := range s.links {
-			if len(l.waiting) == 0 || len(s.active) == maxOutgoingCount || s.awaitsOtherOffer(l.waiting[0].Request) {
+			if len(s.active) == maxOutgoingCount || !s.selectNextRequest(l) {
 				continue
 			}
 			if next := l.waiting[0]; s.canStart(l, next.unsentBytes) {
@@ -192,10 +197,24 @@ func (s *Sender) startTransfers() {
 	}
 }
 
-// awaitsOtherOffer reports whether an urgent request's range has an unanswered offer. The source may drop the request once that is accepted.
-func (s *Sender) awaitsOtherOffer(request Request) bool {
-	_, isUrgent := s.urgent[request]
-	return isUrgent && slices.ContainsFunc(s.active, func(t *outgoing) bool { return t.RangeID == request.RangeID && t.acceptedCount == 0 })
+// selectNextRequest moves the request to start next to the head of l.waiting, and reports whether there is one.
+// A second copy that is on its way to another target comes last, and only after hedgeDelay: that target may be slow.
+func (s *Sender) selectNextRequest(l *link) bool {
+	nextIndex := -1
+	for index, request := range l.waiting {
+		activeIndex := slices.IndexFunc(s.active, func(t *outgoing) bool { return t.RangeID == request.RangeID })
+		if activeIndex < 0 || !s.Source.IsSecondCopy(request.Request) {
+			nextIndex = index
+			break
+		}
+		if nextIndex < 0 && s.GetTime().Sub(s.active[activeIndex].offeredAt) >= hedgeDelay {
+			nextIndex = index
+		}
+	}
+	if nextIndex > 0 {
+		l.waiting[0], l.waiting[nextIndex] = l.waiting[nextIndex], l.waiting[0]
+	}
+	return nextIndex >= 0
 }
 
 // canStart admits only as many transfers as keep the link busy, so that each gets a turn often. None waits for a far larger one.
@@ -219,7 +238,7 @@ func (s *Sender) sendOffer(l *link, request sizedRequest) {
 		s.finishRequest(request.Request, false, nil)
 		return
 	}
-	t := &outgoing{sizedRequest: request, link: l, id: s.Source.NewTransferID(), exporter: exporter}
+	t := &outgoing{sizedRequest: request, link: l, id: s.Source.NewTransferID(), exporter: exporter, offeredAt: s.GetTime()}
 	s.active = append(s.active, t)
 	s.sendMessage(t, &Message{kind: kindOffer, offer: offer})
 }

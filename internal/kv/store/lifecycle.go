@@ -26,6 +26,7 @@ type lifecycle struct {
 	checks    *witnessChecks
 	early     *earlyWitnesses
 	retention *retainer
+	sources   *snapshotSource
 }
 
 // addReplica registers a replica, which reserves its span. It is not readable until it publishes a view.
@@ -44,6 +45,7 @@ func (lf *lifecycle) handleDescriptorChange(r *localReplica, previous *meta.Desc
 	lf.peers.linkReplica(r, r.state.Descriptor)
 	r.unlistedSenders = nil
 	r.hasGrown = r.hasGrown || !previous.ToleratesVoterLoss()
+	lf.sources.releaseSecondCopies(r, previous)
 	if r.leader != nil {
 		r.updateFollowers()
 	}

@@ -163,7 +163,7 @@ func (p *parts) connectDrivers(env *environment) {
 	p.lifecycle = lifecycle{
 		environment: env, replicas: &p.replicas, scheduler: &p.scheduler, peers: &p.peers, storage: &p.storage, log: &p.log,
 		views: &p.views, outboxes: &p.outboxes, closing: &p.closing, compactor: &p.compactor, roles: &p.roles, waiting: &p.waiting,
-		splitter: &p.splitter, checks: &p.checks, early: &p.early, retention: &p.retention,
+		splitter: &p.splitter, checks: &p.checks, early: &p.early, retention: &p.retention, sources: &p.sources,
 	}
 	p.applier = applier{
 		environment: env, scheduler: &p.scheduler, pacer: &p.pacer, storage: &p.storage, log: &p.log, views: &p.views,

@@ -56,7 +56,7 @@ type snapshotSource struct {
 	splitter  *splitter
 
 	transferCount uint32
-	// secondCopies holds the unfinished requests of ranges that had one voter.
+	// secondCopies holds the unfinished requests of ranges with one voter.
 	secondCopies map[snapshot.Request]bool
 }
 
@@ -86,7 +86,8 @@ func (ss *snapshotSource) OpenSnapshot(request snapshot.Request) (snapshot.Offer
 	ss.splitter.pruneSplitRecords(r)
 	offer := snapshot.Offer{From: request.From, To: request.Target.ID, State: *r.state, Closed: r.getClosed()}
 	offer.IsNeededForQuorum = !request.Target.IsLearner && !ss.peers.hasQuorumWithout(r.state.Descriptor, request.Target.NodeID)
-	offer.IsThirdCopy = r.hasGrown && r.state.Descriptor.CountVoters() >= meta.MinRedundantVoterCount && !offer.IsNeededForQuorum
+	offer.IsThirdCopy = r.hasGrown && r.state.Descriptor.CountVoters() >= meta.MinRedundantVoterCount && !offer.IsNeededForQuorum ||
+		ss.IsSecondCopy(request) && ss.outgoing.IsSending(request.RangeID)
 	exporter, err := snapshot.NewExporter(&r.machine, ss.storage.data, ss.storage.requests)
 	if ss.recordFatalError(err); r.leader != nil {
 		offer.LeaderTerm = r.leader.term
@@ -95,16 +96,35 @@ func (ss *snapshotSource) OpenSnapshot(request snapshot.Request) (snapshot.Offer
 	return offer, exporter
 }
 
+func (r *localReplica) isEmptyFollower(id meta.ReplicaID) bool {
+	follower := r.findFollower(id)
+	return follower != nil && follower.Applied == 0
+}
+
+func (ss *snapshotSource) IsSecondCopy(request snapshot.Request) bool {
+	r := ss.findReplica(request)
+	return r != nil && r.isEmptyFollower(request.Target.ID) && r.lacksSecondCopy(ss.deps.Cluster)
+}
+
 // mustDeferThirdCopy reports whether target would get a third copy, while the node has second copies to send.
 // Writes wait for those, and the disks may lack the space for both.
 func (ss *snapshotSource) mustDeferThirdCopy(r *localReplica, target meta.Replica) bool {
-	if follower := r.findFollower(target.ID); follower == nil || follower.Applied != 0 {
+	if !r.isEmptyFollower(target.ID) {
 		return false
 	}
 	if r.lacksSecondCopy(ss.deps.Cluster) {
-		return ss.outgoing.IsSending(r.getRangeID()) || ss.now < r.leader.promotionDeadline
+		return ss.now < r.leader.promotionDeadline
 	}
 	return len(ss.secondCopies) > 0 && ss.peers.hasQuorumWithout(r.state.Descriptor, target.NodeID)
+}
+
+// releaseSecondCopies lets third copies start although a range that has grown still has a request for a slow target.
+func (ss *snapshotSource) releaseSecondCopies(r *localReplica, previous *meta.Descriptor) {
+	if r.state.Descriptor.CountVoters() > 1 {
+		for _, member := range previous.Replicas {
+			delete(ss.secondCopies, snapshot.Request{RangeID: r.getRangeID(), From: r.group.GetID(), Target: member})
+		}
+	}
 }
 
 // FinishRequest leaves the rest to the leader's heartbeats, which find out what the target has.

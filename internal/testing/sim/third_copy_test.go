@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -83,9 +84,32 @@ func TestThirdCopiesWaitForAllSecondCopies(t *testing.T) {
 	})
 }
 
+func TestSlowLinkDelaysNoCopyToAnotherNode(t *testing.T) {
+	t.Parallel()
+	p := newParameters(5)
+	p.node.Store.SnapshotChunkBytes = 4000
+	for slowIndex := range 2 {
+		runScenario(t, p, func(s *scenario) {
+			s.holder.startSplit(splitKey)
+			s.requireEvent(time.Second, "the split", func() bool { return s.model.GetRange(0) != s.model.GetRange(splitKey) })
+			s.runFor(200 * time.Millisecond)
+			s.requireWriteOfSize(splitKey, 1_000_000)
+			targets := slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m.process == nil || m.hasReplica(0) })
+			s.recoverFromTheHolder()
+			// The large range needs 50 s on this link.
+			s.slowDownNetwork(targets[slowIndex], slowNetwork{timePerByte: 50 * time.Microsecond}, time.Minute+20*time.Second)
+			s.requireEvent(35*time.Second, "the second copy of the large range", func() bool { return s.countCopies(splitKey) >= 2 })
+			s.requireEvent(20*time.Second, "the third copy of the small range", func() bool { return s.countCopies(0) == 3 })
+		})
+	}
+}
+
 func TestKnownIssueRestartAfterARecoveryFillsTheSurvivingDisks(t *testing.T) {
 	t.Parallel()
 	runScarceRecoveryScenario(t, func(s *scenario) {
+		// A checkpoint keeps the restart from replaying the growth.
+		s.requireWriteOfSize(0, 2000)
+		s.runFor(5 * time.Second)
 		for _, m := range s.machines {
 			if m.process != nil && m.hasReplica(0) {
 				m.restartAfter(time.Second)
