@@ -19,4 +19,8 @@ A bad block that no slot covers was therefore never reported. The format is unch
 | CPU time, µs | 286; 299 | 449; 443 |
 | p50, µs | 655; 494 | 1,513; 1,284 |
 
+It also costs availability, as an independent tester (a model) found. With all disks at three operations a second, 61 of 77 writes failed, against 0 of 63 before.
+In one run each, 6 of 63 failed at four a second and none at ten; at 05ed0db, 13 of 58 failed at two. The fix stays, since the old bug dropped acknowledged writes.
+`TestKnownIssueWritesFailWhileAllDisksAreVerySlow` shows it. Longer liveness timeouts were not tried: they would delay every failover.
+
 **Tests.** The cases `last payload`, `last block header` and `zeroed last page` of `TestDamageToSyncedDataIsReported`. `FuzzReplay` no longer excuses any lost record.
