@@ -23,4 +23,7 @@ It also costs availability, as an independent tester (a model) found. With all d
 In one run each, 6 of 63 failed at four a second and none at ten; at 05ed0db, 13 of 58 failed at two. The fix stays, since the old bug dropped acknowledged writes.
 `TestKnownIssueWritesFailWhileAllDisksAreVerySlow` shows it. Longer liveness timeouts were not tried: they would delay every failover.
 
+On a saturated disk, each of the two writes waits in the queue. One of three survivors of a `recover` then counts as dead at 250 kB/s, where 05ed0db did at 125 kB/s, and all writes wait for a third system voter.
+At 500 kB/s they did not, in two runs. `TestKnownIssueStalledSurvivorStopsAllWritesAfterARecovery` shows the wait.
+
 **Tests.** The cases `last payload`, `last block header` and `zeroed last page` of `TestDamageToSyncedDataIsReported`. `FuzzReplay` no longer excuses any lost record.

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 func TestWritesAfterARecoveryWaitOnlyForAnUnpacedCopy(t *testing.T) {
@@ -32,5 +34,32 @@ func TestWritesAfterARecoveryWaitOnlyForAnUnpacedCopy(t *testing.T) {
 			clear(m.links[:])
 		}
 		s.requireWritable(progressTimeout, s.listRanges())
+	})
+}
+
+// The system group grows from one voter to three only once both learners have caught up.
+func TestKnownIssueStalledSurvivorStopsAllWritesAfterARecovery(t *testing.T) {
+	t.Parallel()
+	const stallDuration = time.Minute
+	runScenario(t, newParameters(5), func(s *scenario) {
+		s.requirePut(s.holder)
+		var stalled *machine
+		for nodeID := meta.NodeID(1); nodeID <= 5; nodeID++ {
+			if m := s.machinesByNode[nodeID]; !m.hasReplica(0) {
+				stalled = m
+			}
+		}
+		s.recoverFromTheHolder()
+		s.requireEvent(5*time.Second, "the restart of a survivor", func() bool { return stalled.process != nil })
+		injectDiskStall(s.simulation, stalled.process, stallDuration)
+		s.runFor(stallDuration / 2)
+		w := s.startPut(s.holder, 0)
+		var violation error
+		if !s.waitUntil(stallDuration/4, func() bool { return w.acknowledgedAt != 0 }) {
+			violation = errors.New("two healthy survivors have acknowledged no write")
+		}
+		s.runFor(stallDuration / 2)
+		s.requireWritable(progressTimeout, s.listRanges())
+		testkit.RequireKnownIssue(t, violation)
 	})
 }
