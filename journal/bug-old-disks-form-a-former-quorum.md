@@ -18,7 +18,7 @@ Asking all nodes would cost a message per node and range.
 At first a replica with two witnesses asked only on a disk that was known to be old. A reviewer (a model) showed that a restart erases that knowledge, so copies of three former voters still lost writes.
 
 **Cost.** In a cluster of four or more, a restart takes one commit of the system group per 1,000 replicas.
-With four nodes on one busy machine and about 30,000 ranges, a node was ready after 8.6 s instead of 4, and all four after 17 s instead of 15. With 2,000 ranges there was no difference. Larger clusters were not measured.
+With four nodes on one busy machine and about 30,000 ranges, a node was ready after 8.6 s instead of 4, and all four after 17 s instead of 15. With 2,000 ranges there was no difference. For 450 nodes, see [the restart storm](bug-restart-floods-system-group.md).
 
 **What remains.** The directory is no evidence if a majority of the system group is restored too. That is the loss of a majority's disks.
 

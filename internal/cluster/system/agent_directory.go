@@ -105,11 +105,18 @@ func (a *Agent) handleBatchReply(r *reply) {
 	if r.batchID == 0 || r.batchID != p.inFlight.id {
 		return
 	}
+	lookups, entries := p.inFlight.lookups, r.entries
 	p.inFlight, p.deadline, p.timeout = directoryBatch{}, 0, 0
 	if r.firstRangeID != 0 {
 		p.nextRangeID, p.endRangeID = r.firstRangeID, r.firstRangeID+rangeIDBlockSize
 	}
-	for _, info := range r.entries {
-		a.store.HandleDirectoryEntry(info)
+	// The entries are in the order of the lookups.
+	for _, rangeID := range lookups {
+		if len(entries) == 0 || entries[0].Descriptor.RangeID != rangeID {
+			a.store.HandleUnlistedRange(rangeID)
+			continue
+		}
+		a.store.HandleDirectoryEntry(entries[0])
+		entries = entries[1:]
 	}
 }

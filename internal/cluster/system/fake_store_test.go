@@ -37,6 +37,8 @@ func (s *testStore) GetLoad() meta.NodeLoad {
 
 func (s *testStore) HandleDirectoryEntry(info meta.RangeInfo) { s.entries = append(s.entries, info) }
 
+func (*testStore) HandleUnlistedRange(meta.RangeID) {}
+
 func (s *testStore) SyncDisk(done func(meta.DiskCounter)) {
 	s.process.runAfterSync(func() {
 		s.process.node.disk.storeCounter++

@@ -69,7 +69,7 @@ type Cluster interface {
 	ListSystemMembers() []meta.NodeID
 	// PublishRange delivers info to the directory, retrying until it is recorded or superseded.
 	PublishRange(info meta.RangeInfo)
-	// LookUpRange asks for the directory's entry of a range. The answer, if any, goes to Store.HandleDirectoryEntry.
+	// LookUpRange asks for the directory's entry of a range. The answer goes to Store.HandleDirectoryEntry or Store.HandleUnlistedRange.
 	LookUpRange(rangeID meta.RangeID)
 	// AllocateRangeID returns an unused RangeID, or false while the node's pool is being refilled.
 	AllocateRangeID() (meta.RangeID, bool)

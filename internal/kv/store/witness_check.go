@@ -197,7 +197,6 @@ func (wc *witnessChecks) requestReports(r *localReplica, witnesses []meta.Replic
 			wc.requestReport(r, member)
 		}
 		if wc.needsDirectoryEntry(r.check) {
-			wc.deps.Cluster.PublishRange(r.state.GetInfo()) // The lookup of an unlisted range gets no answer.
 			wc.deps.Cluster.LookUpRange(r.getRangeID())
 		} else if nextAt.Sub(wc.now) == election.MaxBackoff && wc.health.canLead() {
 			wc.deps.Cluster.LookUpRange(r.getRangeID()) // The range may have replaced every voter that this replica knows.
@@ -209,6 +208,13 @@ func (wc *witnessChecks) requestReports(r *localReplica, witnesses []meta.Replic
 // needsDirectoryEntry reports whether the replica and its witnesses may all be on copies from before another voter was added.
 func (wc *witnessChecks) needsDirectoryEntry(c *witnessCheck) bool {
 	return c.isRecovered && !c.hasPassed && !c.hasDirectoryEntry && c.HasOtherCandidate(wc.deps.Cluster.GetNode)
+}
+
+// HandleUnlistedRange takes a range whose lookup has returned no entry. A replica that waits for one publishes its own.
+func (s *Store) HandleUnlistedRange(rangeID meta.RangeID) {
+	if r := s.replicas.GetReplica(rangeID); r != nil && r.check != nil && s.checks.needsDirectoryEntry(r.check) {
+		s.deps.Cluster.PublishRange(r.state.GetInfo())
+	}
 }
 
 // isAwaitingFirstDirectoryEntry reports whether the listed voters have yet to be asked. After a restore of all nodes,

@@ -101,9 +101,13 @@ func (c *Check) ListWitnesses(getNode GetNodeFunc, isExcluded func(meta.NodeID) 
 }
 
 // HasOtherCandidate reports whether a node that may be a witness is no voter in the newest applied descriptor.
-func (c *Check) HasOtherCandidate(getNode GetNodeFunc) (isFound bool) {
-	getNode.visitAll(func(record meta.NodeRecord) { isFound = isFound || record.CanBeWitness() && !c.IsVoter(record.ID) })
-	return isFound
+func (c *Check) HasOtherCandidate(getNode GetNodeFunc) bool {
+	for record, isKnown := getNode(1); isKnown; record, isKnown = getNode(record.ID + 1) {
+		if record.CanBeWitness() && !c.IsVoter(record.ID) {
+			return true
+		}
+	}
+	return false
 }
 
 func containsNode(members []meta.Replica, nodeID meta.NodeID) bool {
