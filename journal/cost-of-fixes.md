@@ -19,6 +19,19 @@ Three alternating pairs on an otherwise idle 32-core AMD EPYC virtual machine, w
 
 The machine's drift exceeds the difference in CPU time, so a cost below about 15% would not show. The whole run takes about 6 s longer; [`init` waits](bug-second-init.md) for 1.5 s, and the rest was not traced.
 
+## Later fixes
+
+These add a second synced write to each sync of the log, the throttling of refused writes, progress messages and a larger clock reading. The method is the same, without CPU steal, and again no request failed and no answer was wrong.
+
+| Measure, in the order of the runs | 05ed0db | 098e166 |
+|---|---|---|
+| Reads per CPU-second | 222,818; 247,282; 251,057 | 247,339; 266,377; 221,374 |
+| Read p99, ms | 6.4; 4.3; 4.3 | 3.9; 3.8; 4.3 |
+| Write p99, ms | 232; 229; 229 | 231; 230; 232 |
+| Bytes written to the disk per byte of data | 5.9; 6.5; 6.6 | 7.2; 7.2; 7.5 |
+
+Only the disk writes differ, by about 11%. The round trips between the regions hide the longer sync on this disk. On a slow one, it halves the rate of syncs.
+
 ## By interface
 
 ```sh
