@@ -77,28 +77,50 @@ func (p *process) maintainTimeAnchor(ctx context.Context, clock hlc.ClusterSourc
 	var anchor datadir.TimeAnchor
 	var savedOrigin, savedPauseFloor hlc.Timestamp
 	var savedEra hlc.Era
+	var savedWallJump time.Duration
 	for interval, isRunning := minStartupSampleInterval, true; isRunning; {
 		isRunning = retry.SleepFor(ctx, interval) == nil // The last check follows the end of ctx.
 		now := clock.ReadMonotonic()
+		clock.DetectSuspension(now)
 		reading := clock.GetReading(now)
 		origin := reading.Time.Add(-now.Sub(0))
 		// In a sleep of all machines, the boot clock gains on the cluster time, but origin stays.
 		isUnchanged := reading.Era == savedEra && reading.TimeOfDayFloor == anchor.TimeOfDayFloor && reading.Pause.Floor == savedPauseFloor
-		if reading.Era == 0 || isUnchanged && origin.Sub(savedOrigin).Abs() < maxTimeAnchorError {
+		isUnchanged = isUnchanged && origin.Sub(savedOrigin).Abs() < maxTimeAnchorError
+		wallLead := p.time.ReadWall().Sub(reading.Time)
+		wallJump := getUncoveredWallJump(reading, wallLead)
+		if reading.Era == 0 || isUnchanged && wallJump == savedWallJump {
 			continue
 		}
-		p.time.ClearWallFloor()
-		anchor = p.readMachineClocks()
-		anchor.TimeOfDayFloor, savedPauseFloor = reading.TimeOfDayFloor, reading.Pause.Floor
-		anchor.ClusterTime, anchor.Era, savedOrigin, interval = reading.Time, reading.Era, origin, timeAnchorCheckInterval
-		if savedEra = reading.Era; savedPauseFloor != 0 && anchor.Wall.Sub(reading.Time) <= hlc.MaxSampleError {
-			// No step to the wall clocks will add this pause, so to the next process it is a downtime of unknown length.
-			anchor.Era = hlc.NewUnmeasuredEra(max(savedPauseFloor, hlc.Timestamp(reading.Era)))
+		if !isUnchanged {
+			p.time.ClearWallFloor()
+			anchor = p.readMachineClocks()
+			anchor.TimeOfDayFloor, savedPauseFloor = reading.TimeOfDayFloor, reading.Pause.Floor
+			anchor.ClusterTime, anchor.Era, savedOrigin, interval = reading.Time, reading.Era, origin, timeAnchorCheckInterval
+			savedEra, wallLead = reading.Era, anchor.Wall.Sub(reading.Time)
+			if savedPauseFloor != 0 && (wallLead <= hlc.MaxSampleError || reading.Pause.ExceedsStep(wallLead, reading.Time)) {
+				// No step to the wall clocks will add all of this pause, so to the next process it is a downtime of unknown length.
+				anchor.Era = hlc.NewUnmeasuredEra(max(savedPauseFloor, hlc.Timestamp(reading.Era)))
+			}
 		}
-		if err := p.directory.WriteTimeAnchor(anchor); err != nil {
+		// A jump alone keeps the anchor's earlier readings, from which the boot clock measures a sleep.
+		written := anchor
+		if savedWallJump = wallJump; wallJump != 0 {
+			written.Era = hlc.NewUnmeasuredEra(max(reading.Time, hlc.Timestamp(anchor.Era)))
+		}
+		if err := p.directory.WriteTimeAnchor(written); err != nil {
 			p.config.Logger.Warn("cannot persist the time anchor", "error", err)
 		}
 	}
+}
+
+// getUncoveredWallJump returns reading.WallJump, which no leader has evaluated yet. It returns zero if
+// the wall clock has returned to the cluster time, or if a step by wallLead would add the jump.
+func getUncoveredWallJump(reading hlc.Reading, wallLead time.Duration) time.Duration {
+	if wallLead.Abs() > hlc.MaxSampleError && (hlc.Pause{Floor: reading.Time, Duration: reading.WallJump}).ExceedsStep(wallLead, reading.Time) {
+		return reading.WallJump
+	}
+	return 0
 }
 
 // measureExcessClockOffset returns the wall clock without its floor minus the cluster time, or zero if that is within the clock bound.

@@ -91,6 +91,12 @@ type Pause struct {
 	Duration time.Duration
 }
 
+// ExceedsStep reports whether a step of the cluster time by step, at present, leaves more of the pause uncounted
+// than MaxSampleError and the drift of the clocks since Floor explain.
+func (p Pause) ExceedsStep(step time.Duration, present Timestamp) bool {
+	return p.Duration-max(step, 0) > MaxSampleError+max(present.Sub(p.Floor), 0)/rateErrorDivisor
+}
+
 // AddWallJump returns the reading that is correct if WallJump was a suspension, and ahead by that much if it was a step.
 func (r Reading) AddWallJump() Reading {
 	if r.WallJump > 0 {

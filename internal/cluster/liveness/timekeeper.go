@@ -145,9 +145,20 @@ func (k *Timekeeper) HandleCommit(expiration hlc.Timestamp, receivedAt, now hlc.
 	}
 	target := k.clock.GetReading(now).Time.Add(step)
 	k.clock.SetTimeOfDayFloor(target)
-	k.clock.SetTime(target, now)
+	k.clock.SetTimeInEra(target, k.getEraAfterStep(target, step), now)
 	k.stepAt, k.dueStep = 0, 0
 	return step
+}
+
+// getEraAfterStep keeps a staleness floor for any standstill that step may not cover. Wall clocks that were slow before a pause lead by only a part of it.
+func (k *Timekeeper) getEraAfterStep(target hlc.Timestamp, step time.Duration) hlc.Era {
+	switch era := k.clock.GetLastEra(); {
+	case k.pauses.pause.ExceedsStep(step, target.Add(-step)):
+		return hlc.NewUnmeasuredEra(max(k.pauses.pause.Floor, hlc.Timestamp(era)))
+	case era.GetStalenessFloor() != 0:
+		return era.GetSuccessor(target)
+	}
+	return hlc.NewEra(target)
 }
 
 // RecordReport takes a report that has arrived at now. Its delay makes the clocks look slow, which no step follows.
@@ -288,7 +299,8 @@ func (k *Timekeeper) tryStart(now hlc.Instant, nodeCount int, times reportedTime
 		start = times.steady
 	case k.isPlausible(median):
 		if start = max(median, times.running); !k.hasBootClockMeasured(start, times.lastEra, now) {
-			reliesOnWallClocks, isDowntimeKnown = true, !isDisputed
+			present := k.clock.GetReading(now).Time
+			reliesOnWallClocks, isDowntimeKnown = true, !isDisputed && !k.pauses.pause.ExceedsStep(start.Sub(present), present)
 		}
 	default:
 		// The wall clocks say nothing about the downtime. One TTL passes all writes, and another lets reads of that staleness see them.
