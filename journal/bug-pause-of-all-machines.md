@@ -29,7 +29,15 @@ A pause that stops the wall clocks too [cannot be detected](bug-resumed-clock.md
 My first version missed a pause after which they are still behind the cluster time, as an independent tester (a model) showed. No step follows such a pause, so each leader inherits it.
 Another tester found that a leader elected after the pause had no earlier reports to compare. Each node now reports the sum of its own jumps (`TestPauseWithSlowClocksIsDetectedWithoutTheFormerLeader`).
 A restart of all nodes forgot it too. The time anchor now holds it as a downtime of unknown length, within a second or at a shutdown (`TestRestartKeepsASuspectedPause`, in which a clock step stands for the pause).
-If the clocks were behind by less than the pause, the step that follows adds only the difference, and ends the refusals (`TestKnownIssueStepAddsOnlyAPartOfAPause`). That step could begin an era with a floor; I have not tried it.
+If the clocks were behind by less than the pause, the step that followed added only the difference, and ended the refusals.
+A step that is shorter than the suspected pause now begins an era with a floor at the pause, and later steps keep that floor (`TestStepThatAddsOnlyAPartOfAPauseHidesNoWrite`).
+It may be shorter by 500 ms and 4% of the time since the pause: with only the 500 ms, drifting monotonic clocks kept a floor after an ordinary sleep.
+The same rule applies to the anchor, and to a leader that has missed the step (`TestLeaderThatMissedAPartialStepSetsAStalenessFloor`).
+The cost: the floor also stays if the clocks merely stepped by different amounts, a correction of the clocks no longer lifts the floor of a reboot on slow clocks, and the error speaks of a restart.
+A tester also suspected that a shutdown before the first heartbeat after a pause saved none, which a package test confirmed. The anchor now also holds a jump of the node's own clock that no step would cover (`TestShutdownSavesAPauseThatTheWallClockDoesNotCover`).
+
+Two cases with slow clocks stay open, and I have tried no fix for them. A crash of all nodes before the anchor's next check saves nothing (`TestKnownIssueCrashRightAfterAPauseSavesNoPause`); a start could compare the wall clock's gain on the boot clock.
+And the suspicion ends when the time has slewed to the clocks (`TestKnownIssueSlewEndsTheSuspicionOfAPause`); a fix needs an era that begins without a step.
 By the code, a report that a node sent after the leader's pause began, but before its own, also delays the detection by one heartbeat.
 
 ## Tests
@@ -38,3 +46,4 @@ By the code, a report that a node sent after the leader's pause began, but befor
 and `TestReturnOfAllClocksEndsTheSuspicionOfAPause` bound the cost.
 
 Three real processes were also stopped for 20 s, with their monotonic clocks rewound. At 05ed0db, 507 of 738 reads with a staleness of 10 s then missed the last write. With the fix, none did in three runs.
+With clocks that were 20 s slow and a pause of 23 s, 84 of 6,202 reads were wrong after the partial step. With the floor, none was in three runs.
