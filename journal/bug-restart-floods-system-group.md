@@ -10,3 +10,9 @@
 **Cost.** The lookups remain. Every range served 26 and 31 s after the restart, with nodes of 512 and 256 MiB, against 9.7 s at 05ed0db with 256 MiB. These are single runs on one shared 32-core machine, with the data on tmpfs.
 
 **Test.** `TestRestartedReplicaPublishesOnlyAnUnlistedRange`.
+
+## Long split keys
+
+An independent tester (a model) restarted four nodes in turn, with 3,000 split keys of 4,000 bytes. Each was ready only at the 20 s limit, and 50 puts failed.
+A reply omitted the entries beyond its size, and those waited for the next retry. It now counts them, and the agent asks again at once (`TestLookupsBeyondTheSizeOfOneReplyAreAnswered`).
+No put failed in three runs. A node was ready after 2.5 to 8 s, against 1.7 to 3.3 s at 05ed0db.

@@ -111,12 +111,15 @@ func (a *Agent) handleBatchReply(r *reply) {
 		p.nextRangeID, p.endRangeID = r.firstRangeID, r.firstRangeID+rangeIDBlockSize
 	}
 	// The entries are in the order of the lookups.
-	for _, rangeID := range lookups {
-		if len(entries) == 0 || entries[0].Descriptor.RangeID != rangeID {
+	for i, rangeID := range lookups {
+		switch {
+		case i >= len(lookups)-int(r.omittedCount):
+			a.LookUpRange(rangeID)
+		case len(entries) == 0 || entries[0].Descriptor.RangeID != rangeID:
 			a.store.HandleUnlistedRange(rangeID)
-			continue
+		default:
+			a.store.HandleDirectoryEntry(entries[0])
+			entries = entries[1:]
 		}
-		a.store.HandleDirectoryEntry(entries[0])
-		entries = entries[1:]
 	}
 }

@@ -84,7 +84,8 @@ func FuzzDecodeReply(f *testing.F) {
 	fuzzCodec(f, (*reply).encodeReply, decodeReply, &reply{
 		destination: 1, leader: 2, term: 3, view: s.getViewUpdate(1), outcome: outcomeStaleDisk, incarnation: 4,
 		record:  liveness.Record{Epoch: 5, IsLive: true, Expiration: 6, EndedExpiration: 7, Incarnation: 8, Counter: 9},
-		batchID: 10, firstRangeID: 11, entries: listInitialRanges(f, s), assignments: []meta.Assignment{{RangeID: 1, Replicas: []meta.NodeID{1, 2}, Leaseholder: 2}},
+		batchID: 10, firstRangeID: 11, omittedCount: 12,
+		entries: listInitialRanges(f, s), assignments: []meta.Assignment{{RangeID: 1, Replicas: []meta.NodeID{1, 2}, Leaseholder: 2}},
 	})
 }
 

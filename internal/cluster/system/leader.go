@@ -145,7 +145,9 @@ func (l *leader) handleDirectoryBatch(from meta.NodeID, r *request) {
 		}
 		remainingBytes := l.config.ChunkBytes
 		for _, rangeID := range r.batch.lookups {
-			if info, isKnown := l.state.directory.FindID(rangeID); isKnown && remainingBytes > 0 {
+			if remainingBytes <= 0 {
+				answer.omittedCount++
+			} else if info, isKnown := l.state.directory.FindID(rangeID); isKnown {
 				answer.entries = append(answer.entries, info)
 				remainingBytes -= estimateRangeBytes(info)
 			}

@@ -88,6 +88,8 @@ type reply struct {
 	batchID      batchID
 	firstRangeID meta.RangeID // of a new block, or zero
 	entries      []meta.RangeInfo
+	// omittedCount is the number of lookups at the end of the batch for which the reply has no space.
+	omittedCount uint32
 
 	assignments []meta.Assignment
 }
@@ -156,6 +158,7 @@ func (r *reply) encodeReply() []byte {
 	buffer = wire.AppendInt(buffer, r.batchID)
 	buffer = wire.AppendInt(buffer, r.firstRangeID)
 	buffer = appendList(buffer, r.entries, meta.RangeInfo.AppendTo)
+	buffer = wire.AppendInt(buffer, r.omittedCount)
 	return appendList(buffer, r.assignments, appendAssignment)
 }
 
@@ -175,6 +178,7 @@ func decodeReply(payload []byte) (*reply, error) {
 		batchID:      wire.ReadInt[batchID](decoder),
 		firstRangeID: wire.ReadInt[meta.RangeID](decoder),
 		entries:      decodeList(decoder, meta.DecodeRangeInfo),
+		omittedCount: wire.ReadInt[uint32](decoder),
 		assignments:  decodeList(decoder, decodeAssignment),
 	}
 	return r, decoder.Finish()
