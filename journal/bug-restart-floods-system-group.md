@@ -15,4 +15,8 @@
 
 An independent tester (a model) restarted four nodes in turn, with 3,000 split keys of 4,000 bytes. Each was ready only at the 20 s limit, and 50 puts failed.
 A reply omitted the entries beyond its size, and those waited for the next retry. It now counts them, and the agent asks again at once (`TestLookupsBeyondTheSizeOfOneReplyAreAnswered`).
-No put failed in three runs. A node was ready after 2.5 to 8 s, against 1.7 to 3.3 s at 05ed0db.
+No put failed in three runs.
+
+On a link of 250 kB/s, with keys of 300 bytes, the same tester saw a node ready after 30 s instead of 2.2: the entries queued ahead of the answers to its heartbeats.
+A lookup now names the replica's generation, and only a newer entry is sent (`TestLookupReturnsOnlyANewerEntry`). The node was then ready within 2.7 s in three runs.
+In one of them five puts still failed, and the node was degraded. At 125 kB/s, 19 puts failed in one run, as many as at 05ed0db.

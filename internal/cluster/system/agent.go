@@ -17,6 +17,7 @@ type LocalStore interface {
 	HandleNodeChange(nodeID meta.NodeID)
 	HandleAssignment(assignment meta.Assignment)
 	HandleDirectoryEntry(info meta.RangeInfo)
+	HandleUnchangedRange(rangeID meta.RangeID)
 	HandleUnlistedRange(rangeID meta.RangeID)
 	GetBootCounter() meta.DiskCounter
 	SyncDisk(done func(meta.DiskCounter))

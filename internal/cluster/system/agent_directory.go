@@ -17,7 +17,7 @@ const (
 // it is acknowledged. Each queue has at most one element per range.
 type publisher struct {
 	ranges  rangeQueue[meta.RangeInfo]
-	lookups rangeQueue[struct{}]
+	lookups rangeQueue[meta.Generation]
 	// inFlight.id and deadline are zero if no batch is in flight.
 	inFlight directoryBatch
 	deadline hlc.Instant
@@ -62,7 +62,15 @@ func (a *Agent) PublishRange(info meta.RangeInfo) {
 }
 
 // LookUpRange implements store.Cluster.
-func (a *Agent) LookUpRange(rangeID meta.RangeID) { a.publisher.lookups.putValue(rangeID, struct{}{}) }
+func (a *Agent) LookUpRange(rangeID meta.RangeID) { a.LookUpNewerRange(rangeID, 0) }
+
+// LookUpNewerRange implements store.Cluster.
+func (a *Agent) LookUpNewerRange(rangeID meta.RangeID, knownGeneration meta.Generation) {
+	if queued, isQueued := a.publisher.lookups.values[rangeID]; isQueued {
+		knownGeneration = min(knownGeneration, queued)
+	}
+	a.publisher.lookups.putValue(rangeID, knownGeneration)
+}
 
 // AllocateRangeID implements store.Cluster.
 func (a *Agent) AllocateRangeID() (meta.RangeID, bool) {
@@ -88,8 +96,8 @@ func (a *Agent) processBatch(now hlc.Instant) {
 			sizeBytes += estimateRangeBytes(info)
 		}
 		for len(p.inFlight.lookups) < maxBatchLookups && len(p.lookups.assignment) > 0 {
-			rangeID, _ := p.lookups.popValue()
-			p.inFlight.lookups = append(p.inFlight.lookups, rangeID)
+			rangeID, knownGeneration := p.lookups.popValue()
+			p.inFlight.lookups = append(p.inFlight.lookups, rangeLookup{rangeID, knownGeneration})
 		}
 	}
 	if now >= p.deadline {
@@ -105,18 +113,21 @@ func (a *Agent) handleBatchReply(r *reply) {
 	if r.batchID == 0 || r.batchID != p.inFlight.id {
 		return
 	}
-	lookups, entries := p.inFlight.lookups, r.entries
+	lookups, entries, unchangedIDs := p.inFlight.lookups, r.entries, r.unchangedIDs
 	p.inFlight, p.deadline, p.timeout = directoryBatch{}, 0, 0
 	if r.firstRangeID != 0 {
 		p.nextRangeID, p.endRangeID = r.firstRangeID, r.firstRangeID+rangeIDBlockSize
 	}
-	// The entries are in the order of the lookups.
-	for i, rangeID := range lookups {
+	// The answers are in the order of the lookups.
+	for i, lookup := range lookups {
 		switch {
 		case i >= len(lookups)-int(r.omittedCount):
-			a.LookUpRange(rangeID)
-		case len(entries) == 0 || entries[0].Descriptor.RangeID != rangeID:
-			a.store.HandleUnlistedRange(rangeID)
+			a.LookUpNewerRange(lookup.rangeID, lookup.knownGeneration)
+		case len(unchangedIDs) > 0 && unchangedIDs[0] == lookup.rangeID:
+			a.store.HandleUnchangedRange(lookup.rangeID)
+			unchangedIDs = unchangedIDs[1:]
+		case len(entries) == 0 || entries[0].Descriptor.RangeID != lookup.rangeID:
+			a.store.HandleUnlistedRange(lookup.rangeID)
 		default:
 			a.store.HandleDirectoryEntry(entries[0])
 			entries = entries[1:]

@@ -18,3 +18,21 @@ func TestLookupsBeyondTheSizeOfOneReplyAreAnswered(t *testing.T) {
 	c.runFor(5 * time.Second)
 	requireEqual(t, "the number of answered lookups", len(node.process.store.entries), rangeCount)
 }
+
+func TestLookupReturnsOnlyANewerEntry(t *testing.T) {
+	c := startTestCluster(t, 3, 3, nil)
+	ranges, _ := c.getState().directory.ListPage(nil, 3)
+	node := c.listFollowers()[0]
+	node.runOnStore(func(agent *Agent) {
+		left, right := splitRange(ranges[0], 1000)
+		agent.PublishRange(left)
+		agent.PublishRange(right)
+		agent.LookUpRange(ranges[1].Descriptor.RangeID)
+		for _, info := range ranges {
+			agent.LookUpNewerRange(info.Descriptor.RangeID, info.Descriptor.Generation)
+		}
+	})
+	c.runFor(5 * time.Second)
+	requireEqual(t, "the number of entries for the split range and the unconditional lookup", len(node.process.store.entries), 2)
+	requireEqual(t, "the number of unchanged ranges", node.process.store.unchangedCount, 1)
+}

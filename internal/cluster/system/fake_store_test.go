@@ -9,13 +9,14 @@ import (
 
 // testStore implements LocalStore. If its cluster has ranges, it executes assignments and takeovers at once.
 type testStore struct {
-	process      *testProcess
-	bootCounter  meta.DiskCounter
-	load         meta.NodeLoad
-	degradation  *peerhealth.Degradation
-	changedNodes []meta.NodeID
-	assignments  []meta.Assignment
-	entries      []meta.RangeInfo
+	process        *testProcess
+	bootCounter    meta.DiskCounter
+	load           meta.NodeLoad
+	degradation    *peerhealth.Degradation
+	changedNodes   []meta.NodeID
+	assignments    []meta.Assignment
+	entries        []meta.RangeInfo
+	unchangedCount int
 }
 
 // enableRanges makes the stores act on the ranges that the directory holds now.
@@ -36,6 +37,8 @@ func (s *testStore) GetLoad() meta.NodeLoad {
 }
 
 func (s *testStore) HandleDirectoryEntry(info meta.RangeInfo) { s.entries = append(s.entries, info) }
+
+func (s *testStore) HandleUnchangedRange(meta.RangeID) { s.unchangedCount++ }
 
 func (*testStore) HandleUnlistedRange(meta.RangeID) {}
 

@@ -76,7 +76,7 @@ func FuzzDecodeRequest(f *testing.F) {
 		&request{origin: 2, viewVersion: 3, isHeartbeat: true, heartbeat: fuzzHeartbeat,
 			hints:     placementHints{hotRanges: []meta.RangeLoad{{RangeID: 1, RequestsPerSecond: 2}}, degradation: &peerhealth.Degradation{Measured: 1}},
 			epochEnds: []epochEndRequest{{1, 2, true}}},
-		&request{origin: 2, batch: directoryBatch{id: 5, update: updateDirectoryCommand{listInitialRanges(f, newFuzzState(f)), true}, lookups: []meta.RangeID{1}}})
+		&request{origin: 2, batch: directoryBatch{id: 5, update: updateDirectoryCommand{listInitialRanges(f, newFuzzState(f)), true}, lookups: []rangeLookup{{1, 2}}}})
 }
 
 func FuzzDecodeReply(f *testing.F) {
@@ -84,7 +84,7 @@ func FuzzDecodeReply(f *testing.F) {
 	fuzzCodec(f, (*reply).encodeReply, decodeReply, &reply{
 		destination: 1, leader: 2, term: 3, view: s.getViewUpdate(1), outcome: outcomeStaleDisk, incarnation: 4,
 		record:  liveness.Record{Epoch: 5, IsLive: true, Expiration: 6, EndedExpiration: 7, Incarnation: 8, Counter: 9},
-		batchID: 10, firstRangeID: 11, omittedCount: 12,
+		batchID: 10, firstRangeID: 11, omittedCount: 12, unchangedIDs: []meta.RangeID{13},
 		entries: listInitialRanges(f, s), assignments: []meta.Assignment{{RangeID: 1, Replicas: []meta.NodeID{1, 2}, Leaseholder: 2}},
 	})
 }

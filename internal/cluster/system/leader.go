@@ -144,10 +144,14 @@ func (l *leader) handleDirectoryBatch(from meta.NodeID, r *request) {
 			answer.firstRangeID = l.state.nextRangeID - rangeIDBlockSize
 		}
 		remainingBytes := l.config.ChunkBytes
-		for _, rangeID := range r.batch.lookups {
-			if remainingBytes <= 0 {
+		for _, lookup := range r.batch.lookups {
+			switch info, isKnown := l.state.directory.FindID(lookup.rangeID); {
+			case remainingBytes <= 0:
 				answer.omittedCount++
-			} else if info, isKnown := l.state.directory.FindID(rangeID); isKnown {
+			case !isKnown:
+			case lookup.knownGeneration != 0 && info.Descriptor.Generation <= lookup.knownGeneration:
+				answer.unchangedIDs = append(answer.unchangedIDs, lookup.rangeID)
+			default:
 				answer.entries = append(answer.entries, info)
 				remainingBytes -= estimateRangeBytes(info)
 			}

@@ -45,7 +45,21 @@ type batchID uint64
 type directoryBatch struct {
 	id      batchID
 	update  updateDirectoryCommand
-	lookups []meta.RangeID
+	lookups []rangeLookup
+}
+
+// rangeLookup asks for a range's entry, unless its generation is at most knownGeneration.
+type rangeLookup struct {
+	rangeID         meta.RangeID
+	knownGeneration meta.Generation
+}
+
+func (l rangeLookup) appendTo(buffer []byte) []byte {
+	return wire.AppendInt(wire.AppendInt(buffer, l.rangeID), l.knownGeneration)
+}
+
+func decodeRangeLookup(decoder *wire.Decoder) rangeLookup {
+	return rangeLookup{wire.ReadInt[meta.RangeID](decoder), wire.ReadInt[meta.Generation](decoder)}
 }
 
 // heartbeatOutcome is the leader's answer to a heartbeat.
@@ -88,6 +102,8 @@ type reply struct {
 	batchID      batchID
 	firstRangeID meta.RangeID // of a new block, or zero
 	entries      []meta.RangeInfo
+	// unchangedIDs answers the lookups whose entry is not newer than their knownGeneration.
+	unchangedIDs []meta.RangeID
 	// omittedCount is the number of lookups at the end of the batch for which the reply has no space.
 	omittedCount uint32
 
@@ -109,7 +125,7 @@ func (r *request) encodeRequest() []byte {
 	buffer = wire.AppendInt(buffer, r.batch.id)
 	buffer = appendList(buffer, r.batch.update.ranges, meta.RangeInfo.AppendTo)
 	buffer = wire.AppendBool(buffer, r.batch.update.allocatesRangeIDs)
-	return appendList(buffer, r.batch.lookups, appendInt)
+	return appendList(buffer, r.batch.lookups, rangeLookup.appendTo)
 }
 
 // IsHeartbeat reports whether a message on ChannelSystemRequest is a heartbeat, which should overtake directory batches.
@@ -138,7 +154,7 @@ func decodeRequest(payload []byte) (*request, error) {
 		r.batch = directoryBatch{
 			id:      wire.ReadInt[batchID](decoder),
 			update:  updateDirectoryCommand{decodeList(decoder, meta.DecodeRangeInfo), decoder.ReadBool()},
-			lookups: decodeList(decoder, wire.ReadInt[meta.RangeID]),
+			lookups: decodeList(decoder, decodeRangeLookup),
 		}
 	}
 	return &r, decoder.Finish()
@@ -158,6 +174,7 @@ func (r *reply) encodeReply() []byte {
 	buffer = wire.AppendInt(buffer, r.batchID)
 	buffer = wire.AppendInt(buffer, r.firstRangeID)
 	buffer = appendList(buffer, r.entries, meta.RangeInfo.AppendTo)
+	buffer = appendList(buffer, r.unchangedIDs, appendInt)
 	buffer = wire.AppendInt(buffer, r.omittedCount)
 	return appendList(buffer, r.assignments, appendAssignment)
 }
@@ -178,6 +195,7 @@ func decodeReply(payload []byte) (*reply, error) {
 		batchID:      wire.ReadInt[batchID](decoder),
 		firstRangeID: wire.ReadInt[meta.RangeID](decoder),
 		entries:      decodeList(decoder, meta.DecodeRangeInfo),
+		unchangedIDs: decodeList(decoder, wire.ReadInt[meta.RangeID]),
 		omittedCount: wire.ReadInt[uint32](decoder),
 		assignments:  decodeList(decoder, decodeAssignment),
 	}

@@ -197,7 +197,7 @@ func (wc *witnessChecks) requestReports(r *localReplica, witnesses []meta.Replic
 			wc.requestReport(r, member)
 		}
 		if wc.needsDirectoryEntry(r.check) {
-			wc.deps.Cluster.LookUpRange(r.getRangeID())
+			wc.deps.Cluster.LookUpNewerRange(r.getRangeID(), r.state.Descriptor.Generation)
 		} else if nextAt.Sub(wc.now) == election.MaxBackoff && wc.health.canLead() {
 			wc.deps.Cluster.LookUpRange(r.getRangeID()) // The range may have replaced every voter that this replica knows.
 		}
@@ -208,6 +208,13 @@ func (wc *witnessChecks) requestReports(r *localReplica, witnesses []meta.Replic
 // needsDirectoryEntry reports whether the replica and its witnesses may all be on copies from before another voter was added.
 func (wc *witnessChecks) needsDirectoryEntry(c *witnessCheck) bool {
 	return c.isRecovered && !c.hasPassed && !c.hasDirectoryEntry && c.HasOtherCandidate(wc.deps.Cluster.GetNode)
+}
+
+// HandleUnchangedRange takes a range whose entry in the directory is no newer than the replica's descriptor.
+func (s *Store) HandleUnchangedRange(rangeID meta.RangeID) {
+	if r := s.replicas.GetReplica(rangeID); r != nil {
+		s.checks.handleListedDescriptor(r, r.state.Descriptor)
+	}
 }
 
 // HandleUnlistedRange takes a range whose lookup has returned no entry. A replica that waits for one publishes its own.

@@ -16,6 +16,10 @@ type wideCluster struct {
 
 func (c *wideCluster) PublishRange(meta.RangeInfo) { c.publishedCount++ }
 
+func (c *wideCluster) LookUpNewerRange(rangeID meta.RangeID, _ meta.Generation) {
+	c.LookUpRange(rangeID)
+}
+
 func (c *wideCluster) GetNode(nodeID meta.NodeID) (meta.NodeRecord, bool) {
 	c.recordReadCount++
 	return meta.NodeRecord{ID: nodeID, Epoch: 2, IsLive: true}, nodeID <= wideClusterNodeCount
