@@ -19,11 +19,12 @@ func TestKnownIssuePauseHidesTheAgeOfAPipelinedWrite(t *testing.T) {
 	t.Parallel()
 	const timeout = 10 * time.Second
 	node := clustertest.Start(t, localcluster.Config{NodeCount: 1}).FindProcess(1)
+	testkit.RequireNoError(t, node.Pause())
+	time.Sleep(time.Second) // The signal takes effect asynchronously.
+	// A connection that the node had accepted would reach its header timeout during the pause.
 	conn, err := net.Dial("tcp", node.GetNode().HTTPAddress)
 	testkit.RequireNoError(t, err)
 	defer conn.Close()
-	testkit.RequireNoError(t, node.Pause())
-	time.Sleep(time.Second) // The signal takes effect asynchronously.
 	body := fmt.Sprintf(`{"key": "a", "value": "late", "timeout": %q}`, timeout)
 	_, err = fmt.Fprintf(conn, "POST /v1/put HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
 	testkit.RequireNoError(t, err)
