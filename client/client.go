@@ -88,8 +88,8 @@ func (c *Client) WriteAsync(write Write, done func(WriteResult)) {
 // NewSession returns a session that has written nothing.
 func (c *Client) NewSession() *Session { return &Session{c.router.NewSession()} }
 
-// HoldHistory keeps timestamp, which must still be readable, from being garbage collected.
-// What a replica serves after the call stays readable, even if a lagging one must stay behind for that, unless writes need it.
+// HoldHistory keeps timestamp from being garbage collected on every replica.
+// It fails with ErrHistoryCollected if any replica may have collected it, which none has within the retention period.
 // For a timestamp older than 5 s, the call waits up to 3 s for all nodes.
 func (c *Client) HoldHistory(ctx context.Context, timestamp Timestamp) (*Hold, error) {
 	hold, err := c.router.HoldHistory(ctx, timestamp)

@@ -41,7 +41,25 @@ An independent tester (a model) cut a follower off for longer than the retention
 **Cost.** That replica stays behind until the hold ends. A hold from within the retention never has this effect, because no sender collects above it.
 A node knows only the lowest hold. So one below the replica's own threshold keeps it behind too, since another may be above.
 
-**Still open.** A replica that the majority needs takes the snapshot, and so does a learner (`TestKnownIssueSnapshotForAMajorityCollectsHeldHistory`). Otherwise any reader could stop a range's writes for as long as it renews.
-The read then fails with `history_collected`, and no answer is wrong. By the code, so does one whose hold arrives while the snapshot is being installed, or whose keys a missed split has given to a range with a higher threshold.
-Serving both needs a replica with a gap in its history, which is a new format of the replica state, and was not tried.
-Refusing all late holds would break exports of idle ranges at old timestamps.
+## Holds that could not be kept
+
+Three cases remained, each reproduced in the simulation. A review of the code found the last two.
+
+| The follower lost the held timestamp when | Test |
+|---|---|
+| Writes needed it for a majority | `TestSnapshotForAMajorityCollectsNoHeldHistory` |
+| The hold arrived between the acceptance of a snapshot and its installation | `TestSnapshotInProgressCollectsNoHeldHistory` |
+| It had missed a split, and only the leader of the right half had collected the timestamp | `TestMissedSplitCollectsNoHeldHistory` |
+
+**Cause.** The hold was confirmed although a node had already collected its timestamp. Any snapshot from that node spreads its threshold, also when a replica moves.
+
+**Fix.** Each heartbeat reports the node's highest threshold with its view version. Once the hold is published, the system leader compares them, and a hold below any of them fails with `history_collected`.
+A node that has not confirmed the hold counts as having collected all that has left the retention, up to the end of its liveness. So no snapshot has a threshold above a confirmed hold.
+`TestHoldCountsTheCollectionOfAStoppedNode` and `TestLossOfTheSystemLeaderRefusesNoRenewal` cover stopped nodes.
+
+An export sets a *partial* hold instead, which is not refused, because its ranges may be idle: `TestCollectionInOneRangeRefusesAHoldButNoExportOfAnother`. The refusal of snapshots above now serves only that hold.
+
+**Cost.** Up to 18 bytes per heartbeat, and version 5 of the protocol between nodes. A program can no longer hold a timestamp beyond the retention that only some ranges or replicas have, or while a node is down.
+The first case's script required every hold to succeed. Adapted to accept a refusal if a replica has collected the timestamp, it lost 0 of 32 held timestamps in three runs, and 4 of 17 at 697212c.
+
+**Limit.** The bound for a stopped node comes from the running ones. It is too low if that node has a shorter `--retention`, or if all of them are younger than one retention period.

@@ -87,14 +87,25 @@ func (m *Member) SetLeasePreference(preference placement.LeasePreference, done f
 }
 
 // SetHistoryHold creates or renews a hold that keeps timestamp readable for ttl. A ttl of zero releases it.
-// It follows the calling convention of SetMembership.
+// It refuses a new hold of a timestamp that a replica may have collected. It follows the calling convention of SetMembership.
 func (m *Member) SetHistoryHold(id HoldID, timestamp hlc.Timestamp, ttl time.Duration, done func(error)) {
-	if timestamp < 0 || ttl < 0 || ttl > maxHoldTTL {
-		done(meta.NewError(meta.CodeInvalidArgument, "hold has timestamp %d and ttl %v, expected a ttl from 0 to %v and no negative timestamp",
-			timestamp, ttl, maxHoldTTL))
+	hold := historyHold{id: id, timestamp: timestamp, ttl: ttl}
+	m.runHoldTask(hold, done, func(l *leader) { l.setCompleteHold(hold, done) })
+}
+
+// SetPartialHistoryHold is SetHistoryHold without that refusal. done gets the lowest timestamp, from timestamp on, that every replica keeps.
+func (m *Member) SetPartialHistoryHold(id HoldID, timestamp hlc.Timestamp, ttl time.Duration, done func(oldest hlc.Timestamp, err error)) {
+	hold := historyHold{id: id, timestamp: timestamp, ttl: ttl}
+	m.runHoldTask(hold, func(err error) { done(0, err) }, func(l *leader) { l.setHold(hold, done) })
+}
+
+func (m *Member) runHoldTask(hold historyHold, refuse func(error), task func(*leader)) {
+	if hold.timestamp < 0 || hold.ttl < 0 || hold.ttl > maxHoldTTL {
+		refuse(meta.NewError(meta.CodeInvalidArgument, "hold has timestamp %d and ttl %v, expected a ttl from 0 to %v and no negative timestamp",
+			hold.timestamp, hold.ttl, maxHoldTTL))
 		return
 	}
-	m.runOnLeader(done, func(l *leader) { l.setHold(historyHold{id: id, timestamp: timestamp, ttl: ttl}, done) })
+	m.runOnLeader(refuse, task)
 }
 
 // GetSummary answers from local state, with no quorum. It fails if this node holds no replica of the group.

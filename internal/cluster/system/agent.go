@@ -22,6 +22,7 @@ type LocalStore interface {
 	GetBootCounter() meta.DiskCounter
 	SyncDisk(done func(meta.DiskCounter))
 	GetLoad() meta.NodeLoad
+	GetCollectionReport() meta.CollectionReport
 	GetDegradation() *peerhealth.Degradation
 }
 
@@ -198,7 +199,7 @@ func (a *Agent) sendHeartbeat(now hlc.Instant) {
 	}
 	for _, to := range []meta.NodeID{a.route.leader, a.route.relay} {
 		a.sendRequest(to, &request{
-			isHeartbeat: true, heartbeat: a.heartbeat, hints: a.hints, epochEnds: a.epochEnds,
+			isHeartbeat: true, heartbeat: a.heartbeat, hints: a.hints, epochEnds: a.epochEnds, collection: a.store.GetCollectionReport(),
 			sentAt: now, clocks: clocks, redundancy: a.redundancy, isDiskOld: a.disk == diskOld, diskOrigin: origin,
 		})
 	}

@@ -94,3 +94,5 @@ func (s *testStore) executeAssignment(assignment meta.Assignment) {
 }
 
 func (s *testStore) GetDegradation() *peerhealth.Degradation { return s.degradation }
+
+func (s *testStore) GetCollectionReport() meta.CollectionReport { return meta.CollectionReport{} }

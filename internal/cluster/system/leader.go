@@ -42,6 +42,8 @@ type session struct {
 	sentVersion ViewVersion
 	// confirmedVersion is the view version in the last heartbeat of the registered process.
 	confirmedVersion ViewVersion
+	// collection is from the same heartbeat.
+	collection meta.CollectionReport
 	// renewedAt is no earlier than the sending of the heartbeat in the node's record.
 	renewedAt hlc.Instant
 	// directHeartbeat and relayedHeartbeat wait for the next tick, or are nil. Only the newest of each route is
@@ -191,13 +193,13 @@ func (l *leader) pushView(now hlc.Instant) {
 func (l *leader) expireHolds(now hlc.Instant) {
 	for _, hold := range l.state.holds {
 		if now.Sub(max(l.startedAt, l.holdRenewedAt[hold.id])) >= hold.ttl {
-			l.setHold(historyHold{id: hold.id}, func(error) {})
+			l.setHold(historyHold{id: hold.id}, func(hlc.Timestamp, error) {})
 		}
 	}
 }
 
 // setHold restarts the hold's timeout before proposing, so that no release is queued behind a renewal.
-func (l *leader) setHold(hold historyHold, done func(error)) {
+func (l *leader) setHold(hold historyHold, done func(oldest hlc.Timestamp, err error)) {
 	now := l.Time.ReadMonotonic()
 	l.holdRenewedAt[hold.id] = now
 	l.proposals.enqueueUrgently(setHoldCommand{hold}, func(err error) {
@@ -205,9 +207,9 @@ func (l *leader) setHold(hold historyHold, done func(error)) {
 			delete(l.holdRenewedAt, hold.id)
 		}
 		if l.recordLowestHold(); err == nil && hold.ttl > 0 && !l.isWithinMinRetention(hold.timestamp) {
-			l.waitForHoldPublication(l.lowestHold, done)
+			l.waitForHoldPublication(l.lowestHold, hold.timestamp, done)
 		} else {
-			done(err)
+			done(hold.timestamp, err)
 		}
 	})
 }

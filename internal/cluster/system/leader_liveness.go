@@ -30,7 +30,7 @@ func (l *leader) handleHeartbeat(from meta.NodeID, node *nodeState, r *request) 
 	if isRegistered {
 		l.handleEpochEndRequests(r.epochEnds)
 		l.writeOffAwaitedNodes(r.hints.awaitedNodes)
-		session.confirmedVersion = r.viewVersion
+		session.confirmedVersion, session.collection = r.viewVersion, r.collection
 		l.growth.recordReport(node.id, r.redundancy)
 		// A heartbeat with the current view was sent after the join at the node's address, so that join has not replaced the node.
 		if r.viewVersion == l.state.viewVersion && node.liveness.IsLive && r.heartbeat.heldEpoch == node.liveness.Epoch {

@@ -27,6 +27,8 @@ type request struct {
 	clocks liveness.ClockReport
 	// redundancy is the last report that the agent has received.
 	redundancy redundancyReport
+	// collection is as of the sending, like viewVersion.
+	collection meta.CollectionReport
 
 	batch directoryBatch
 }
@@ -120,6 +122,7 @@ func (r *request) encodeRequest() []byte {
 		buffer = r.hints.appendTo(buffer)
 		buffer = r.diskOrigin.appendTo(buffer)
 		buffer = r.redundancy.appendTo(buffer)
+		buffer = wire.AppendInt(wire.AppendInt(buffer, r.collection.HighestThreshold), r.collection.RetentionStart)
 		return appendList(buffer, r.epochEnds, epochEndRequest.appendTo)
 	}
 	buffer = wire.AppendInt(buffer, r.batch.id)
@@ -146,6 +149,7 @@ func decodeRequest(payload []byte) (*request, error) {
 		r.hints = decodePlacementHints(decoder)
 		r.diskOrigin = decodeDiskOrigin(decoder)
 		r.redundancy = decodeRedundancyReport(decoder)
+		r.collection = meta.CollectionReport{HighestThreshold: wire.ReadInt[hlc.Timestamp](decoder), RetentionStart: wire.ReadInt[hlc.Timestamp](decoder)}
 		r.epochEnds = decodeList(decoder, decodeEpochEndRequest)
 		if r.heartbeat.nodeID != r.origin {
 			decoder.Fail()

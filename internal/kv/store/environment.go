@@ -24,6 +24,8 @@ type environment struct {
 	// now is the monotonic clock at the last entry into the store.
 	now    hlc.Instant
 	counts Status
+	// highestThreshold is that of meta.CollectionReport.
+	highestThreshold hlc.Timestamp
 }
 
 func newEnvironment(config Config, deps Dependencies) environment {

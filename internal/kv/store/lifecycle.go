@@ -33,6 +33,7 @@ type lifecycle struct {
 func (lf *lifecycle) addReplica(id meta.ReplicaID, machine *replica.Machine) *localReplica {
 	r := &localReplica{machine: *machine}
 	r.state = &r.machine.State
+	lf.highestThreshold = max(lf.highestThreshold, r.state.CollectionThreshold)
 	r.group.Init(id, r.state, &lf.compactor.logBytes)
 	lf.replicas.InsertReplica(r.state.Descriptor, r)
 	lf.peers.linkReplica(r, r.state.Descriptor)
@@ -65,6 +66,7 @@ func (lf *lifecycle) installSnapshot(r *localReplica, sn *snapshot.Snapshot) {
 		sn.State.CollectionThreshold = 0 // An increment removes no version.
 	}
 	sn.State.CollectionThreshold = max(sn.State.CollectionThreshold, r.state.CollectionThreshold)
+	lf.highestThreshold = max(lf.highestThreshold, sn.State.CollectionThreshold)
 	lf.views.restrictView(r, sn.State.Descriptor, sn.State.CollectionThreshold)
 
 	lf.storage.commitBatch()

@@ -60,6 +60,11 @@ func (mg *merger) getCollectableThreshold() hlc.Timestamp {
 	return min(mg.deps.Cluster.GetAgedTimestamp(mg.config.Retention), mg.getHistoryHold())
 }
 
+// GetCollectionReport returns the report for a heartbeat.
+func (s *Store) GetCollectionReport() meta.CollectionReport {
+	return meta.CollectionReport{HighestThreshold: s.highestThreshold, RetentionStart: s.deps.Cluster.GetAgedTimestamp(s.config.Retention)}
+}
+
 // getHistoryHold returns the lowest timestamp that can be held. That is zero while the node may have missed a hold.
 func (mg *merger) getHistoryHold() hlc.Timestamp {
 	if mg.now >= mg.health.liveness.ValidUntil {
@@ -111,6 +116,7 @@ func (mg *merger) planExpiry() *expiryPlan {
 		}
 		if threshold := mg.limitThreshold(r, min(plan.threshold, mg.common.getMaxThreshold(r))); threshold > r.state.CollectionThreshold {
 			r.state.CollectionThreshold = threshold
+			mg.highestThreshold = max(mg.highestThreshold, threshold)
 			mg.views.restrictView(r, r.state.Descriptor, threshold)
 			mg.log.markDirty(r)
 		}

@@ -77,7 +77,9 @@ func TestHoldOfTheOldestTimestampSurvivesAFailedLink(t *testing.T) {
 			s.writeFor(s.random.drawDuration(2*time.Second, 6*time.Second))
 			timestamp := max(s.getHighestCollectionThreshold(), 1)
 			s.isolateMachine(s.findSystemFollower(), systemChannels, 2*time.Second)
-			if s.requireHold(timestamp, time.Minute, 4*time.Second); s.getHighestCollectionThreshold() <= timestamp {
+			isHeld := s.tryHold(system.HoldID{1}, timestamp)
+			oracle.Require(isHeld || s.getHighestCollectionThreshold() > timestamp, "a timestamp that all replicas serve is refused")
+			if isHeld {
 				readableCount++
 				s.runFor(3 * time.Second)
 				s.requireReadable(timestamp)

@@ -8,22 +8,13 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
-	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
-// runLateHoldScenario holds a timestamp that only the follower still serves, which returns within 10 s and needs a snapshot.
+// runLateHoldScenario sets a partial hold of a timestamp that only the follower still serves, which returns within 10 s and needs a snapshot.
 func runLateHoldScenario(t *testing.T, script func(s *scenario, held hlc.Timestamp)) {
 	t.Helper()
-	p := newCompactingParameters()
-	p.node.Store.Retention = 5 * time.Second
-	runScenario(t, p, func(s *scenario) {
-		s.writeFor(5 * time.Second)
-		held := s.follower.getReplicaStatus(0).ClosedTimestamp
-		s.isolateMachine(s.follower, allChannels, 40*time.Second)
-		for range 30 {
-			s.startPut(s.holder, 0)
-			s.runFor(time.Second)
-		}
+	runScenario(t, newShortRetentionParameters(), func(s *scenario) {
+		held := s.collectWithoutFollower()
 		s.requireHoldChange(held, time.Hour)
 		s.requireHeldHistory(held)
 		script(s, held)
@@ -33,7 +24,7 @@ func runLateHoldScenario(t *testing.T, script func(s *scenario, held hlc.Timesta
 func (s *scenario) requireHoldChange(held hlc.Timestamp, ttl time.Duration) {
 	isConfirmed := false
 	leader := s.findProcess(s.holder.process.node.Member.GetLeader())
-	leader.node.Member.SetHistoryHold(system.HoldID{1}, held, ttl, func(err error) { isConfirmed = err == nil })
+	leader.node.Member.SetPartialHistoryHold(system.HoldID{1}, held, ttl, func(_ hlc.Timestamp, err error) { isConfirmed = err == nil })
 	s.requireEvent(4*time.Second, "the confirmation of the hold", func() bool { return isConfirmed })
 }
 
@@ -85,12 +76,11 @@ func TestIncrementalSnapshotKeepsHeldHistory(t *testing.T) {
 	})
 }
 
-func TestKnownIssueSnapshotForAMajorityCollectsHeldHistory(t *testing.T) {
+func TestPartialHoldStopsNoWrite(t *testing.T) {
 	t.Parallel()
-	runLateHoldScenario(t, func(s *scenario, held hlc.Timestamp) {
+	runLateHoldScenario(t, func(s *scenario, _ hlc.Timestamp) {
 		s.runFor(30 * time.Second)
 		s.loseOtherReplica(false)
 		s.requireWriteOfSize(0, 1)
-		testkit.RequireKnownIssue(t, s.checkHeldHistory(held))
 	})
 }

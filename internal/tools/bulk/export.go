@@ -84,8 +84,10 @@ func Export(ctx context.Context, database *client.Client, output io.Writer, opti
 	if err != nil {
 		return ExportResult{}, fmt.Errorf("choosing the export's timestamp: %w", err)
 	}
+	// The exported ranges may have a timestamp that others have collected.
+	holdCtx := router.WithPartialHold(ctx)
 	var hold *client.Hold
-	if err := retry.RepeatAttempt(ctx, isTransient, func() (err error) { hold, err = database.HoldHistory(ctx, timestamp); return err }); err != nil {
+	if err := retry.RepeatAttempt(ctx, isTransient, func() (err error) { hold, err = database.HoldHistory(holdCtx, timestamp); return err }); err != nil {
 		return ExportResult{}, fmt.Errorf("holding timestamp %s: %w", timestamp, err)
 	}
 	defer releaseHold(ctx, hold)

@@ -392,7 +392,10 @@ type HoldHistoryRequest struct {
 	HoldId    uint64 `protobuf:"varint,1,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
 	Timestamp int64  `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// The hold expires this long after the call. Zero or absent releases it.
-	Ttl           *durationpb.Duration `protobuf:"bytes,3,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	Ttl *durationpb.Duration `protobuf:"bytes,3,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	// Without this, a new hold fails with history_collected if any replica may have collected the timestamp.
+	// With it, the hold stops further collection, but a replica that is replaced can lose the timestamp too.
+	AllowPartial  bool `protobuf:"varint,4,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -448,10 +451,19 @@ func (x *HoldHistoryRequest) GetTtl() *durationpb.Duration {
 	return nil
 }
 
+func (x *HoldHistoryRequest) GetAllowPartial() bool {
+	if x != nil {
+		return x.AllowPartial
+	}
+	return false
+}
+
 type HoldHistoryResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Every replica keeps the history from this timestamp on. It is above the request's only with allow_partial.
+	OldestTimestamp int64 `protobuf:"varint,1,opt,name=oldest_timestamp,json=oldestTimestamp,proto3" json:"oldest_timestamp,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HoldHistoryResponse) Reset() {
@@ -484,6 +496,13 @@ func (*HoldHistoryResponse) Descriptor() ([]byte, []int) {
 	return file_tidemark_v1_directory_proto_rawDescGZIP(), []int{8}
 }
 
+func (x *HoldHistoryResponse) GetOldestTimestamp() int64 {
+	if x != nil {
+		return x.OldestTimestamp
+	}
+	return 0
+}
+
 var File_tidemark_v1_directory_proto protoreflect.FileDescriptor
 
 const file_tidemark_v1_directory_proto_rawDesc = "" +
@@ -510,12 +529,14 @@ const file_tidemark_v1_directory_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12)\n" +
 	"\x10oldest_timestamp\x18\x03 \x01(\x03R\x0foldestTimestamp\x12)\n" +
-	"\x10closed_timestamp\x18\x04 \x01(\x03R\x0fclosedTimestamp\"x\n" +
+	"\x10closed_timestamp\x18\x04 \x01(\x03R\x0fclosedTimestamp\"\x9d\x01\n" +
 	"\x12HoldHistoryRequest\x12\x17\n" +
 	"\ahold_id\x18\x01 \x01(\x04R\x06holdId\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12+\n" +
-	"\x03ttl\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\"\x15\n" +
-	"\x13HoldHistoryResponse2\xd3\x02\n" +
+	"\x03ttl\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12#\n" +
+	"\rallow_partial\x18\x04 \x01(\bR\fallowPartial\"@\n" +
+	"\x13HoldHistoryResponse\x12)\n" +
+	"\x10oldest_timestamp\x18\x01 \x01(\x03R\x0foldestTimestamp2\xd3\x02\n" +
 	"\tDirectory\x12P\n" +
 	"\vGetTopology\x12\x1f.tidemark.v1.GetTopologyRequest\x1a .tidemark.v1.GetTopologyResponse\x12M\n" +
 	"\n" +

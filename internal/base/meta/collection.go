@@ -1,0 +1,19 @@
+package meta
+
+import "github.com/tidemark-db/tidemark/internal/base/hlc"
+
+// CollectionReport says how much history a node has collected.
+type CollectionReport struct {
+	// HighestThreshold is the highest collection threshold that a replica has had in the node's process.
+	HighestThreshold hlc.Timestamp
+	// RetentionStart is the highest threshold that the node could set without a hold.
+	RetentionStart hlc.Timestamp
+}
+
+// NewPartialHoldError refuses a hold of timestamp, which is below the oldest one that every replica keeps.
+func NewPartialHoldError(timestamp, oldest hlc.Timestamp) *Error {
+	requestErr := NewError(CodeHistoryCollected, "timestamp %s cannot be held, because a replica may have collected the history before %s; "+
+		"hold a timestamp while it is within the retention period", timestamp, oldest)
+	requestErr.Timestamp = oldest
+	return requestErr
+}

@@ -1,0 +1,43 @@
+package server
+
+import (
+	"errors"
+	"io"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+	"github.com/tidemark-db/tidemark/internal/tools/bulk"
+	v1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+func TestCollectionInOneRangeRefusesAHoldButNoExportOfAnother(t *testing.T) {
+	t.Parallel()
+	n, ctx := newTestNode(t, func(config *Config) { config.Retention = minRetention }).startNode(), t.Context()
+	requireValue(n.getAdmin().Init(ctx, &v1.InitRequest{ExpectedNodeCount: 1, SplitKeys: [][]byte{{'b'}}}))
+	waitUntilReady(n)
+	database := requireValue(client.Dial(ctx, client.Config{Addresses: []string{n.config.ListenAddress}}))
+	defer database.Close()
+	timestamp := database.ReadClock()
+	n.putValue("a", "booked")
+	testkit.WaitUntil(t, time.Minute, "the first range has collected the timestamp", func() bool {
+		_, err := database.ScanPage(ctx, client.ScanRequest{Prefix: []byte("a")}, client.ReadOptions{Timestamp: timestamp})
+		return errors.Is(err, client.ErrHistoryCollected)
+	})
+
+	if _, err := database.HoldHistory(ctx, timestamp); !errors.Is(err, client.ErrHistoryCollected) {
+		t.Errorf("HoldHistory returned %v, expected history_collected", err)
+	}
+	request := &v1.HoldHistoryRequest{HoldId: 1, Timestamp: int64(timestamp), Ttl: durationpb.New(time.Minute)}
+	for range 2 {
+		if _, err := v1.NewDirectoryClient(n.dialNode()).HoldHistory(ctx, request); status.Code(err) != codes.OutOfRange {
+			t.Errorf("the gRPC call returned %v, expected history_collected", err)
+		}
+	}
+	requireValue(bulk.Export(ctx, database, io.Discard, bulk.ExportOptions{Prefix: []byte("c"), Timestamp: timestamp}))
+}

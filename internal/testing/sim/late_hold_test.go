@@ -1,0 +1,138 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/system"
+	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
+)
+
+// tryHold reports whether a hold of timestamp is confirmed. Otherwise it must fail with history_collected.
+func (s *scenario) tryHold(id system.HoldID, timestamp hlc.Timestamp) (isConfirmed bool) {
+	isAnswered := false
+	s.findProcess(s.holder.process.node.Member.GetLeader()).node.Member.SetHistoryHold(id, timestamp, time.Hour, func(err error) {
+		oracle.Require(err == nil || errors.Is(err, &meta.Error{Code: meta.CodeHistoryCollected}), "the hold fails with %v", err)
+		isAnswered, isConfirmed = true, err == nil
+	})
+	s.requireEvent(4*time.Second, "the answer to the hold", func() bool { return isAnswered })
+	return isConfirmed
+}
+
+func newShortRetentionParameters() parameters {
+	p := newCompactingParameters()
+	p.node.Store.Retention = 5 * time.Second
+	return p
+}
+
+// collectWithoutFollower returns a timestamp that only the follower still serves. That returns in 10 s, and needs a snapshot.
+func (s *scenario) collectWithoutFollower() hlc.Timestamp {
+	s.writeFor(5 * time.Second)
+	timestamp := s.follower.getReplicaStatus(0).ClosedTimestamp
+	s.isolateMachine(s.follower, allChannels, 40*time.Second)
+	for range 30 {
+		s.startPut(s.holder, 0)
+		s.runFor(time.Second)
+	}
+	return timestamp
+}
+
+func TestSnapshotForAMajorityCollectsNoHeldHistory(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newShortRetentionParameters(), func(s *scenario) {
+		timestamp := s.collectWithoutFollower()
+		isHeld := s.tryHold(system.HoldID{1}, timestamp)
+		s.runFor(30 * time.Second)
+		oracle.Require(isHeld || s.hasFollowerCaughtUp(), "the refused hold keeps the follower behind")
+		s.loseOtherReplica(false)
+		if s.requireWriteOfSize(0, 1); isHeld {
+			s.requireHeldHistory(timestamp)
+		}
+	})
+}
+
+func TestSnapshotInProgressCollectsNoHeldHistory(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newShortRetentionParameters(), func(s *scenario) {
+		timestamp := s.collectWithoutFollower()
+		s.requireHoldChange(timestamp, time.Hour)
+		s.runFor(20 * time.Second)
+		// The release admits the snapshot, whose installation then waits for the disk.
+		injectDiskStall(s.simulation, s.follower.process, 8*time.Second)
+		s.requireHoldChange(timestamp, 0)
+		s.runFor(2 * time.Second)
+		isHeld := s.tryHold(system.HoldID{1}, timestamp)
+		oracle.Require(s.checkHeldHistory(timestamp) == nil, "the snapshot was installed before the answer to the hold")
+		if s.requireEvent(10*time.Second, "the catch-up of the follower", s.hasFollowerCaughtUp); isHeld {
+			s.requireHeldHistory(timestamp)
+		}
+	})
+}
+
+// waitForFirstCollection returns the connected replica that has collected timestamp, and the one that has not.
+func (s *scenario) waitForFirstCollection(timestamp hlc.Timestamp) (collector, other *machine) {
+	collector, other = s.holder, s.otherFollower
+	for deadline := s.now + 20*time.Second; collector.getReplicaStatus(0).CollectionThreshold <= timestamp; collector, other = other, collector {
+		oracle.Require(s.now < deadline, "no replica has collected timestamp %d", timestamp)
+		s.startPut(s.holder, 0)
+		s.runFor(20 * time.Millisecond)
+	}
+	return collector, other
+}
+
+// The snapshot of the left half has a low threshold and removes the right half's rows, whose own snapshot has a high one.
+func TestMissedSplitCollectsNoHeldHistory(t *testing.T) {
+	t.Parallel()
+	p := newShortRetentionParameters()
+	p.node.System.PlanInterval = time.Hour
+	runScenario(t, p, func(s *scenario) {
+		s.writeFor(10 * time.Second)
+		timestamp := s.follower.getReplicaStatus(0).ClosedTimestamp
+		s.isolateMachine(s.follower, allChannels, 30*time.Second)
+		s.runFor(5 * time.Second)
+		s.holder.startSplit(splitKey)
+		collector, other := s.waitForFirstCollection(timestamp)
+		isHeld := s.tryHold(system.HoldID{1}, timestamp)
+		s.holder.process.transferLease(0, other.disk.nodeID)
+		s.holder.process.transferLease(splitKey, collector.disk.nodeID)
+		s.runFor(30 * time.Second)
+		threshold := s.follower.getReplicaStatus(splitKey).CollectionThreshold
+		oracle.Require(!isHeld || threshold <= timestamp, "the right half's collection threshold is %v above the held timestamp", threshold.Sub(timestamp))
+	})
+}
+
+func TestHoldCountsTheCollectionOfAStoppedNode(t *testing.T) {
+	t.Parallel()
+	p := newParameters(3)
+	p.node.Store.Retention = 10 * time.Second
+	runScenario(t, p, func(s *scenario) {
+		s.writeFor(15 * time.Second)
+		timestamp := s.readClusterTime().Add(-p.node.Store.Retention)
+		collector, other := s.waitForFirstCollection(timestamp)
+		s.holder = other
+		s.requireHoldChange(timestamp, time.Hour)
+		collector.restartAfter(20 * time.Second)
+		s.runFor(5 * time.Second)
+		oracle.Require(!s.tryHold(system.HoldID{2}, timestamp), "a timestamp that a stopped node has collected is held")
+		oracle.Require(s.tryHold(system.HoldID{3}, s.readClusterTime().Add(-p.node.Store.Retention)), "a timestamp within the retention is refused")
+		s.runFor(20 * time.Second)
+		oracle.Require(!s.tryHold(system.HoldID{2}, timestamp), "a timestamp that a restarted node has collected is held")
+	})
+}
+
+func TestLossOfTheSystemLeaderRefusesNoRenewal(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newShortRetentionParameters(), func(s *scenario) {
+		timestamp := s.readClusterTime()
+		oracle.Require(s.tryHold(system.HoldID{1}, timestamp), "the present is refused")
+		s.writeFor(20 * time.Second)
+		oracle.Require(s.tryHold(system.HoldID{2}, timestamp), "a second hold of a held timestamp is refused")
+		s.holder = s.findSystemFollower()
+		s.findSystemLeader().machine.restartAfter(lastingFaultDuration)
+		s.runFor(5 * time.Second)
+		oracle.Require(s.tryHold(system.HoldID{1}, timestamp), "the renewal is refused")
+	})
+}
