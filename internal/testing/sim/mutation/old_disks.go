@@ -101,7 +101,7 @@ var oldDiskMutations = []Mutation{
 		newEdit("cluster/system/disk_check.go", "hasLed && !record.IsWrittenOff()", "hasLed && false")),
 	newMutation("A restarted sole voter waits for a node that waits for its ID", inPackage("cluster/system", "TestJoinRequestEndsTheWaitForANodeThatHasNeverStarted"),
 		newEdit("cluster/system/join.go", "m.recordJoiningNode(request)", "")),
-	newMutation("A voter stays excluded although the third has lost its state", inPackage("cluster/system", "TestExcludedVoterReturnsAfterTheThirdHasLostItsState"),
+	newMutation("A voter stays excluded although the third has lost its state", inPackage("cluster/system", "TestExcludedVoterCompletesAQuorumAfterTheThirdHasLostItsState"),
 		newEdit("cluster/system/witness_report.go", "m.replica.endExclusionWithoutThirdVoter(from, probe)", "")),
 	newMutation("A waiting witness keeps an append of a process that has since restarted on an old disk", inPackage("testing/sim", "TestDeferredAppendOfALostProcessIsDropped"),
 		newEdit("kv/store/witness_check.go", " && sender.startEpoch == c.deferredStartEpoch", "")),
