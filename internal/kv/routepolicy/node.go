@@ -27,6 +27,8 @@ const (
 	lateRatio = 20
 	// A window that reaches maxWindow is lifted.
 	maxWindow = 16 << 10
+	// initialWindow is that of a node that has restarted. If its caches are cold, that many reads need their hedges.
+	initialWindow = 16
 	// A node that recovers twice within flappingInterval is taken for a slow one.
 	flappingInterval = 30 * time.Second
 	// fullCost ranks a node whose window is full after all others.
@@ -56,6 +58,8 @@ type Node struct {
 	pings                        pingHistory
 	// recoveredAt is the time of the last RecordRecovery, or zero.
 	recoveredAt hlc.Instant
+	// isInSlowStart is true from a node's return until it is first slow. As in TCP, each timely answer then adds one to the window.
+	isInSlowStart bool
 }
 
 // Distance is what a node's position says about its latency.
@@ -119,14 +123,15 @@ func (n *Node) RecordRecovery(now hlc.Instant) {
 	} else {
 		n.setWindowLocked(maxWindow/2, now)
 	}
-	n.recoveredAt, n.sinceUpdate = now, observation{}
+	n.recoveredAt, n.sinceUpdate, n.isInSlowStart = now, observation{}, true
 }
 
-// RecordReturn makes the reads return gradually to a node whose caches may be cold.
+// RecordReturn makes the reads return to a node whose caches may be cold as fast as it answers them.
 func (n *Node) RecordReturn(now hlc.Instant) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.setWindowLocked(1, now)
+	n.setWindowLocked(initialWindow, now)
+	n.sinceUpdate, n.isInSlowStart = observation{}, true
 }
 
 // RecordCold takes the node's report that it is still starting. Its window then counts as full,
@@ -135,6 +140,9 @@ func (n *Node) RecordCold(now hlc.Instant) {
 	n.coldUntil.Store(int64(now.Add(3 * controlInterval)))
 	n.RecordReturn(now)
 }
+
+// RecordWarm takes the node's report that it is not starting.
+func (n *Node) RecordWarm() { n.coldUntil.Store(0) }
 
 // IsCold reports whether RecordCold is in effect.
 func (n *Node) IsCold(now hlc.Instant) bool { return now < hlc.Instant(n.coldUntil.Load()) }
@@ -184,7 +192,10 @@ func (n *Node) adjustWindowLocked(readCount int, recentBestLatency time.Duration
 	isSlow := observed.lateCount*lateRatio > observed.onTimeCount
 	// Even the best recent read has waited, so twice as many would wait long enough for a hedge.
 	hasQueue := recentBestLatency > max(n.unloadedLatency, n.roundTrip)+MinHedgeDelay/3
+	n.isInSlowStart = n.isInSlowStart && !isSlow && window != 0
 	switch {
+	case n.isInSlowStart && !hasQueue:
+		n.setWindowLocked(max(window+float64(observed.onTimeCount), getDoubledWindow(window, elapsed-observed.worstLatency)), now)
 	case isSlow && (window == 0 || elapsed >= controlInterval):
 		n.setWindowLocked(max(min(float64(readCount), cmp.Or(window, maxWindow))/2, 1), now)
 	case elapsed < controlInterval:
@@ -195,9 +206,13 @@ func (n *Node) adjustWindowLocked(readCount int, recentBestLatency time.Duration
 		n.setWindowLocked(window*9/8+1, now)
 	default:
 		// Growth follows the time in which no read was waiting, so that a client with few reads also trusts the node again.
-		doublingCount := float64(elapsed-observed.worstLatency) / float64(controlInterval)
-		n.setWindowLocked(window*math.Exp2(min(max(doublingCount, 1), 32)), now)
+		n.setWindowLocked(getDoubledWindow(window, max(elapsed-observed.worstLatency, controlInterval)), now)
 	}
+}
+
+// getDoubledWindow doubles window once for each controlInterval of elapsed.
+func getDoubledWindow(window float64, elapsed time.Duration) float64 {
+	return window * math.Exp2(min(float64(elapsed)/float64(controlInterval), 32))
 }
 
 func (n *Node) setWindowLocked(window float64, now hlc.Instant) {

@@ -114,6 +114,8 @@ func (n *node) countFollowerReads() (count int) {
 func (n *node) recordPong(pong dataprotocol.Pong, sentAt, now hlc.Instant) {
 	if pong.IsCold {
 		n.policy.RecordCold(now)
+	} else {
+		n.policy.RecordWarm()
 	}
 	clock := pong.Reading.Time
 	roundTrip := max(now.Sub(sentAt), 2)

@@ -1,12 +1,11 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/kv/routepolicy"
-	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 func TestReadsStayInTheRegionAfterARecovery(t *testing.T) {
@@ -34,14 +33,30 @@ func TestColdOrFlappingNodeRecoversWithOneRead(t *testing.T) {
 	}
 }
 
-func TestKnownIssueReadsLeaveTheRegionAfterARestart(t *testing.T) {
+func TestReadsStayInTheRegionAfterARestart(t *testing.T) {
 	t.Parallel()
 	m := newRoutingModel(1, 1, fastServiceTime)
 	m.regions[0][0].policy.RecordReturn(m.getInstant())
 	m.runLoad(20_000, 1)
-	var violation error
 	if second := m.seconds[0]; 100*second.localCount < 99*second.readCount {
-		violation = fmt.Errorf("%d of %d reads were local in the second after the restart", second.localCount, second.readCount)
+		t.Errorf("%d of %d reads were local in the second after the restart", second.localCount, second.readCount)
 	}
-	testkit.RequireKnownIssue(t, violation)
+}
+
+// The delay keeps about 150 reads in flight, so the initial window does not suffice.
+func TestWindowOfAReturningNodeGrowsWithItsAnswers(t *testing.T) {
+	t.Parallel()
+	const readsPerSecond, maxRemoteCount = 50_000, 5000
+	for name, recordReturn := range map[string]func(*routepolicy.Node, hlc.Instant){
+		"restart":         func(n *routepolicy.Node, now hlc.Instant) { n.RecordCold(now); n.RecordWarm() },
+		"second recovery": func(n *routepolicy.Node, now hlc.Instant) { n.RecordRecovery(now); n.RecordRecovery(now) },
+	} {
+		m := newRoutingModel(1, 1, fastServiceTime)
+		m.regions[0][0].delay = 3 * time.Millisecond
+		recordReturn(&m.regions[0][0].policy, m.getInstant())
+		m.runLoad(readsPerSecond, 1)
+		if remoteCount := m.seconds[0].readCount - m.seconds[0].localCount; remoteCount > maxRemoteCount {
+			t.Errorf("%d reads left the region after a %s, expected at most %d", remoteCount, name, maxRemoteCount)
+		}
+	}
 }

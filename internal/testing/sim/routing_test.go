@@ -141,7 +141,9 @@ func TestWindowGrowsAlthoughItsNodeHasBecomeSlower(t *testing.T) {
 	for _, delay := range []time.Duration{12 * time.Millisecond, 40 * time.Millisecond} {
 		m := newRoutingModel(1, 1, fastServiceTime)
 		node := m.regions[0][0]
-		node.policy.RecordReturn(m.getInstant())
+		// The window starts at one, without a slow start.
+		node.policy.RecordOverload()
+		node.policy.Update(0, m.getInstant())
 		m.scheduleEvent(250*time.Millisecond, func() { node.delay = delay })
 		m.runLoad(5000, 5)
 		if last := m.seconds[4]; last.localCount != last.readCount {
