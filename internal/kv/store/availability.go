@@ -20,7 +20,7 @@ func (av *availability) isServing(r *localReplica) bool {
 // isWritable reports whether this node may propose writes, splits, transfers and replica changes.
 // Without a live quorum or disk it refuses up front, which is clearer than an unknown outcome.
 func (av *availability) isWritable(r *localReplica) bool {
-	return av.isServing(r) && r.state.Lease.IsSettled() && !av.health.isDiskStalled && av.peers.hasLiveQuorum(r.state.Descriptor)
+	return av.isServing(r) && r.getProposalLease().IsSettled() && !av.health.isDiskStalled && av.peers.hasLiveQuorum(r.state.Descriptor)
 }
 
 // canProposeControl reports whether a split, transfer or replica change may be proposed now.

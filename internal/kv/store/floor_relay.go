@@ -23,6 +23,7 @@ func (ls *leaseManager) requestFloor(r *localReplica, predecessor lease.Holder) 
 	if ls.peers.isLive(predecessor.NodeID) {
 		ls.outboxes.sendEnvelope(predecessor.NodeID, &request)
 	} else if ls.peers.countUnreachable() <= maxUnreachablePeers {
+		ls.outboxes.sendEnvelope(predecessor.NodeID, &request) // Its messages may only be late, and a relay adds a round trip.
 		ls.sendToRelays(&request)
 	}
 }

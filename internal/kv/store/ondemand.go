@@ -107,10 +107,10 @@ func (c *closeRequest) makePromise() *meta.Error {
 		return nil
 	case c.read.Mode == meta.ReadStrong:
 		var isStamped bool
-		if timestamp, isStamped = c.owner.clock.Next(r.state.GetWriteFloor(), expiration); !isStamped {
+		if timestamp, isStamped = c.owner.clock.Next(r.getProposalFloor(), expiration); !isStamped {
 			return nil
 		}
-		if !r.state.Lease.IsSettled() || c.read.TrustsLease && !c.owner.health.isLeaseValid() {
+		if !r.getProposalLease().IsSettled() || c.read.TrustsLease && !c.owner.health.isLeaseValid() {
 			return nil
 		}
 	case timestamp <= closed:

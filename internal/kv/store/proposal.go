@@ -36,11 +36,11 @@ type proposal struct {
 	isRejected bool
 }
 
-// proposeCommand appends command under the applied lease. The caller is the leader, and has not begun a handover.
+// proposeCommand appends command under getProposalLease. The caller is the leader, and has not begun a handover.
 func (pr *proposer) proposeCommand(r *localReplica, command *replica.Command, sizeHint int, p proposal) {
 	leader := r.leader
 	pr.startWaitingForFollowers(r)
-	command.LeaseSequence = r.state.Lease.Sequence
+	command.LeaseSequence = r.getProposalLease().Sequence
 	var isAppended bool
 	if p.index, isAppended = r.group.Propose(command, sizeHint); !isAppended {
 		pr.results.failProposal(&p, pr.newNotLeaseholderError(r))

@@ -37,6 +37,23 @@ type settlement struct {
 	leaseSequence        meta.LeaseSequence
 	startedAt, requestAt hlc.Instant
 	reports              []floorReport
+	// settledLease is in the log at settledIndex, which is zero until all floors are known.
+	settledLease lease.Lease
+	settledIndex meta.LogIndex
+}
+
+// getProposalLease returns the lease under which a leader's next entry applies. Requests follow the entry that settles
+// a lease without waiting a round trip for it: their own entries and promises take effect only after it.
+func (r *localReplica) getProposalLease() *lease.Lease {
+	if settlement := r.leader.settlement; settlement != nil && settlement.settledIndex > r.state.AppliedIndex {
+		return &settlement.settledLease
+	}
+	return &r.state.Lease
+}
+
+// getProposalFloor is the write floor under getProposalLease.
+func (r *localReplica) getProposalFloor() hlc.Timestamp {
+	return max(r.state.GetWriteFloor(), r.getProposalLease().Start)
 }
 
 type floorReport struct {
@@ -102,6 +119,7 @@ func (ls *leaseManager) settleLease(r *localReplica) {
 	next, settlement := current.TakeOver(current.Holder, ls.newFloorFunc(r)), r.leader.settlement
 	if next.IsSettled() {
 		ls.proposeLease(r, next, nil)
+		settlement.settledLease, settlement.settledIndex = next, r.leader.controlIndex
 		return
 	}
 	if ls.now >= settlement.requestAt {

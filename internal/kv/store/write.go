@@ -122,7 +122,7 @@ func (wt *writer) stampWrite(r *localReplica, write *meta.Write) (hlc.Timestamp,
 	if requestErr := wt.checkCapacity(r, write); requestErr != nil {
 		return 0, requestErr
 	}
-	floor := r.state.GetWriteFloor()
+	floor := r.getProposalFloor()
 	if write.MinTimestamp > floor+1 {
 		if !wt.clock.IsBeyondBound(write.MinTimestamp - 1) {
 			floor = write.MinTimestamp - 1

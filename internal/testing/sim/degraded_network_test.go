@@ -129,15 +129,22 @@ func TestKnownIssueSaturatedLeaseholderDelaysWrites(t *testing.T) {
 	testkit.RequireKnownIssue(t, violation)
 }
 
-// The successor waits for the former holder's floor, which has the same delay.
-func TestKnownIssueDelayedLeaseholderDelaysWrites(t *testing.T) {
-	t.Parallel()
-	p := newManyRangeParameters(3)
-	p.regionLatency = 73 * time.Millisecond
-	var violation error
-	runScenario(t, p, func(s *scenario) {
-		s.slowDownNetwork(s.holder, slowNetwork{delay: 2200 * time.Millisecond}, degradationDuration)
+func checkWritesBesideADelayedHolder(t *testing.T, delay time.Duration) (violation error) {
+	t.Helper()
+	runScenario(t, newDistantRegionParameters(newManyRangeParameters(3)), func(s *scenario) {
+		s.slowDownNetwork(s.holder, slowNetwork{delay: delay}, degradationDuration)
 		violation = errors.Join(violation, s.checkWritesResume())
 	})
-	testkit.RequireKnownIssue(t, violation)
+	return violation
+}
+
+func TestWritesResumeBesideADelayedLeaseholder(t *testing.T) {
+	t.Parallel()
+	testkit.RequireNoError(t, checkWritesBesideADelayedHolder(t, 2200*time.Millisecond))
+}
+
+// The former holder keeps its epoch, so the successor waits for its floor, which has the same delay.
+func TestKnownIssueDelayedLeaseholderDelaysWrites(t *testing.T) {
+	t.Parallel()
+	testkit.RequireKnownIssue(t, checkWritesBesideADelayedHolder(t, 2500*time.Millisecond))
 }

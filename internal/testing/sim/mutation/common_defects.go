@@ -10,7 +10,7 @@ var wrongAnswerMutations = []Mutation{
 		newEdit("kv/store/write.go", "\treturn timestamp, write.CheckExpiration(timestamp)\n", "\n\t\t\tif wt.stamps[write.Nonce] == 0 || write.Nonce == 0 { wt.stamps[write.Nonce] = timestamp }\n\t\t\treturn wt.stamps[write.Nonce], nil\n\t\t")),
 	newMutation("A new leader serves before its first entry applies", inPackage("testing/sim", "TestNewLeaderServesNothingBeforeItsFirstEntryApplies"),
 		newEdit("kv/store/availability.go", " && r.state.AppliedTerm == leader.term &&", " &&"),
-		newEdit("kv/store/availability.go", "return av.isServing(r) && r.state.Lease", "return av.isServing(r) && r.state.AppliedTerm == r.leader.term && r.state.Lease")),
+		newEdit("kv/store/availability.go", "return av.isServing(r) && r.getProposalLease", "return av.isServing(r) && r.state.AppliedTerm == r.leader.term && r.getProposalLease")),
 	newMutation("An update is used although the one before it was lost", randomSeeds,
 		newEdit("kv/closedts/stream.go", "!update.IsFull() && update.Previous != s.sequence", "false")),
 	newMutation("A reader sees an update's timestamp before its removals", inPackage("kv/closedts", "TestRemovalTakesEffectBeforeTheTimestamp"),

@@ -54,7 +54,7 @@ var ruleMutations = []Mutation{
 	newMutation("A timestamp closed on demand does not move the clock", randomSeeds,
 		newEdit("kv/store/ondemand.go", "!c.owner.clock.Advance(timestamp, expiration)", "timestamp >= expiration")),
 	newMutation("A strong read is stamped below the previous holder's writes", randomSeeds,
-		newEdit("kv/store/ondemand.go", "c.owner.clock.Next(r.state.GetWriteFloor(), expiration)", "c.owner.clock.Next(0, expiration)")),
+		newEdit("kv/store/ondemand.go", "c.owner.clock.Next(r.getProposalFloor(), expiration)", "c.owner.clock.Next(0, expiration)")),
 
 	// Retries.
 	newMutation("A split drops the right half's request records", randomSeeds,
@@ -94,9 +94,13 @@ var ruleMutations = []Mutation{
 
 	// Early takeover.
 	newMutation("An unsettled lease writes", randomSeeds,
-		newEdit("kv/store/availability.go", "return av.isServing(r) && r.state.Lease.IsSettled() &&", "return av.isServing(r) &&")),
+		newEdit("kv/store/availability.go", "return av.isServing(r) && r.getProposalLease().IsSettled() &&", "return av.isServing(r) &&")),
 	newMutation("An unsettled lease serves a strong read", inPackage("testing/sim", "TestUnsettledLeaseServesNoStrongRead"),
-		newEdit("kv/store/ondemand.go", "!r.state.Lease.IsSettled() || ", "")),
+		newEdit("kv/store/ondemand.go", "!r.getProposalLease().IsSettled() || ", "")),
+	newMutation("A write that follows the settling entry ignores its floor", inPackage("testing/sim", "TestWaitingWriteIsAboveTheSettlingEntrysFloor"),
+		newEdit("kv/store/takeover.go", "max(r.state.GetWriteFloor(), r.getProposalLease().Start)", "r.state.GetWriteFloor()")),
+	newMutation("A write that follows the settling entry names the unsettled lease", inPackage("testing/sim", "TestWaitingWriteFollowsTheSettlingEntry"),
+		newEdit("kv/store/proposal.go", "r.getProposalLease().Sequence", "r.state.Lease.Sequence")),
 	newMutation("A takeover forgets the unsettled predecessors of the previous lease", inPackage("kv/lease", "TestTakeOver"),
 		newEdit("kv/lease/lease.go", "formerHolders := l.Predecessors", "var formerHolders []Holder")),
 	newMutation("A predecessor reports less than it has closed", inPackage("testing/sim", "TestSuccessorWritesAboveTheReportedFloor"),
