@@ -9,7 +9,7 @@ Two runs of the failures, link cuts and degradations, with seeds 1 and 5 on a bu
 
 | Fault | Violation | State |
 |---|---|---|
-| A killed node | 7 requests ended up to 150 ms after 3.5 s | Open, and fails the run; `TestKnownIssueFailoverExceedsItsDocumentedTime` |
+| A killed node | 7 requests ended up to 150 ms after 3.5 s | Open, and fails the run; `TestKnownIssueFailoverIsLateIfAllRegionsAreDistant` |
 | A degraded network | Hundreds of requests through that node's own gateway were late or failed | Open, and fails the run. Its replies cannot avoid its network |
 | 30% loss, a low bandwidth, or a delay of the system leader | Up to about 1,000 requests per fault through other nodes were late or failed | Open, and still fails the run |
 | One link | In two of five cuts, 2 relayed requests took up to 2.25 s | Open, and fails the run |
