@@ -28,9 +28,18 @@ An independent tester (a model) then restored a copy from before its cluster had
 A foreign seed with later records stops the current nodes that start or are not live, with their data intact. They cannot tell which half is current.
 
 **What remains.** The halves still run separately, and the ID is still assigned twice. Halves that have used the same addresses, in separate networks, are told apart only by their counters.
-A foreign node's ranges answer as witnesses until it exits.
+
+These were rejected on paper:
+
+| Option | Why not |
+|---|---|
+| Skip node IDs at an override | The lost log can hold any number of joins, so a gap hides only the test's case. Each skipped ID is a record on every node. The stopped node exits either way, since its join is gone; its store ID already keeps it from an epoch, a vote and [a witness's answer](bug-foreign-witness.md) |
+| Draw node IDs at random | They index the records in every stored format and message |
+| Let copies of all nodes start only once the former addresses answer | The machines of a move are usually gone. A silent one can also return after any timeout |
+| Require a flag to move all nodes | An operator who starts the copies on purpose sets it, and the originals still start as after any restart. Only a party outside both halves could stop them |
 
 Keeping an old disk lowers its node's counter. A member that has missed that, and a move soon after it, takes the disk for a foreign one until another leader brings it up to date
 (`TestKnownIssueLaggingMemberIgnoresAKeptOldDiskThatHasMoved`). Trusting its node's later records instead was rejected on paper: a foreign half can supply them.
+So was trusting the leader that a third member follows, which may lag enough to have joined a foreign half. A safe fix would store the former counter on the kept disk, in a new format of the data directory.
 
 **Tests.** `disk_origin_test.go` in `internal/cluster/system`, `TestNodeOfASecondClusterOfCopiesExitsWithItsData`, `TestViewWithTheNodeAtAForeignAddressStopsTheNode`, `TestCopiesFromBeforeAMoveExitAtTheAnswerOfALaterNode`, and five mutations.

@@ -28,7 +28,7 @@ Counting the peers' own connection attempts was not enough: they end once the de
 A seed that `--join` names otherwise than its `--advertise` gets two connections per second from the leader while any node is absent.
 
 If all seeds have lost their disks and no member reaches them within 1.5 s, they have the same files, flags and messages as a new cluster, and `init` succeeds.
-A first `init` must, so no fix is possible. The new cluster has another ID, which every handshake and join compares, so neither changes the other's data.
+A first `init` must, so no fix is possible: a longer wait only moves the limit, and a script would repeat any flag or cluster name. The new cluster has another ID, which every handshake and join compares, so neither changes the other's data.
 
 ## Tests
 

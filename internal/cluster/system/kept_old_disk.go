@@ -39,17 +39,25 @@ func (l *leader) chooseOldDiskCommand(node *nodeState, bootCounter meta.DiskCoun
 }
 
 // isOldDiskNeeded reports whether some group has no majority of other voters that are live, with a heartbeat from renewedSince on.
+// The disk may have the last copy of a range that has since left it, or that other old disks lack.
 func (l *leader) isOldDiskNeeded(node *nodeState, renewedSince hlc.Instant) bool {
 	losesMajority := func(voters []meta.NodeID) bool {
 		remaining := slices.DeleteFunc(slices.Clone(voters), func(nodeID meta.NodeID) bool {
 			other := l.state.getNode(nodeID)
-			return other == nil || other == node || !other.liveness.IsLive || other.isRevoked() || l.getSession(nodeID).renewedAt < renewedSince
+			return other == nil || other == node || !other.liveness.IsLive || other.isRevoked() || l.getSession(nodeID).renewedAt < renewedSince ||
+				l.wasKeptDuringAbsence(other, node)
 		})
 		return 2*len(remaining) <= len(voters)
 	}
 	// A sole voter may have promoted the node, and restarted before it told the directory.
 	return l.state.counts.GetRedundancyCounts().SoleVoterCount > 0 ||
-		node.isVoter() && losesMajority(listMemberNodes(l.voters.current)) || l.state.counts.HasVoterSet(node.id, losesMajority)
+		node.isVoter() && losesMajority(listMemberNodes(l.voters.current)) || l.state.counts.HasAnyVoterSet(losesMajority)
+}
+
+// wasKeptDuringAbsence reports whether other runs on an old disk that it has started since the last heartbeat of node.
+func (l *leader) wasKeptDuringAbsence(other, node *nodeState) bool {
+	query := l.getSession(other.id).oldDiskQuery
+	return query.incarnation == other.liveness.Incarnation && query.receivedAt > l.getSession(node.id).renewedAt
 }
 
 // keepOldDiskCommand lowers a node's disk counter to that of a copy, unless a later heartbeat than lastCounter has applied.

@@ -76,6 +76,7 @@ type envelope struct {
 	assignment meta.Assignment   // envelopeAssignment
 	splitKey   []byte            // envelopeSplitRequest
 	splits     []replica.EntryID // envelopeRemoved
+	spanEnd    []byte            // envelopeRemoved
 }
 
 // estimateSize is usually above the size of the encoding.
@@ -111,7 +112,7 @@ func (e *envelope) appendTo(buffer []byte) []byte {
 	case envelopeSplitRequest:
 		buffer = wire.AppendBytes(buffer, e.splitKey)
 	case envelopeRemoved:
-		buffer = replica.AppendEntryIDs(buffer, e.splits)
+		buffer = replica.AppendEntryIDs(wire.AppendBytes(buffer, e.spanEnd), e.splits)
 	default:
 	}
 	return buffer
@@ -149,7 +150,7 @@ func (e *envelope) decodeFrom(decoder *wire.Decoder) {
 	case envelopeSplitRequest:
 		e.splitKey = bytes.Clone(decoder.ReadBytes())
 	case envelopeRemoved:
-		e.splits = replica.DecodeEntryIDs(decoder)
+		e.spanEnd, e.splits = bytes.Clone(decoder.ReadBytes()), replica.DecodeEntryIDs(decoder)
 	default:
 		if e.kind >= envelopeKindCount {
 			decoder.Fail()

@@ -134,7 +134,7 @@ func (dp *dispatcher) handleEnvelope(r *localReplica, sender meta.Replica, e *en
 	case envelopeNotFound:
 		dp.sources.handleMissingReplica(r, sender)
 	case envelopeRemoved:
-		dp.lifecycle.handleRemovalNotice(r, sender, e.splits)
+		dp.lifecycle.handleRemovalNotice(r, sender, e.splits, e.spanEnd)
 	case envelopeTermRequest:
 		dp.confirmer.reportTerm(r, sender, e)
 	case envelopeTerm:

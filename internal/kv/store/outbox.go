@@ -187,10 +187,11 @@ func (ob *outboxSet) sendToNode(r *localReplica, nodeID meta.NodeID, e *envelope
 }
 
 func (ob *outboxSet) sendRemovalNotice(r *localReplica, to meta.Replica) {
-	ob.sendToReplica(r, to, &envelope{kind: envelopeRemoved, splits: r.state.ListSplitEntries()})
+	ob.sendToReplica(r, to, &envelope{kind: envelopeRemoved, splits: r.state.ListSplitEntries(), spanEnd: r.state.Descriptor.Span.End})
 }
 
 // canExchange reports whether an envelope may pass between this node and another, in either direction.
+// An unverified disk is no witness: it may be an outdated copy or belong to another history, while the current one still exists.
 func (ob *outboxSet) canExchange(nodeID meta.NodeID, kind envelopeKind) bool {
-	return kind == envelopeWitnessRequest || kind == envelopeWitnessReport || ob.health.isVerified() && !ob.exclusions.IsExcluded(nodeID)
+	return ob.health.isVerified() && (kind == envelopeWitnessRequest || kind == envelopeWitnessReport || !ob.exclusions.IsExcluded(nodeID))
 }

@@ -5,8 +5,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
 
-// HandleDirectoryEntry takes the answer to Cluster.LookUpRange. It destroys the local replica of the range
-// if the directory shows that it was removed.
+// HandleDirectoryEntry takes the answer to Cluster.LookUpRange.
 func (s *Store) HandleDirectoryEntry(info meta.RangeInfo) {
 	s.splitter.finishSplitLookup(info)
 	if r := s.replicas.GetReplica(info.Descriptor.RangeID); r != nil && info.Descriptor.HasRemoved(r.group.GetID()) && !r.isAwaitingFirstDirectoryEntry() {
@@ -16,11 +15,10 @@ func (s *Store) HandleDirectoryEntry(info meta.RangeInfo) {
 	}
 }
 
-// handleInferredRemoval acts on evidence of this replica's removal that does not name the range's splits.
-// An unapplied entry may be one of them, so the replica then asks members for a removal notice.
+// handleInferredRemoval asks members for a removal notice. Other evidence names no split, which an unapplied entry may be,
+// and does not show that any node still holds the range.
 func (lf *lifecycle) handleInferredRemoval(r *localReplica, members ...meta.Replica) {
-	if r.isRemoved() || r.group.GetLastIndex() <= r.state.AppliedIndex {
-		lf.scheduler.markRemoved(r)
+	if r.isRemoved() {
 		return
 	}
 	for _, member := range members {
@@ -30,13 +28,14 @@ func (lf *lifecycle) handleInferredRemoval(r *localReplica, members ...meta.Repl
 	}
 }
 
-// handleRemovalNotice keeps a replica that has a split to apply. It gets another notice when it next seeks a leader.
-func (lf *lifecycle) handleRemovalNotice(r *localReplica, sender meta.Replica, splits []replica.EntryID) {
+// handleRemovalNotice keeps a replica that has a split to apply, or rows that no other node has reported.
+// It gets another notice when it next seeks a leader.
+func (lf *lifecycle) handleRemovalNotice(r *localReplica, sender meta.Replica, splits []replica.EntryID, spanEnd []byte) {
 	if r.leader != nil {
 		lf.roles.stepDown(r)
 	}
 	if !lf.splitter.applyLoggedSplit(r, splits, sender.ID) {
-		lf.scheduler.markRemoved(r)
+		lf.checks.removeIfHeldElsewhere(r, sender.NodeID, spanEnd)
 	}
 }
 

@@ -90,6 +90,8 @@ type localReplica struct {
 	isHeldBack bool
 	// splitOffRanges is keyed by start key. It is nil unless the disk has been full, or isHeldBack has been true.
 	splitOffRanges map[string]splitOffRange
+	// splitOffSearch is nil unless a snapshot or a removal has waited for it.
+	splitOffSearch *splitOffSearch
 	savedRequests  localstate.SavedRequests
 	sampler        *loadSampler
 }

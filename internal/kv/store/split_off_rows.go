@@ -4,64 +4,101 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
 )
 
-// A snapshot from after a split removes the rows of the right half, which a majority has kept. That does not hold
-// if a majority of the disks is old. The replica then keeps its rows until other nodes have reported replicas of them.
+// A replica that has missed a split loses the rows of the right half at a snapshot or a removal. After a restore of the nodes
+// that had that half, it may be their last copy. So it keeps them until other nodes have reported replicas of them.
+// Those have a later generation, so two replicas never rely on each other.
 
-// admitShorterSpan reports whether the offered snapshot may remove the replica's rows beyond its span. Otherwise it asks all nodes for them.
+// splitOffSearchWidth is the number of nodes that a search asks per PeerTimeout.
+const splitOffSearchWidth = 32
+
+// splitOffSearch looks for the ranges that have split off a replica's span.
+type splitOffSearch struct {
+	// spans are those that other nodes hold. They are ascending, and neither overlap nor touch.
+	spans []meta.Span
+	// The next round starts after lastNodeID, and not before nextRoundAt.
+	lastNodeID  meta.NodeID
+	nextRoundAt hlc.Instant
+	// removalSpanEnd is that of the last removal notice, or nil.
+	removalSpanEnd []byte
+}
+
+// admitShorterSpan reports whether the offered snapshot may remove the replica's rows beyond its span. Otherwise it searches for them.
+// A replica without a check has caught up since its restart, so the split is later than any restore of all nodes.
 func (sd *snapshotDestination) admitShorterSpan(header *snapshot.Offer) bool {
-	r := sd.replicas.GetReplica(header.State.Descriptor.RangeID)
-	if r == nil || r.check == nil || r.isHeldElsewhere(header.State.Descriptor.Span) || !sd.checks.hasMajorityLostEntries(r) {
+	descriptor := header.State.Descriptor
+	r := sd.replicas.GetReplica(descriptor.RangeID)
+	if r == nil || r.check == nil || r.isHeldElsewhere(descriptor.Span.End) {
 		return true
 	}
-	if !sd.splitter.applyLoggedSplit(r, header.State.ListSplitEntries(), header.From) {
-		sd.checks.requestSplitOffRanges(r)
+	if sender, isMember := descriptor.FindReplica(header.From); isMember && !sd.splitter.applyLoggedSplit(r, header.State.ListSplitEntries(), header.From) {
+		sd.checks.requestSplitOffRanges(r, sender.NodeID)
 	}
 	return false
 }
 
-// isHeldElsewhere reports whether the reported ranges cover the replica's keys after kept.
-func (r *localReplica) isHeldElsewhere(kept meta.Span) bool {
-	for !kept.ContainsSpan(r.state.Descriptor.Span) {
-		index := slices.IndexFunc(r.check.splitOffSpans, func(span meta.Span) bool { return span.ContainsKey(kept.End) })
-		if index < 0 {
-			return false
-		}
-		kept.End = r.check.splitOffSpans[index].End
+// removeIfHeldElsewhere takes a removal notice of sender, whose replica ends at spanEnd.
+func (wc *witnessChecks) removeIfHeldElsewhere(r *localReplica, sender meta.NodeID, spanEnd []byte) {
+	if r.isHeldElsewhere(spanEnd) {
+		wc.scheduler.markRemoved(r)
+		return
 	}
-	return true
+	wc.requestSplitOffRanges(r, sender)
+	r.splitOffSearch.removalSpanEnd = spanEnd
 }
 
-// hasMajorityLostEntries reports whether a witness has applied an entry that no quorum can still have.
-func (wc *witnessChecks) hasMajorityLostEntries(r *localReplica) bool {
-	c := r.check
-	return !c.HasQuorum(func(member meta.Replica) bool {
-		if member.NodeID == wc.config.NodeID {
-			return !r.group.GetLastPosition().IsBefore(c.highestApplied)
-		}
-		record, _ := wc.deps.Cluster.GetNode(member.NodeID)
-		return !record.IsWrittenOff() && !c.IsLogBefore(member.NodeID, c.highestApplied)
+// isHeldElsewhere reports whether the reported ranges cover the replica's keys from the end of a span on.
+func (r *localReplica) isHeldElsewhere(spanEnd []byte) bool {
+	own := r.state.Descriptor.Span
+	if len(spanEnd) == 0 || !own.EndsAfter(spanEnd) {
+		return true
+	}
+	return r.splitOffSearch != nil && slices.ContainsFunc(r.splitOffSearch.spans, func(span meta.Span) bool {
+		return span.ContainsSpan(meta.Span{Start: spanEnd, End: own.End})
 	})
 }
 
-func (wc *witnessChecks) requestSplitOffRanges(r *localReplica) {
-	request := &witnessMessage{startEpoch: wc.health.startEpoch, isAboutSplitOffRanges: true, applied: r.state.Descriptor}
-	for record, isKnown := wc.deps.Cluster.GetNode(1); isKnown; record, isKnown = wc.deps.Cluster.GetNode(record.ID + 1) {
-		if record.IsLive && record.ID != wc.config.NodeID {
-			wc.outboxes.sendEnvelope(record.ID, &envelope{kind: envelopeWitnessRequest, rangeID: r.getRangeID(), from: r.group.GetID(), witness: request})
+// requestSplitOffRanges asks informer, which has the left half and usually the others. A repeated call asks further nodes.
+func (wc *witnessChecks) requestSplitOffRanges(r *localReplica, informer meta.NodeID) {
+	if r.splitOffSearch == nil {
+		r.splitOffSearch = &splitOffSearch{nextRoundAt: wc.now.Add(wc.config.PeerTimeout)}
+	}
+	nodeIDs := []meta.NodeID{informer}
+	if search := r.splitOffSearch; wc.now >= search.nextRoundAt {
+		search.nextRoundAt = wc.now.Add(wc.config.PeerTimeout)
+		for len(nodeIDs) < splitOffSearchWidth {
+			record, isKnown := wc.deps.Cluster.GetNode(search.lastNodeID + 1)
+			if !isKnown {
+				search.lastNodeID = 0
+				break
+			}
+			if search.lastNodeID++; record.IsLive && record.ID != wc.config.NodeID && record.ID != informer {
+				nodeIDs = append(nodeIDs, record.ID)
+			}
 		}
+	}
+	request := &witnessMessage{startEpoch: wc.health.startEpoch, isAboutSplitOffRanges: true, applied: r.state.Descriptor}
+	for _, nodeID := range nodeIDs {
+		wc.outboxes.sendEnvelope(nodeID, &envelope{kind: envelopeWitnessRequest, rangeID: r.getRangeID(), from: r.group.GetID(), witness: request})
 	}
 }
 
 // reportSplitOffRanges answers requestSplitOffRanges, unless the node has no such range.
 func (wc *witnessChecks) reportSplitOffRanges(requester meta.Replica, e *envelope) {
 	answer, span := &witnessMessage{startEpoch: e.witness.startEpoch, isAboutSplitOffRanges: true}, e.witness.applied.Span
+	var last *meta.Descriptor
 	wc.replicas.VisitFrom(span.Start, func(start []byte, r *localReplica) bool {
-		if bytes.Compare(start, span.Start) > 0 && span.EndsAfter(start) && r.isInstalled() && !r.isRemoved() {
-			answer.logged = append(answer.logged, r.state.Descriptor)
+		switch {
+		case bytes.Compare(start, span.Start) <= 0 || !span.EndsAfter(start) || !r.isInstalled() || r.isRemoved():
+		case last != nil && bytes.Equal(last.Span.End, start):
+			last.Span.End = r.state.Descriptor.Span.End
+		default:
+			copied := *r.state.Descriptor
+			last, answer.logged = &copied, append(answer.logged, &copied)
 		}
 		return span.EndsAfter(start)
 	})
@@ -70,10 +107,28 @@ func (wc *witnessChecks) reportSplitOffRanges(requester meta.Replica, e *envelop
 	}
 }
 
-func (c *witnessCheck) addSplitOffRanges(descriptors []*meta.Descriptor) {
+func (wc *witnessChecks) handleSplitOffRanges(r *localReplica, descriptors []*meta.Descriptor) {
+	search := r.splitOffSearch
+	if search == nil {
+		return
+	}
+	if search.addSplitOffRanges(descriptors); search.removalSpanEnd != nil && r.isHeldElsewhere(search.removalSpanEnd) {
+		wc.scheduler.markRemoved(r)
+	}
+}
+
+func (s *splitOffSearch) addSplitOffRanges(descriptors []*meta.Descriptor) {
+	spans := s.spans
 	for _, descriptor := range descriptors {
-		if !slices.ContainsFunc(c.splitOffSpans, func(span meta.Span) bool { return span.ContainsSpan(descriptor.Span) }) {
-			c.splitOffSpans = append(c.splitOffSpans, descriptor.Span)
+		spans = append(spans, descriptor.Span)
+	}
+	slices.SortFunc(spans, func(a, b meta.Span) int { return bytes.Compare(a.Start, b.Start) })
+	s.spans = nil
+	for _, span := range spans {
+		if last := len(s.spans) - 1; last < 0 || !s.spans[last].EndsAfter(span.Start) && !bytes.Equal(s.spans[last].End, span.Start) {
+			s.spans = append(s.spans, span)
+		} else if !s.spans[last].ContainsSpan(span) {
+			s.spans[last].End = span.End
 		}
 	}
 }

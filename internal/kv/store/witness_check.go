@@ -54,9 +54,6 @@ type witnessCheck struct {
 	isWaitReported bool
 	// hasDirectoryEntry is true once the directory has answered a lookup of the range.
 	hasDirectoryEntry bool
-	// highestApplied is the last entry that a witness has applied, and splitOffSpans are those that other nodes hold; see split_off_rows.go.
-	highestApplied witness.Position
-	splitOffSpans  []meta.Span
 	// hasPassed is true once no witness is awaited. Until then the replica takes no part in Raft.
 	hasPassed bool
 	startedAt hlc.Instant
@@ -93,7 +90,7 @@ func (wc *witnessChecks) endCheck(r *localReplica) {
 		wc.endReportedWait(c)
 		wc.hasCoverageGrown = wc.hasCoverageGrown || len(c.loggedUncovered) > 0
 	}
-	r.check = nil
+	r.check, r.splitOffSearch = nil, nil
 	delete(wc.checked, r.getRangeID())
 }
 

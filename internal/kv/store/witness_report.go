@@ -19,6 +19,7 @@ type witnessMessage struct {
 	applied *meta.Descriptor
 	logged  []*meta.Descriptor
 	// isAboutSplitOffRanges marks a request with the requester's descriptor as applied, and its answer with the ranges in that span as logged.
+	// Adjacent ranges share a descriptor, of which only the span counts.
 	isAboutSplitOffRanges bool
 }
 
@@ -55,13 +56,13 @@ func (wc *witnessChecks) requestReport(r *localReplica, to meta.Replica) {
 // commitReportedChange does for a witness envelope what commitLoggedChange does for a pre-vote, which a replica that is behind
 // does not send. The replica with the longest log may not know yet that it votes.
 func (wc *witnessChecks) commitReportedChange(r *localReplica, e *envelope) {
-	if applied := e.witness.report.Applied; wc.health.isVerified() && r.isInstalled() && !r.isRemoved() && r.group.HasPendingConfigChange() {
+	if applied := e.witness.report.Applied; r.isInstalled() && !r.isRemoved() && r.group.HasPendingConfigChange() {
 		r.group.CommitEntry(replica.EntryID{Index: applied.Index, Term: applied.Term}, e.from)
 		wc.scheduler.enqueueReplica(r)
 	}
 }
 
-// answerWitnessRequest reports on r, the local replica of the range or nil. It needs no epoch and no check of its own,
+// answerWitnessRequest reports on r, the local replica of the range or nil. It needs no check of its own,
 // so nodes that restart together do not wait for each other.
 func (wc *witnessChecks) answerWitnessRequest(requester meta.Replica, r *localReplica, e *envelope) {
 	answer := &witnessMessage{startEpoch: e.witness.startEpoch}
@@ -88,15 +89,19 @@ func (wc *witnessChecks) answerWitnessRequest(requester meta.Replica, r *localRe
 }
 
 func (wc *witnessChecks) handleWitnessReport(r *localReplica, sender meta.NodeID, e *envelope) {
-	if r.check == nil || e.to != r.group.GetID() || e.witness.startEpoch != wc.health.startEpoch {
+	if e.to != r.group.GetID() || e.witness.startEpoch != wc.health.startEpoch {
 		return
 	}
 	if e.witness.isAboutSplitOffRanges {
-		r.check.addSplitOffRanges(e.witness.logged)
+		wc.handleSplitOffRanges(r, e.witness.logged)
 		return
 	}
-	if applied := e.witness.report.Applied; r.check.highestApplied.IsBefore(applied) {
-		r.check.highestApplied = applied
+	if r.check == nil {
+		return
+	}
+	// The answer then precedes the offer of a snapshot.
+	if applied := e.witness.applied; applied != nil && !r.check.HasReport(sender) && !r.isHeldElsewhere(applied.Span.End) {
+		wc.requestSplitOffRanges(r, sender)
 	}
 	wc.addCheckedDescriptors(r, e.witness.applied, e.witness.logged)
 	r.check.AddReport(sender, e.witness.report, &r.group)

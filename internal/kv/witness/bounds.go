@@ -124,11 +124,6 @@ func (b *Bounds) HasReport(nodeID meta.NodeID) bool {
 	return slices.ContainsFunc(b.ends, func(end logEnd) bool { return end.nodeID == nodeID })
 }
 
-// IsLogBefore reports whether the node has reported a log that is less up to date than one that ends at position.
-func (b *Bounds) IsLogBefore(nodeID meta.NodeID, position Position) bool {
-	return slices.ContainsFunc(b.ends, func(end logEnd) bool { return end.nodeID == nodeID && end.position.IsBefore(position) })
-}
-
 // ListAhead returns the witnesses whose log is more up to date than one that ends at position.
 // The replica must not campaign while there is one for its own log.
 func (b *Bounds) ListAhead(position Position) (nodeIDs []meta.NodeID) {

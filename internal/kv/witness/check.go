@@ -66,11 +66,6 @@ func (c *Check) IsVoter(nodeID meta.NodeID) bool {
 	return isMember && !member.IsLearner
 }
 
-// HasQuorum is that method of the newest applied descriptor.
-func (c *Check) HasQuorum(isIncluded func(meta.Replica) bool) bool {
-	return c.applied.HasQuorum(isIncluded)
-}
-
 // MayVote reports whether the replica is a voter in any descriptor that may be in force.
 func (c *Check) MayVote() bool {
 	return slices.ContainsFunc(c.listDescriptors(), func(descriptor *meta.Descriptor) bool {
