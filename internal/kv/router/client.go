@@ -48,6 +48,8 @@ type Client struct {
 	time   hlc.Source
 	// gateway is nil unless the client runs inside a node.
 	gateway *GatewayConfig
+	// dialAddress is unused in a gateway.
+	dialAddress Dialer
 	// homeNodeID is the gateway's node, or the one that answered Dial.
 	homeNodeID NodeID
 	// replicaSeed spreads clients over replicas that are equally near.
@@ -83,6 +85,14 @@ type Client struct {
 // Dial learns the cluster's nodes from the first of config.Addresses that answers.
 // Connections to nodes are opened when calls need them.
 func Dial(ctx context.Context, config Config) (*Client, error) {
+	return DialWithDialer(ctx, config, dialAddress)
+}
+
+// Dialer opens a connection of a client outside a node. tlsConfig may be nil, and protocol is for its ALPN.
+type Dialer func(ctx context.Context, address string, tlsConfig *tls.Config, protocol string) (net.Conn, error)
+
+// DialWithDialer is Dial on another network than TCP, for tests.
+func DialWithDialer(ctx context.Context, config Config, dialer Dialer) (*Client, error) {
 	switch {
 	case len(config.Addresses) == 0:
 		return nil, meta.NewError(meta.CodeInvalidArgument, "Config.Addresses is empty, expected host:port of at least one node")
@@ -98,6 +108,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		}
 	}
 	c := newClient(config, hlc.NewSystemSource())
+	c.dialAddress = dialer
 	callCtx, cancel := c.applyTimeout(ctx)
 	defer cancel()
 	if err := c.directory.joinCluster(callCtx); err != nil {
@@ -110,11 +121,12 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 func newClient(config Config, source hlc.Source) *Client {
 	config.Timeout = min(cmp.Or(config.Timeout, DefaultTimeout), maxTimeout)
 	c := &Client{
-		config: config,
-		time:   source,
-		clock:  hlc.NewClientClock(source),
-		ranges: rangecache.New(),
-		memory: budget.New(cmp.Or(config.MaxPendingBytes, DefaultMaxPendingBytes)),
+		config:      config,
+		dialAddress: dialAddress,
+		time:        source,
+		clock:       hlc.NewClientClock(source),
+		ranges:      rangecache.New(),
+		memory:      budget.New(cmp.Or(config.MaxPendingBytes, DefaultMaxPendingBytes)),
 	}
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.nodes.initializeTable(c)

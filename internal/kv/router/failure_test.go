@@ -167,7 +167,7 @@ func TestCutOffRegionFindsItsReplacedReplicas(t *testing.T) {
 	for index := range 1200 {
 		config.SplitKeys = append(config.SplitKeys, fmt.Sprintf("%04d", index))
 	}
-	runWithBothConnectors(t, config, func(t *testing.T, cluster *fakecluster.Cluster, connect func() *router.Client) {
+	runWithBothConnectorsInVirtualTime(t, config, func(t *testing.T, cluster *fakecluster.Cluster, connect func() *router.Client) {
 		t.Helper()
 		moveAllReplicas := func(nodeIDs ...router.NodeID) {
 			for _, key := range append([]string{""}, config.SplitKeys...) {

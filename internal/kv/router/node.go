@@ -220,7 +220,7 @@ func (c *Client) dialNode(ctx context.Context, nodeID NodeID, target *location, 
 	if c.gateway != nil {
 		conn, err = c.gateway.Dial(ctx, nodeID, target.address)
 	} else {
-		conn, err = dialAddress(ctx, target.address, c.config.TLS, protocol)
+		conn, err = c.dialAddress(ctx, target.address, c.config.TLS, protocol)
 	}
 	if err != nil {
 		return nil, err

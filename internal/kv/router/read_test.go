@@ -256,7 +256,7 @@ func TestSessionReadsItsOwnWrites(t *testing.T) {
 }
 
 func TestConcurrentAsyncReadsGetTheirOwnRows(t *testing.T) {
-	runOnBothClients(t, fakecluster.Config{SplitKeys: formatKeys(10, 100)}, func(t *testing.T, cluster *fakecluster.Cluster, db *router.Client) {
+	runOnBothClientsInVirtualTime(t, fakecluster.Config{SplitKeys: formatKeys(10, 100)}, func(t *testing.T, cluster *fakecluster.Cluster, db *router.Client) {
 		t.Helper()
 		for i := range 100 {
 			cluster.Load(formatKey(i), strings.Repeat(formatKey(i), i))

@@ -7,6 +7,8 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -26,6 +28,8 @@ type Config struct {
 	RoundTrips socket.RoundTrips
 	// MaxPendingBytes is that of each data service.
 	MaxPendingBytes int
+	// IsInMemory replaces the sockets, so that the cluster can run on the virtual time of testing/synctest. Only Cluster.Dial reaches it.
+	IsInMemory bool
 }
 
 // ThreeRegions is the usual value of Config.Regions.
@@ -34,9 +38,10 @@ var ThreeRegions = []meta.Region{"us-east", "us-west", "eu-west"}
 // Cluster is safe for concurrent use.
 type Cluster struct {
 	// id is unique, because a node of a parallel test can reuse the port of a killed one.
-	id     string
-	config Config
-	nodes  []*Node
+	id      string
+	config  Config
+	nodes   []*Node
+	network network
 
 	mutex sync.Mutex
 	// ranges partitions the keyspace. frozenDirectories is what the system members that it lists report instead.
@@ -59,6 +64,7 @@ func Start(config Config) *Cluster {
 		id: rand.Text(), config: config, floors: map[meta.RangeID]hlc.Timestamp{}, versions: map[string][]version{},
 		results: map[writeIdentity]writeResult{}, holds: map[uint64]hlc.Timestamp{}, startKeys: map[meta.RangeID][]byte{},
 	}
+	c.network.isInMemory = config.IsInMemory
 	first := &meta.Descriptor{RangeID: 1, Generation: 1}
 	for i, region := range config.Regions {
 		c.nodes = append(c.nodes, newNode(c, meta.NodeID(i+1), region))
@@ -104,7 +110,13 @@ func (c *Cluster) GetNode(nodeID meta.NodeID) *Node { return c.nodes[nodeID-1] }
 func (c *Cluster) Dial(nodeID meta.NodeID) (*router.Client, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
-	return router.Dial(ctx, router.Config{Addresses: []string{c.GetNode(nodeID).GetAddress()}})
+	config := router.Config{Addresses: []string{c.GetNode(nodeID).GetAddress()}}
+	if c.config.IsInMemory {
+		return router.DialWithDialer(ctx, config, func(ctx context.Context, address string, _ *tls.Config, _ string) (net.Conn, error) {
+			return c.network.dialAddress(ctx, address)
+		})
+	}
+	return router.Dial(ctx, config)
 }
 
 // Split starts a new range at key.

@@ -43,8 +43,9 @@ type Node struct {
 	process      atomic.Pointer[process]
 
 	frozenTopology atomic.Pointer[tidemarkv1.GetTopologyResponse]
-	// uploadTimePerByte is in nanoseconds.
+	// uploadTimePerByte and uploadGap are in nanoseconds.
 	uploadTimePerByte        atomic.Int64
+	uploadGap                atomic.Int64
 	receivedBytes, sentBytes atomic.Int64
 	// maxDownloadBytes is zero without a limit.
 	maxDownloadBytes atomic.Int64
@@ -78,11 +79,8 @@ func newNode(cluster *Cluster, id meta.NodeID, region meta.Region) *Node {
 
 // Start starts the node on a new port.
 func (n *Node) Start() {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		panic(err)
-	}
-	p := &process{address: listener.Addr().String(), registry: prometheus.NewRegistry(), grpcConns: make(chan net.Conn), listener: listener}
+	listener, address := n.cluster.network.openListener()
+	p := &process{address: address, registry: prometheus.NewRegistry(), grpcConns: make(chan net.Conn), listener: listener}
 	p.service = dataservice.New(dataservice.Config{
 		ClusterID: n.cluster.id, NodeID: n.id, Store: store{n}, Time: n.time, Registerer: p.registry, MaxPendingBytes: n.cluster.config.MaxPendingBytes,
 		IsCold: n.isCold.Load,
@@ -96,7 +94,7 @@ func (n *Node) Start() {
 		NodeID:            n.id, Region: n.region, Time: n.time, Clock: n.time, Local: p.service, Directory: directory{node: n},
 		IsLive: func() bool { return !n.hasLostLiveness.Load() },
 		Dial: func(ctx context.Context, _ meta.NodeID, address string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
+			return n.cluster.network.dialAddress(ctx, address)
 		},
 	})
 	server := grpc.NewServer(grpc.ForceServerCodecV2(apiconvert.Codec{}), grpc.MaxRecvMsgSize(dataprotocol.MaxRequestFrameBytes),
@@ -193,6 +191,12 @@ func (n *Node) SetUploadTimePerByte(duration time.Duration) {
 	n.uploadTimePerByte.Store(int64(duration))
 }
 
+// UploadBurstBytes is what a connection receives between two gaps of SetUploadGap.
+const UploadBurstBytes = 64 << 10
+
+// SetUploadGap makes each of the node's connections receive nothing for gap after every UploadBurstBytes.
+func (n *Node) SetUploadGap(gap time.Duration) { n.uploadGap.Store(int64(gap)) }
+
 // ThrottleDownloads makes each of the node's connections send at most 1 KiB per millisecond.
 func (n *Node) ThrottleDownloads() { n.isDownloadSlow.Store(true) }
 
@@ -275,6 +279,22 @@ type pausableConn struct {
 	process *process
 	// dropCount is that of the node when it accepted the connection.
 	dropCount int64
+	// burstBytes have been read since the last gap.
+	burstBytes int
+}
+
+func (c *pausableConn) readBurst(buffer []byte) (int, error) {
+	gap := time.Duration(c.node.uploadGap.Load())
+	if gap == 0 {
+		return c.reader.Read(buffer)
+	}
+	if c.burstBytes == UploadBurstBytes {
+		c.burstBytes = 0
+		time.Sleep(gap)
+	}
+	size, err := c.reader.Read(buffer[:min(len(buffer), UploadBurstBytes-c.burstBytes)])
+	c.burstBytes += size
+	return size, err
 }
 
 func (c *pausableConn) Read(buffer []byte) (int, error) {
@@ -282,7 +302,7 @@ func (c *pausableConn) Read(buffer []byte) (int, error) {
 		// A slow link delivers a few packets at a time.
 		buffer = buffer[:min(len(buffer), 4<<10)]
 	}
-	size, err := c.reader.Read(buffer)
+	size, err := c.readBurst(buffer)
 	c.node.receivedBytes.Add(int64(size))
 	time.Sleep(time.Duration(int64(size) * c.node.uploadTimePerByte.Load()))
 	if !c.waitWhilePaused() {
