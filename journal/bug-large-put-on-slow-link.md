@@ -25,3 +25,10 @@ The client allows the original 1 s per MiB of silence. A slow put is now uploade
 
 Cost: a new frame in version 4 of the Go client's protocol, and one clock reading per read that continues a frame.
 Tests: `TestSlowUploadDoesNotDelayTheFailoverOfLargeWrites` and `TestLargeWriteSucceedsOnASlowLink`, which both fail with the estimate.
+
+## The first report came one gap late
+
+The tests' throttle had changed to reads of 4 KiB, so no test had long gaps between reads any more. `TestLargeWriteSucceedsWithLongGapsBetweenReads` has them, in virtual time.
+It showed that a node timed an upload from the end of its second read, so the first report could follow two gaps, and the client gave up on the attempt. The time now counts from the start of that read.
+
+A single gap above the permitted silence still looks like a paused node, and the client then sends the write again.

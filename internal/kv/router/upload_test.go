@@ -93,3 +93,25 @@ func TestSlowUploadDoesNotDelayTheFailoverOfLargeWrites(t *testing.T) {
 	_, largeWriteErrors := pauseDuringLargeWrite(t)
 	testkit.RequireNoError(t, <-largeWriteErrors)
 }
+
+// A proxy or a lossy link delivers an upload in bursts. Each gap is just below the permitted silence of 500 ms and 1 µs per byte.
+func TestLargeWriteSucceedsWithLongGapsBetweenReads(t *testing.T) {
+	t.Parallel()
+	for valueBytes, gap := range map[int]time.Duration{256 << 10: 700 * time.Millisecond, 1 << 20: 1500 * time.Millisecond} {
+		t.Run(gap.String(), func(t *testing.T) {
+			runInVirtualTime(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster) {
+				t.Helper()
+				leaseholder := cluster.GetNode(1)
+				leaseholder.SetUploadGap(gap)
+				db := dialNode(t, cluster, 1)
+				// The first gap then follows the first read of the large write.
+				putKey(t, db, "a", string(make([]byte, fakecluster.UploadBurstBytes-1<<10)))
+				start := time.Now()
+				putKey(t, db, "a", string(make([]byte, valueBytes)))
+				expectEqual(t, "number of gaps", int(time.Since(start)/gap), valueBytes/fakecluster.UploadBurstBytes)
+				time.Sleep(testTimeout)
+				expectEqual(t, "number of uploads", leaseholder.CountReceivedBytes()/valueBytes, 1)
+			})
+		})
+	}
+}
