@@ -34,3 +34,14 @@ A file whose last row alone has a trailing delimiter stays refused before a repe
 The rest is open (`TestKnownIssueTitleAfterAMissingLineBreakJoinsACell`). `key,value⏎a,late` followed by `Report⏎key,value⏎b,lost⏎` has the same bytes as
 `key,value⏎a,lateReport⏎` followed by `key,value⏎b,lost⏎`. The released docs promise to import the second pair, so no reader can be right for both.
 Refusing every repeated header would end the case, and would break every documented import of concatenated files for it. That was rejected.
+
+## Pairs of files
+
+To test that argument, two files were each saved in 34 ways that import by themselves, and all 1,156 pairs were concatenated. 569 pairs were refused.
+A title joined a cell only where it had no delimiter, directly above its header or above an empty line. Titles as spreadsheets save them were refused.
+
+Two further traces were considered. The empty line gives the bytes of a first file that ends with one. A last row that alone ends with CRLF gives those of a file with mixed line ends.
+Both are ordinary files, so neither trace is a reason to refuse.
+
+The pairs showed another bug. If only one file has a space after each delimiter, the first header decided for both, so the second file's cells gained or lost leading spaces.
+Such a repeated header is now refused, unless `--trim-spaces` is set. Two cases of `TestInputsThatWouldDropOrAlterRowsAreRefused` failed before.

@@ -48,6 +48,8 @@ type csvSource struct {
 	// unparsed is the text from unparsedOffset, where the next record starts.
 	unparsed       bytes.Buffer
 	unparsedOffset int64
+	// recordText is the latest record, until the next is read.
+	recordText []byte
 }
 
 // newCSVSource reads the header from text, whose first bytes are start.
@@ -124,7 +126,7 @@ func (s *csvSource) readRecord() (cells []string, line int, err error) {
 		return nil, 0, newLineError(line, fmt.Errorf("the row is longer than %d bytes", maxRecordBytes))
 	}
 	text := s.unparsed.Next(int(s.parser.InputOffset() - s.unparsedOffset))
-	s.unparsedOffset = s.parser.InputOffset()
+	s.unparsedOffset, s.recordText = s.parser.InputOffset(), text
 	if err := cmp.Or(s.options.checkCharacters(text), s.checkQuoting(text, cells)); err != nil {
 		return nil, 0, newLineError(line, err)
 	}
@@ -177,6 +179,9 @@ func (s *csvSource) readRow() (Row, error) {
 		if s.isHeaderCopy(cells) {
 			if s.mayFollowTitle(line) {
 				return Row{}, newLineError(line, fmt.Errorf("the header repeats after line %d, which may hold a title; import each file by itself", s.previousLine))
+			}
+			if err := s.checkHeaderPadding(); err != nil {
+				return Row{}, newLineError(line, err)
 			}
 			s.previousLine = 0
 			s.repeatedHeaderCount++

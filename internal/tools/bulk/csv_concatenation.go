@@ -21,6 +21,15 @@ func isSameName(cell, name string) bool {
 	return strings.EqualFold(strings.TrimSpace(strings.TrimPrefix(cell, byteOrderMark)), name)
 }
 
+// checkHeaderPadding refuses a repeated header whose file, imported by itself, would keep leading spaces that the first drops, or the reverse.
+func (s *csvSource) checkHeaderPadding() error {
+	repeated := csvLayout{delimiter: s.layout.delimiter, cells: parseLineLazily(s.recordText, s.layout.delimiter)}
+	if repeated.hasPaddedCells() == s.layout.hasPaddedCells() || s.options.TrimSpaces {
+		return nil
+	}
+	return errors.New("only one of this header and the first has a space after each delimiter; import each file by itself, or pass --trim-spaces")
+}
+
 // mayFollowTitle reports whether the row before a repeated header may be the next file's title, or end with its first line for lack of a line break.
 func (s *csvSource) mayFollowTitle(headerLine int) bool {
 	return s.previousLine != 0 && (s.layout.hasTitle || s.layout.hasDeclaration || s.previousCellCount == 1 || s.isWidestRow ||
