@@ -9,7 +9,7 @@ So each entry stayed for the whole second, the rate fell from 20,000 writes a se
 
 **Cost.** An overload no longer slows down for such a follower, so that may catch up only after the load.
 
-**What remains.** In all, 3 of 9 runs with the fix had refusals, at a load average of about 55 on 32 cores. In the one with a trace, writes paused for about 0.6 s around each of three successive splits.
+**A further cause.** In all, 3 of 9 runs with the fix had refusals, at a load average of about 55 on 32 cores. In the one with a trace, writes paused for about 0.6 s around each of three successive splits. That led to [the order of the queue](bug-splits-requeue-writes.md).
 One run of `ascending-local` refused nothing, and failed because a node was less than 1 MiB above `--memory`.
 
 A follower that is slow but receives the log still sets the rate. With its disk at 8 or 12 MiB/s, 9,000 writes of 1 KiB a second had no failure during or after a flood of 4 s.

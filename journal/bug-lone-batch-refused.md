@@ -18,3 +18,19 @@ of six successive batches of 10,000 rows on disks of 5 or 10 MB/s, a third of th
 With 10 MB/s, three runs then wrote all rows. With 5 MB/s, batches take nearly their whole timeout: 60,000, 55,746 and 55,800 rows were written, against 60,000, 58,839 and 60,000 with 05ed0db at the same time.
 
 **Tests.** `TestRisingLatencyWithinOneBatchLowersNoLimit`, `TestBatchWaitsLongerAndItsRefusalFailsNoLaterOne`, `TestSlowNodeCommitsSuccessiveBatches`, and `TestSlowNodeRefusesWritesBeforeTheyWouldTimeOut` for the regression.
+
+## Batches that need nearly their whole timeout (open)
+
+The same six batches on disks of 5 MB/s, with three or four clusters at a time on a busy machine:
+
+| Variant | Slowest batch of each run, with a timeout of 30 s | Rows written of 60,000, with 5 s |
+|---|---|---|
+| Unchanged | 5.6 to 6.3 s | 54,161 to 58,012; none had an unknown outcome |
+| A lowest limit of 4 MiB instead of 2 | 6.2 to 6.7 s | |
+| No limit on latency at all | 4.8 to 5.0 s | |
+| Queued writes wait for 99% of their timeout | | 51,260 to 57,855; 2,145 to 7,308 had an unknown outcome |
+
+So these disks need the whole timeout even without admission, which costs a further fifth. Without it, an overload ends epochs, as above.
+Waiting longer only turns refusals into unknown outcomes. A margin of two attempts would exceed the present quarter, since one takes 0.7 s there. No variant was kept.
+
+`TestKnownIssueThrottledBatchFailsInTheLastQuarterOfItsTimeout` shows a batch that fails although the node would have finished it.

@@ -1,8 +1,10 @@
 package router
 
 import (
+	"cmp"
 	"math"
 	"slices"
+	"sort"
 	"sync/atomic"
 	"time"
 
@@ -59,8 +61,9 @@ func (c *connection) getSheddingState(throttle *writeThrottle) *sheddingState {
 // lack of capacity had no effect, so it keeps its slot, and is sent again in exchange for an answered one. The connection's mutex guards it.
 type writeThrottle struct {
 	isBulk bool
-	// refused and unsent list slots, oldest first. Those of unsent arrived while others were queued, and are sent last.
-	refused, unsent []dataprotocol.CallID
+	// queue lists the slots of refused writes, and of those that arrived while others were queued. It is in the order in which
+	// their calls began, so that a write does not wait for the whole queue again after each refusal, split or redirection.
+	queue []dataprotocol.CallID
 	// creditBytes may be sent now. It is negative after a write that was larger than the credit.
 	creditBytes int
 	// refusal is the node's latest, and arrived at refusedAt.
@@ -70,14 +73,19 @@ type writeThrottle struct {
 	nextExpiry hlc.Instant
 }
 
-func (t *writeThrottle) countWrites() int { return len(t.refused) + len(t.unsent) }
+func (t *writeThrottle) countWrites() int { return len(t.queue) }
 
-func (t *writeThrottle) queueWrite(queue *[]dataprotocol.CallID, callID dataprotocol.CallID, write *writeCall) {
-	*queue, t.nextExpiry = append(*queue, callID), min(t.nextExpiry, write.getThrottleDeadline())
+func (t *writeThrottle) queueWrite(slots []slot, callID dataprotocol.CallID) {
+	write := slots[callID].getWrite()
+	index := sort.Search(len(t.queue), func(i int) bool {
+		queued := slots[t.queue[i]].getWrite()
+		return cmp.Or(cmp.Compare(queued.startedAt, write.startedAt), cmp.Compare(queued.groupIndex, write.groupIndex)) > 0
+	})
+	t.queue, t.nextExpiry = slices.Insert(t.queue, index, callID), min(t.nextExpiry, write.getThrottleDeadline())
 }
 
 func (t *writeThrottle) removeWrites(isSelected func(dataprotocol.CallID) bool) {
-	t.refused, t.unsent = slices.DeleteFunc(t.refused, isSelected), slices.DeleteFunc(t.unsent, isSelected)
+	t.queue = slices.DeleteFunc(t.queue, isSelected)
 }
 
 // getWrite requires a slot of kindWrite whose call still waits.
@@ -111,7 +119,7 @@ func (c *connection) queueBehindRefusedLocked(callID dataprotocol.CallID) bool {
 	throttle := c.getThrottle(write)
 	isQueued := throttle.countWrites() > 0 && request.timing.SentAt < write.getThrottleDeadline()
 	if isQueued {
-		throttle.queueWrite(&throttle.unsent, callID, write)
+		throttle.queueWrite(c.slots, callID)
 	}
 	return isQueued
 }
@@ -143,7 +151,7 @@ func (c *connection) throttleWriteLocked(frame dataprotocol.Frame, now hlc.Insta
 		return false
 	}
 	request.encodedBytes = 0
-	throttle.queueWrite(&throttle.refused, frame.CallID, request.getWrite())
+	throttle.queueWrite(c.slots, frame.CallID)
 	return true
 }
 
@@ -171,16 +179,22 @@ func (c *call) isRedirectedWrite(refusal *Error) bool {
 // releaseWritesLocked moves creditBytes of the queued writes to the backlog.
 func (c *connection) releaseWritesLocked(throttle *writeThrottle, creditBytes int, now hlc.Instant) {
 	throttle.creditBytes += creditBytes
-	for _, queue := range []*[]dataprotocol.CallID{&throttle.refused, &throttle.unsent} {
-		for ; throttle.creditBytes > 0 && len(*queue) > 0; *queue = (*queue)[1:] {
-			request := &c.slots[(*queue)[0]]
-			request.timing.SentAt = now
-			throttle.creditBytes -= request.getWrite().reservedBytes
-			c.backlog = append(c.backlog, (*queue)[0])
-			c.signalWriter()
-		}
+	for ; throttle.creditBytes > 0 && len(throttle.queue) > 0; throttle.queue = throttle.queue[1:] {
+		request := &c.slots[throttle.queue[0]]
+		request.timing.SentAt = now
+		request.getWrite().updateRangeID()
+		throttle.creditBytes -= request.getWrite().reservedBytes
+		c.backlog = append(c.backlog, throttle.queue[0])
+		c.signalWriter()
 	}
 	throttle.creditBytes = min(throttle.creditBytes, 0)
+}
+
+// updateRangeID applies the splits that the client has learned of while the write was queued.
+func (w *writeCall) updateRangeID() {
+	if entry := w.client.ranges.Find(w.key); entry.Generation > w.entry.Generation && entry.Leaseholder == w.target.id {
+		w.request.RangeID = entry.RangeID
+	}
 }
 
 // checkThrottle fails the writes that have been queued for too long. It then adds a little credit, since the node may have none to answer.

@@ -34,4 +34,7 @@ var overloadMutations = []Mutation{
 		newEdit("kv/router/write_throttle.go", "&c.throttles[1]", "&c.throttles[0]")),
 	newMutation("Overload: one late batch gets the next refused at once", inPackage("kv/router", "TestBatchWaitsLongerAndItsRefusalFailsNoLaterOne"),
 		newEdit("kv/router/write_throttle.go", " && !write.isInBatch()", "")),
+	newMutation("Overload: a split sends a write to the end of the queue", inPackage("kv/router", "TestThrottledAppendsSurviveSuccessiveSplits"),
+		newEdit("kv/router/write_throttle.go", "slices.Insert(t.queue, index,", "slices.Insert(t.queue, max(index, len(t.queue)),"),
+		newEdit("kv/router/write_throttle.go", "request.getWrite().updateRangeID()", "")),
 }
