@@ -67,8 +67,13 @@ func (p *process) loadEra() hlc.Era {
 func (p *process) restoreClock(clock *hlc.ClusterClock) {
 	saved, _ := p.directory.ReadTimeAnchor()
 	clock.SetTimeOfDayFloor(saved.TimeOfDayFloor)
+	wall := p.time.ReadTimeOfDay() // It is read first, so that a delay is no jump.
 	if present := p.readMachineClocks(); isSameBoot(saved, present) {
-		clock.SetResumedOrigin(estimateClusterTime(saved, present).Add(-clock.ReadMonotonic().Sub(0)))
+		resumed := estimateClusterTime(saved, present)
+		clock.SetResumedOrigin(resumed.Add(-clock.ReadMonotonic().Sub(0)))
+		// The boot clock stands still while a hypervisor pauses the machine.
+		wallJump := wall.Sub(saved.Wall) - resumed.Sub(saved.ClusterTime)
+		clock.SetSavedWallJump(getUncoveredWallJump(hlc.Reading{Time: resumed, WallJump: wallJump}, wall.Sub(resumed)))
 	}
 }
 
@@ -88,6 +93,8 @@ func (p *process) maintainTimeAnchor(ctx context.Context, clock hlc.ClusterSourc
 		isUnchanged := reading.Era == savedEra && reading.TimeOfDayFloor == anchor.TimeOfDayFloor && reading.Pause.Floor == savedPauseFloor
 		isUnchanged = isUnchanged && origin.Sub(savedOrigin).Abs() < maxTimeAnchorError
 		wallLead := p.time.ReadWall().Sub(reading.Time)
+		// An unsaved backward step of the wall clock would mask a later pause from the next process.
+		isUnchanged = isUnchanged && anchor.Wall.Sub(anchor.ClusterTime)-wallLead <= hlc.MaxSampleError
 		wallJump := getUncoveredWallJump(reading, wallLead)
 		if reading.Era == 0 || isUnchanged && wallJump == savedWallJump {
 			continue

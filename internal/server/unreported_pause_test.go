@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -47,7 +46,7 @@ func TestShutdownSavesAPauseThatTheWallClockDoesNotCover(t *testing.T) {
 }
 
 // The anchor predates the jump of ten minutes, as after a crash right after a pause of that length.
-func TestKnownIssueCrashRightAfterAPauseSavesNoPause(t *testing.T) {
+func TestCrashRightAfterAPauseHidesNoWrite(t *testing.T) {
 	skipWithoutBootClock(t)
 	n := startCluster(t, 1)[0]
 	n.putValue("a", "delivered")
@@ -61,9 +60,6 @@ func TestKnownIssueCrashRightAfterAPauseSavesNoPause(t *testing.T) {
 	n.config.ClockOffset = -40 * time.Minute
 	waitUntilReady(n.startNode())
 	n.waitForHTTP("/v1/get?key=a&staleness=1s", "", "delivered")
-	var violation error
-	if status, reply := n.callHTTP("/v1/get?key=a&staleness=5m&timeout=10s", ""); status == http.StatusOK && !strings.Contains(reply, "delivered") {
-		violation = fmt.Errorf("staleness=5m misses a write from before the pause: %s", reply)
-	}
-	testkit.RequireKnownIssue(t, violation)
+	n.expectHTTP("/v1/get?key=a&staleness=5m&timeout=2s", "", http.StatusServiceUnavailable, "unavailable")
+	n.waitForHTTP("/v1/get?key=a&staleness=5m&timeout=200ms", "", "pause")
 }

@@ -28,6 +28,8 @@ type ClusterClock struct {
 	savedEra Era
 	// resumedOrigin is the cluster time at Instant zero, as the boot clock has carried it from an earlier process, or zero.
 	resumedOrigin Timestamp
+	// savedWallJump is a jump of the wall clock from before startedAt that no step to that clock would add, or zero.
+	savedWallJump time.Duration
 	// mayRunAhead is true if no other clock follows this one.
 	mayRunAhead bool
 	// state is nil until the first sample. Readers take no lock.
@@ -97,6 +99,12 @@ func (c *ClusterClock) SetSavedEra(era Era) { c.savedEra = era }
 
 // SetResumedOrigin takes the cluster time at Instant zero, if the boot clock has measured the downtime. It must be called before the clock is shared.
 func (c *ClusterClock) SetResumedOrigin(origin Timestamp) { c.resumedOrigin = origin }
+
+// SetSavedWallJump takes a possible pause that an earlier process may not have reported. It must be called before the clock is shared.
+func (c *ClusterClock) SetSavedWallJump(jump time.Duration) { c.savedWallJump = jump }
+
+// GetSavedWallJump returns the argument of SetSavedWallJump, or zero.
+func (c *ClusterClock) GetSavedWallJump() time.Duration { return c.savedWallJump }
 
 // GetResumedTime returns the cluster time of an earlier process, carried forward to now. It is zero after a reboot, and once the clock has an era.
 func (c *ClusterClock) GetResumedTime(now Instant) Timestamp {
@@ -278,6 +286,17 @@ func (c *ClusterClock) SetTimeInEra(target Timestamp, era Era, now Instant) {
 		next.steadyUntil, next.mayLag, next.pause = previous.steadyUntil, previous.mayLag, previous.pause
 	}
 	c.state.Store(&next)
+}
+
+// RaiseEra begins era without a step, unless the present one is later. Only the system group's leader calls it, once it has the time.
+func (c *ClusterClock) RaiseEra(era Era) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if previous := c.state.Load(); era > previous.era {
+		next := *previous
+		next.era = era
+		c.state.Store(&next)
+	}
 }
 
 // correctTo returns a copy that has the time target at now.

@@ -2,6 +2,7 @@ package liveness
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -10,6 +11,7 @@ import (
 
 // When all machines are suspended at once, the cluster time stands still, and afterwards most wall clocks have gained on it.
 // A wrong time server has the same effect, so the time follows only after the delay of the WallFilter. Until then, the answers carry an hlc.Pause.
+// The time will add no more than the lead of the wall clocks. If their jump exceeds that, an era with a staleness floor begins at once.
 
 type pauseDetector struct {
 	pause hlc.Pause
@@ -43,8 +45,8 @@ func (k *Timekeeper) checkOwnWall(present hlc.Timestamp) {
 }
 
 // updatePause confirms a pause if most wall clocks have jumped, or are ahead of the cluster time or of their filters. It keeps it until half of them agree with that time.
-// For a report from before the jump of the leader's wall clock, that jump counts.
-func (k *Timekeeper) updatePause(now hlc.Instant) {
+// For a report that may be from before the jump of the leader's wall clock, that jump counts.
+func (k *Timekeeper) updatePause(now hlc.Instant, nodeCount int) {
 	present := k.clock.GetReading(now).Time
 	k.checkOwnWall(present)
 	aheadCount, outdatedCount, wrongCount, maxGain := 0, 0, 0, time.Duration(0)
@@ -54,7 +56,12 @@ func (k *Timekeeper) updatePause(now hlc.Instant) {
 			wrongCount++
 		}
 		gain := max(lead, report.RawWall.Sub(report.Wall), report.WallJump)
-		if report.ClusterTime != 0 && min(report.ClusterTime, present.Add(report.receivedAt.Sub(now))) <= k.pauses.ownJump.Floor {
+		sentAfter := min(report.ClusterTime, present.Add(report.receivedAt.Sub(now)))
+		if gain <= hlc.MaxSampleError {
+			// The node's own pause may have begun later. Only an answered heartbeat proves that it has run since the leader's.
+			sentAfter = min(sentAfter, report.SteadyUntil.Add(-k.ttl))
+		}
+		if report.ClusterTime != 0 && k.pauses.ownJump.Floor != 0 && sentAfter <= k.pauses.ownJump.Floor {
 			outdatedCount, maxGain = outdatedCount+1, max(maxGain, k.pauses.ownJump.Duration)
 		} else if gain > hlc.MaxSampleError {
 			aheadCount, maxGain = aheadCount+1, max(maxGain, gain)
@@ -67,6 +74,42 @@ func (k *Timekeeper) updatePause(now hlc.Instant) {
 	case reportCount > 0 && (!k.pauses.isConfirmed || 2*wrongCount <= reportCount):
 		k.pauses.pause, k.pauses.isConfirmed = hlc.Pause{}, false
 	}
+	if k.pauses.isConfirmed {
+		k.raisePauseFloors(present, max(nodeCount, len(k.reports))/2+1)
+	}
+}
+
+// raisePauseFloors puts the pause above all writes that may precede it, and makes that floor last if no step will add the pause.
+func (k *Timekeeper) raisePauseFloors(present hlc.Timestamp, quorum int) {
+	pause := &k.pauses.pause
+	// Once a majority is paused, the other nodes stay live for a TTL.
+	lastWrite := findQuorumValue(k.reports, quorum, func(r receivedReport) hlc.Timestamp { return r.jumpTime }).Add(k.ttl)
+	for _, report := range k.reports {
+		if report.jumpTime <= lastWrite {
+			pause.Floor = max(pause.Floor, report.jumpTime)
+		}
+	}
+	jump := findQuorumValue(k.reports, quorum, func(r receivedReport) time.Duration { return r.WallJump })
+	// The two times of one report differ by neither its delay nor a later step.
+	lead := findQuorumValue(k.reports, quorum, func(r receivedReport) time.Duration {
+		return r.RawWall.Sub(cmp.Or(r.ClusterTime, r.ResumedTime, present))
+	})
+	if era := k.clock.GetLastEra(); era.GetStalenessFloor() < pause.Floor && (hlc.Pause{Floor: pause.Floor, Duration: jump}).ExceedsStep(lead, present) {
+		k.clock.RaiseEra(hlc.NewUnmeasuredEra(max(pause.Floor, hlc.Timestamp(era))))
+	}
+}
+
+// findQuorumValue returns the highest result of getValue that quorum reports reach, or zero if there are fewer reports.
+func findQuorumValue[Value ~int64](reports map[meta.NodeID]receivedReport, quorum int, getValue func(receivedReport) Value) Value {
+	if len(reports) < quorum {
+		return 0
+	}
+	values := make([]Value, 0, len(reports))
+	for _, report := range reports {
+		values = append(values, getValue(report))
+	}
+	slices.Sort(values)
+	return values[len(values)-quorum]
 }
 
 // GetPause returns the pause for the answer to a heartbeat of nodeID. It is zero if that node's wall clock confirms the cluster time.
@@ -84,10 +127,13 @@ func (r *receivedReport) getWallLead(present hlc.Timestamp, now hlc.Instant) tim
 	return r.RawWall.Add(now.Sub(r.receivedAt)).Sub(present)
 }
 
-// SumWallJumps returns the sum of the forward jumps of a node's wall clock since that last agreed with the cluster time. previous may be zero.
+// SumWallJumps returns the sum of the forward jumps of a node's wall clock since that last agreed with the cluster time. The first previous of a process has only WallJump.
 func SumWallJumps(previous, report ClockReport) time.Duration {
 	lead := report.RawWall.Sub(report.ClusterTime)
-	if previous.ClusterTime == 0 || report.ClusterTime == 0 || lead.Abs() <= hlc.MaxSampleError {
+	if previous.ClusterTime == 0 || report.ClusterTime == 0 {
+		return previous.WallJump
+	}
+	if lead.Abs() <= hlc.MaxSampleError {
 		return 0
 	}
 	if jump := lead - previous.RawWall.Sub(previous.ClusterTime); jump > hlc.MaxSampleError {

@@ -23,3 +23,83 @@ func TestLeaderThatMissedAPartialStepSetsAStalenessFloor(t *testing.T) {
 		}
 	}
 }
+
+// pausedCluster is the timekeeper of three nodes, of which the first leads. It is also that node's hlc.Source.
+type pausedCluster struct {
+	*Timekeeper
+	now        hlc.Instant
+	wallOffset time.Duration
+}
+
+func (c *pausedCluster) ReadMonotonic() hlc.Instant { return c.now }
+func (c *pausedCluster) ReadWall() hlc.Timestamp    { return floor.Add(c.now.Sub(1) + c.wallOffset) }
+
+// newPausedCluster returns a cluster whose leader has just resumed from a pause of a minute, at the cluster time floor.
+func newPausedCluster() *pausedCluster {
+	c := &pausedCluster{now: 1}
+	clock := hlc.NewClusterClock(c, time.Second, 0)
+	clock.SetTime(floor, 1)
+	clock.Confirm(hlc.Sample{SentAt: 1})
+	c.Timekeeper = newTestTimekeeper(clock, floor)
+	for nodeID := meta.NodeID(1); nodeID <= 3; nodeID++ {
+		c.sendReport(nodeID, 0)
+	}
+	c.wallOffset = time.Minute
+	c.Update(c.now, 3)
+	return c
+}
+
+// sendReport is for a node whose last answer dates from before the leader's pause.
+func (c *pausedCluster) sendReport(nodeID meta.NodeID, wallJump time.Duration) {
+	present := hlc.ReadTime(c.clock)
+	c.RecordReport(nodeID, ClockReport{Wall: present, RawWall: present.Add(wallJump), WallJump: wallJump, ClusterTime: present, SteadyUntil: floor.Add(ttl)}, c.now)
+	c.Update(c.now, 3)
+}
+
+func TestReportFromBeforeItsNodesPauseDoesNotOutvoteTheLeader(t *testing.T) {
+	c := newPausedCluster()
+	c.now = c.now.Add(10 * time.Millisecond)
+	c.sendReport(2, 0)
+	c.sendReport(3, 0)
+	c.sendReport(1, time.Minute)
+	if pause := c.GetPause(1, c.now); pause.Floor < floor {
+		t.Errorf("the pause is %+v, expected a Floor of at least %d", pause, floor)
+	}
+}
+
+// A node can acknowledge writes until its own pause begins, but not for longer than a TTL without a majority.
+func TestPauseFloorCoversTheNodesThatWerePausedLater(t *testing.T) {
+	for lastDelay, expected := range map[time.Duration]time.Duration{time.Second: 2 * time.Second, ttl + time.Second: time.Second} {
+		c := newPausedCluster()
+		for delay := time.Duration(0); delay <= lastDelay; delay += time.Second {
+			c.now = c.now.Add(time.Second)
+			c.sendReport(1, time.Minute)
+			c.sendReport(2, time.Minute)
+			c.sendReport(3, delay/lastDelay*time.Minute)
+		}
+		if actual := c.GetPause(1, c.now).Floor.Sub(floor); actual != expected {
+			t.Errorf("with the last jump %v after that of a majority, Floor is %v after the leader's pause, expected %v", lastDelay, actual, expected)
+		}
+	}
+}
+
+func TestLeaderTakesTheStalenessFloorThatOnlyAnotherNodeHasLearned(t *testing.T) {
+	era := hlc.NewUnmeasuredEra(floor)
+	for _, isSaved := range []bool{false, true} {
+		c := newPausedCluster()
+		c.RecordReport(2, ClockReport{Era: era, IsWallUnfiltered: isSaved}, c.now)
+		if isTaken := c.GetReading(c.now).Era == era; isTaken == isSaved {
+			t.Errorf("with isSaved %t, isTaken is %t", isSaved, isTaken)
+		}
+	}
+}
+
+func TestStepThatIsShorterThanTheLeadersJumpSetsAStalenessFloor(t *testing.T) {
+	for step, expected := range map[time.Duration]bool{time.Minute: false, 10 * time.Second: true} {
+		c := newPausedCluster()
+		c.HandleCommit(floor.Add(step+ttl), c.now, c.now)
+		if hasFloor := c.clock.GetLastEra().GetStalenessFloor() >= floor; hasFloor != expected {
+			t.Errorf("after a step of %v, hasFloor is %t, expected %t", step, hasFloor, expected)
+		}
+	}
+}

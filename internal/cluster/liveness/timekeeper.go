@@ -85,6 +85,8 @@ type receivedReport struct {
 	receivedAt hlc.Instant
 	// isLate marks a report whose clocks were moved forward for its possible delay. They may be ahead.
 	isLate bool
+	// jumpTime is the ClusterTime of the node's last report in which WallJump rose, or zero.
+	jumpTime hlc.Timestamp
 }
 
 // NewTimekeeper returns the timekeeper of the leader of term. expirations has the highest one of each node, also of removed nodes.
@@ -166,8 +168,17 @@ func (k *Timekeeper) getEraAfterStep(target hlc.Timestamp, step time.Duration) h
 func (k *Timekeeper) RecordReport(nodeID meta.NodeID, report ClockReport, now hlc.Instant) {
 	if k.isRunning {
 		k.mergeTimeOfDayFloor(report.TimeOfDayFloor, now)
+		// A former leader can have set a floor without a step. An era that is only saved may rest on one node's clock.
+		if !report.IsWallUnfiltered && report.Era.GetStalenessFloor() != 0 {
+			k.clock.RaiseEra(report.Era)
+		}
 	}
 	received := receivedReport{ClockReport: report, receivedAt: now}
+	if previous, isKnown := k.reports[nodeID]; isKnown && report.WallJump > previous.WallJump {
+		received.jumpTime = report.ClusterTime
+	} else {
+		received.jumpTime = previous.jumpTime
+	}
 	if !k.isRunning && (report.Term != k.term || report.Tenure == 0) {
 		return
 	}
@@ -192,10 +203,12 @@ func (k *Timekeeper) Update(now hlc.Instant, nodeCount int) (step time.Duration)
 	elapsed := min(now.Sub(k.updatedAt), k.ttl)
 	k.updatedAt = now
 	if !k.isRunning {
-		k.tryStart(now, nodeCount, times)
+		if k.tryStart(now, nodeCount, times); k.isRunning {
+			k.updatePause(now, nodeCount)
+		}
 		return 0
 	}
-	k.updatePause(now)
+	k.updatePause(now, nodeCount)
 	present := k.clock.GetReading(now).Time
 	if k.isAheadOfMostWallClocks(nodeCount) {
 		k.clock.SetTimeOfDayFloor(present)

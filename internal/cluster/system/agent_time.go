@@ -50,6 +50,9 @@ func (f *timeFollower) createReport(now hlc.Instant) liveness.ClockReport {
 	if f.term != 0 {
 		report.Term, report.Tenure = f.term, now.Sub(f.leaderSince)
 	}
+	if f.lastReport == (liveness.ClockReport{}) {
+		f.lastReport.WallJump = f.clock.GetSavedWallJump()
+	}
 	report.WallJump = liveness.SumWallJumps(f.lastReport, report)
 	f.lastReport = report
 	return report

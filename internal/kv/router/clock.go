@@ -16,7 +16,7 @@ var (
 	errClockCorrected   = meta.NewError(meta.CodeUnavailable, "the cluster time has stepped during the read")
 	errClockUnconfirmed = meta.NewError(meta.CodeUnavailable, "staleness cannot be measured: no node that answers has had the time from the system group recently")
 	errDowntimeUnknown  = meta.NewError(meta.CodeUnavailable,
-		"staleness cannot be measured: it reaches back to before a restart of all nodes, whose downtime no monotonic clock has measured; use a shorter one, or max_staleness")
+		"staleness cannot be measured: it reaches back to before all nodes were restarted or possibly paused, and no monotonic clock has measured that downtime; use a shorter one, or max_staleness")
 	errPauseSuspected = meta.NewError(meta.CodeUnavailable,
 		"staleness cannot be measured: it reaches back to before a jump of most wall clocks, which may have been a pause of all nodes; use a shorter one, or max_staleness")
 )
@@ -143,13 +143,13 @@ func (m *stalenessMeasurement) checkClock(client *Client) *Error {
 		if m.timestamp < max(reading.Era.GetStalenessFloor(), m.getPauseBound(reading.Pause)) {
 			return errClockCorrected // The next measurement raises the bound.
 		}
-	case m.timestamp < reading.Era.GetExactStalenessFloor():
-		return errDowntimeUnknown
 	case m.timestamp < reading.Pause.Floor:
 		if m.needsSample && m.spansPause(client.getReading(client.time.ReadMonotonic())) {
 			return errPauseSuspected
 		}
 		return errClockCorrected // The next measurement is later, or asks for samples.
+	case m.timestamp < reading.Era.GetExactStalenessFloor():
+		return errDowntimeUnknown
 	}
 	return nil
 }
