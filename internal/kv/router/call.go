@@ -136,6 +136,10 @@ func (c *call) dispatchAttempt(now hlc.Instant) {
 		}
 	}
 	conn := c.chooseConnection()
+	if conn.isEstablished.Load() && c.needsClockSample(now) {
+		c.waitForClockSample(now)
+		return
+	}
 	if c.measurement.needsSample {
 		conn.requestPing()
 	}

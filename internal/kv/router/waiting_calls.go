@@ -45,7 +45,8 @@ func (q *callQueue) takeExpired(expired []*call, now hlc.Instant) []*call {
 // waitingCalls holds the calls that have no attempt in flight. They cost no timer and no goroutine of their own,
 // and the budget bounds how often they run, so an outage makes the client wait rather than work.
 type waitingCalls struct {
-	client *Client
+	client   *Client
+	forClock clockWaiters
 
 	mutex sync.Mutex
 	// paused is a timing wheel with one bucket per minCheckInterval. runWheel runs while a call waits anywhere, and has emptied it up to tick.

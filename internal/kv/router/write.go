@@ -4,16 +4,12 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync/atomic"
-	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 )
-
-// expirationMargin keeps a write valid to its caller's deadline at a leaseholder whose clock leads the client's estimate.
-const expirationMargin = time.Second
 
 // WriteOptions holds a write's conditions.
 type WriteOptions struct {
@@ -200,16 +196,6 @@ func (w *writeCall) appendRequest(buffer []byte, callID dataprotocol.CallID) []b
 		w.request.Expiration = w.chooseExpiration()
 	}
 	return w.request.AppendTo(buffer, callID)
-}
-
-// chooseExpiration translates the caller's deadline to the target's clock.
-func (w *writeCall) chooseExpiration() Timestamp {
-	now := w.startedAt
-	if w.attemptCount > 1 {
-		now = w.client.time.ReadMonotonic()
-	}
-	clock := max(w.target.clock.Load().getClockAt(now), w.request.PreviousCommit)
-	return clock.Add(min(w.deadline.Sub(now), w.request.GetMaxLifetime()) + expirationMargin)
 }
 
 func (w *writeCall) handleSuccess(frame dataprotocol.Frame) error {

@@ -85,6 +85,10 @@ func (wt *writer) proposeWrites(r *localReplica, writes []pendingWrite) []pendin
 		}
 		timestamp, requestErr := wt.stampWrite(r, pending.write)
 		if requestErr != nil {
+			if requestErr.Code == meta.CodeWriteExpired {
+				// The sender derives expirations from this time, and timestamp can be ahead of it.
+				requestErr.Timestamp = hlc.ReadTime(wt.deps.Time)
+			}
 			wt.results.finishWrite(&pending, 0, requestErr)
 			continue
 		}

@@ -88,6 +88,8 @@ var clockMutations = []Mutation{
 		newEdit("cluster/liveness/timekeeper.go", "times.running), false", "times.running), true")),
 	newMutation("Slow clocks measure a downtime against a faster one, without a majority", inPackage("testing/sim", "TestRebootOfAMajorityWithHalfOfTheClocksSlowHidesNoWrite"),
 		newEdit("cluster/liveness/timekeeper.go", "!isDisputed", "!isDisputed || true")),
+	newMutation("An idle client's write expires by an outdated clock", inPackage("kv/router", "TestIdleClientRenewsItsClockBeforeAWrite"),
+		newEdit("kv/router/write_expiration.go", "age = max(now.Sub(sample.takenAt), 0)", "")),
 	newMutation("A slew ends the suspicion of a pause", inPackage("testing/sim", "TestSlewToSlowClocksAfterAPauseHidesNoWrite"),
 		newEdit("base/hlc/cluster_clock.go", "next.era = era\n", "")),
 	newMutation("A crash right after a pause forgets it", inPackage("server", "TestCrashRightAfterAPauseHidesNoWrite"),

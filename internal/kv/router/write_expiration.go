@@ -1,0 +1,93 @@
+package router
+
+import (
+	"sync"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+)
+
+// A write's expiration is the lowest cluster time that its caller's deadline can have, so no leaseholder starts it later.
+// That refuses few timely writes: a write needs time for its reply, and is acknowledged only once the cluster time has reached its timestamp.
+
+// driftDivisor bounds how much the cluster time can lose on a monotonic clock, by a slew and a rate error.
+const driftDivisor = 25
+
+func (w *writeCall) chooseExpiration() Timestamp {
+	lastCommit := w.client.lastCommit.Load()
+	now := w.client.time.ReadMonotonic()
+	clock, _ := w.target.getLowestClock(now)
+	remaining := w.deadline.Sub(now)
+	return max(clock, lastCommit).Add(min(remaining-remaining/driftDivisor, w.request.GetMaxLifetime()))
+}
+
+// getLowestClock returns a time that the node's clock has reached by now, and for how long no node has confirmed it. It needs a sample of the node.
+func (n *node) getLowestClock(now hlc.Instant) (clock Timestamp, age time.Duration) {
+	sample := n.clock.Load()
+	// The whole round trip may have preceded the node's reading.
+	estimate := sample.getClockAt(now).Add(-time.Duration(n.roundTrip.Load()) / 2)
+	age = max(now.Sub(sample.takenAt), 0)
+	clock = estimate.Add(-age / driftDivisor)
+	// Another node may have confirmed the time since. A reading of the past includes all of a backward correction.
+	if reading := n.client.getReading(now.Add(-age)); reading.CanMeasure(0) {
+		estimate, age = min(estimate, reading.Time.Add(age)), max(age-reading.Notice, 0)
+		clock = max(clock, estimate.Add(-age/driftDivisor))
+	}
+	return clock, age
+}
+
+// needsClockSample reports whether the possible drift of an idle client would take much of a write's lifetime.
+// An attempt with an unknown outcome fixes the expiration, which must outlast a failover.
+func (c *call) needsClockSample(now hlc.Instant) bool {
+	maxAge := max(c.deadline.Sub(now), writePingInterval)
+	if !c.isWrite || c.isAmbiguous || now.Sub(c.target.clock.Load().takenAt) <= maxAge {
+		return false
+	}
+	_, age := c.target.getLowestClock(now)
+	return age > maxAge
+}
+
+// waitForClockSample pings the range's voters, and retries the call once one has answered, or after pingInterval.
+func (c *call) waitForClockSample(now hlc.Instant) {
+	c.target.startProbe(now)
+	for _, nodeID := range c.entry.GetVoters() {
+		if voter := c.client.nodes.findNode(nodeID); voter != nil {
+			voter.startProbe(now)
+		}
+	}
+	if c.beginWait() {
+		c.client.waiting.forClock.addCall(waitingCall{c, min(now.Add(pingInterval), c.deadline)})
+	}
+}
+
+// clockWaiters holds the calls of waitForClockSample in their order. They are no retries, so the retry budget does not apply.
+type clockWaiters struct {
+	mutex     sync.Mutex
+	calls     callQueue
+	isRunning bool
+}
+
+func (w *clockWaiters) addCall(waiting waitingCall) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.calls = append(w.calls, waiting); !w.isRunning {
+		w.isRunning = true
+		go w.resumeCalls(waiting.call.client)
+	}
+}
+
+func (w *clockWaiters) resumeCalls(client *Client) {
+	for {
+		w.mutex.Lock()
+		if w.isRunning = len(w.calls) > 0; !w.isRunning {
+			w.mutex.Unlock()
+			return
+		}
+		next := w.calls.takeFirst()
+		w.mutex.Unlock()
+		for now := client.time.ReadMonotonic(); now < next.expiresAt && next.call.needsClockSample(now); now = client.time.ReadMonotonic() {
+			time.Sleep(minCheckInterval)
+		}
+		next.call.resumeAfterWait(nil)
+	}
+}
