@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,12 +11,19 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 	"github.com/tidemark-db/tidemark/internal/tools/localcluster"
 	"github.com/tidemark-db/tidemark/internal/tools/localcluster/clustertest"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
-func TestKnownIssuePauseHidesTheAgeOfAPipelinedWrite(t *testing.T) {
+func TestPauseCountsTowardsTheTimeoutOfAPipelinedHTTPWrite(t *testing.T) {
 	t.Parallel()
 	const timeout = 10 * time.Second
 	node := clustertest.Start(t, localcluster.Config{NodeCount: 1}).FindProcess(1)
@@ -34,9 +42,41 @@ func TestKnownIssuePauseHidesTheAgeOfAPipelinedWrite(t *testing.T) {
 	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
 	testkit.RequireNoError(t, err)
 	defer response.Body.Close()
-	var violation error
-	if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusGatewayTimeout {
-		violation = fmt.Errorf("the put began after its timeout of %s, and ended with status %d", timeout, response.StatusCode)
+	if response.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("the put with a timeout of %s ends with status %d, expected %d", timeout, response.StatusCode, http.StatusServiceUnavailable)
 	}
-	testkit.RequireKnownIssue(t, violation)
+}
+
+// The calls have no deadline, so their timeout is the default of 5 s, and the client cancels none.
+func TestPauseCountsTowardsTheTimeoutOfAGRPCWrite(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Config{NodeCount: 1}).FindProcess(1)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	context.AfterFunc(clustertest.NewContext(t), cancel)
+	conn, err := grpc.NewClient(node.GetNode().Address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	testkit.RequireNoError(t, err)
+	defer conn.Close()
+	kv, put := tidemarkv1.NewKVClient(conn), &tidemarkv1.PutRequest{Key: []byte("a")}
+	stream, err := kv.Pipeline(ctx)
+	testkit.RequireNoError(t, errors.Join(err, node.Pause()))
+	time.Sleep(time.Second) // The signal takes effect asynchronously.
+
+	unary, err := conn.NewStream(ctx, &grpc.StreamDesc{}, tidemarkv1.KV_Put_FullMethodName)
+	testkit.RequireNoError(t, err)
+	testkit.RequireNoError(t, unary.SendMsg(put))
+	// The end of this message arrives after the pause, because it exceeds the stream's window.
+	large := &tidemarkv1.Call_Put{Put: &tidemarkv1.PutRequest{Key: []byte("b"), Value: make([]byte, meta.MaxValueBytes)}}
+	testkit.RequireNoError(t, stream.Send(&tidemarkv1.PipelineRequest{Calls: []*tidemarkv1.Call{{Request: large}}}))
+	time.Sleep(6 * time.Second)
+	testkit.RequireNoError(t, node.Resume())
+
+	if err := unary.RecvMsg(&tidemarkv1.PutResponse{}); status.Code(err) != codes.Unavailable {
+		t.Errorf("the unary put returns %v, expected %v", err, codes.Unavailable)
+	}
+	response, err := stream.Recv()
+	testkit.RequireNoError(t, err)
+	if reply := response.GetReplies()[0]; reply.GetError().GetCode() != string(meta.CodeUnavailable) {
+		t.Errorf("the Pipeline put returns %v, expected %s", reply, meta.CodeUnavailable)
+	}
 }

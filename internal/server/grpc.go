@@ -149,7 +149,7 @@ func (f *frontend) interceptUnary(ctx context.Context, request any, info *grpc.U
 	}
 	if strings.HasPrefix(info.FullMethod, kvService) && !isRead(info.FullMethod) {
 		var requestErr *meta.Error
-		if ctx, requestErr = dataservice.AdmitWrite(ctx, running.gateway, time.Now()); requestErr != nil {
+		if ctx, requestErr = dataservice.AdmitWrite(ctx, running.gateway, inlinegrpc.GetCall(ctx).GetReceiveTime()); requestErr != nil {
 			return nil, apiconvert.ToStatus(requestErr)
 		}
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/net/faults"
 	"github.com/tidemark-db/tidemark/internal/net/security"
+	"github.com/tidemark-db/tidemark/internal/net/socket"
 	"github.com/tidemark-db/tidemark/internal/server/node"
 	"github.com/tidemark-db/tidemark/internal/storage/datadir"
 	"github.com/tidemark-db/tidemark/internal/storage/diskspace"
@@ -67,6 +68,7 @@ func Run(ctx context.Context, config Config) error {
 	defer context.AfterFunc(ctx, p.guardedFS.StopWaiting)()
 	p.limiter = startHeapLimiter(p.memory.goHeapBytes, config.Logger)
 	defer p.limiter.stopAdjusting()
+	socket.StartPauseDetection()
 	for {
 		err := p.runIdentity(ctx)
 		if ctx.Err() != nil && errors.Is(err, ctx.Err()) {

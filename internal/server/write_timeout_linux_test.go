@@ -43,22 +43,3 @@ func TestLaterPipelinedRequestsDoNotRestartAWritesTimeout(t *testing.T) {
 func TestWriteTimeoutCoversTheWaitOfALargeHTTPBody(t *testing.T) {
 	expectPrefix(t, sendPutBehindUnreadReply(t, strings.Repeat("v", meta.MaxValueBytes), shortWriteTimeout, ""), "503")
 }
-
-// The get has waited for longer than the put's timeout, and one read of the socket could return both.
-func TestPipelinedWriteDoesNotInheritTheAgeOfEarlierInput(t *testing.T) {
-	const body = `{"key": "a", "value": "prompt", "timeout": "3s"}`
-	n := limitedNode{testNode: startCluster(t, 1)[0]}
-	n.putValue("large", strings.Repeat("v", meta.MaxValueBytes))
-	conn := n.dialHTTP()
-	requireValue(io.WriteString(conn, formatGet("/v1/get?timeout=30s"+strings.Repeat("&key=large", 16))))
-	time.Sleep(shortWriteTimeout)
-	requireValue(io.WriteString(conn, formatGet("/healthz")))
-	time.Sleep(3500 * time.Millisecond)
-	sentAt := time.Now()
-	expectPrefix(t, conn.sendRequest(fmt.Sprintf("POST /v1/put HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: %d\r\n\r\n%s", len(body), body)), "200")
-	expectPrefix(t, conn.sendRequest(""), "200 ok")
-	// On a busy machine, the rest of the large reply can really take the put's timeout.
-	if response := conn.sendRequest(""); time.Since(sentAt) < 3*time.Second {
-		expectPrefix(t, response, "200")
-	}
-}

@@ -53,6 +53,8 @@ type Call struct {
 
 	// The table's mutex guards these fields.
 	isReceiving, isSending, isEnded bool
+	// arrival is that of a unary call's message.
+	arrival arrival
 }
 
 // callTable holds the forwarded calls of a connection. It is the connection's remote address, which is how
@@ -180,6 +182,9 @@ func (c *Call) endLocked() {
 
 // admitData charges each message whose prefix ends in data, which is the next part of the call's input.
 func (c *Call) admitData(data []byte, check CheckFunc) *meta.Error {
+	if c.stream == nil {
+		c.recordArrival()
+	}
 	wasIncomplete := c.missingBytes > 0
 	for {
 		skippedBytes := min(c.missingBytes, len(data))

@@ -27,8 +27,7 @@ type Stream struct {
 type message struct {
 	memory          budget.Reservation
 	unreservedBytes int
-	// receivedAt is when the latest part of the message arrived.
-	receivedAt time.Time
+	arrival         arrival
 }
 
 // GetStream returns the stream of a handler of Config.StreamMethod, or nil if the call has ended before the handler began.
@@ -79,7 +78,7 @@ func (s *Stream) recordContinuation() {
 	s.call.table.mutex.Lock()
 	defer s.call.table.mutex.Unlock()
 	if len(s.messages) > 0 {
-		s.messages[len(s.messages)-1].receivedAt = time.Now()
+		s.messages[len(s.messages)-1].arrival.recordPart(s.call.table.client)
 	}
 }
 
@@ -90,7 +89,7 @@ func (s *Stream) GetReceiveTime() time.Time {
 	if len(s.messages) == 0 {
 		return time.Time{}
 	}
-	return s.messages[0].receivedAt
+	return s.messages[0].arrival.receivedAt
 }
 
 // reserveMessage falls back to the connection's unreserved buffer, because a refused message ends the stream.
@@ -102,7 +101,8 @@ func (s *Stream) reserveMessage(sizeBytes int) bool {
 	if s.call.isEnded {
 		return false
 	}
-	added := &message{memory: table.share.NewReservation(), receivedAt: time.Now()}
+	added := &message{memory: table.share.NewReservation()}
+	added.arrival.recordPart(table.client)
 	if sizeBytes += messageOverheadBytes; !added.memory.Reserve(sizeBytes) {
 		if table.unreservedBytes+sizeBytes > table.client.GetBufferBytes() {
 			return false

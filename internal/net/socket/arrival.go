@@ -66,7 +66,7 @@ func (c *ArrivalConn) sampleInput() {
 	case len(c.samples) == maxArrivalSamples:
 		c.samples[last].endOffset = endOffset
 	default:
-		c.samples = append(c.samples, arrivalSample{endOffset, time.Now()})
+		c.samples = append(c.samples, arrivalSample{endOffset, c.estimateArrivalTime()})
 	}
 	time.AfterFunc(arrivalSampleInterval, c.sampleInput)
 }
@@ -80,7 +80,7 @@ func (c *ArrivalConn) Read(buffer []byte) (int, error) {
 	c.mutex.Unlock()
 	size, err := c.Conn.Read(buffer)
 	if arrivedAt.IsZero() {
-		arrivedAt = time.Now()
+		arrivedAt = c.estimateArrivalTime()
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -91,7 +91,10 @@ func (c *ArrivalConn) Read(buffer []byte) (int, error) {
 	return size, err
 }
 
-// GetArrivalTime returns a time at which the input of the last Read had arrived.
+// estimateArrivalTime is for input that is seen for the first time.
+func (c *ArrivalConn) estimateArrivalTime() time.Time { return time.Now().Add(-GetPauseDelay(c.Conn)) }
+
+// GetArrivalTime returns a time at which the input of the last Read had arrived. Input from a pause of this process dates from its start.
 func (c *ArrivalConn) GetArrivalTime() time.Time {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -48,6 +48,8 @@ type drainTracker struct {
 	// isEmpty is true if the last read found no input.
 	isEmpty, hasWaiter atomic.Bool
 	backlogCount       atomic.Uint64
+	// emptyCheckCount is the checkCount of processPauses before the last read that found no input.
+	emptyCheckCount atomic.Int64
 	// burstBytes belongs to the reader. It counts from the last empty read or backlog.
 	burstBytes int
 
@@ -58,9 +60,12 @@ type drainTracker struct {
 
 // readTracked is readDescriptor for the socket's reader.
 func (d *drainTracker) readTracked(descriptor uintptr, buffer []byte) (int, error) {
+	checkCount := processPauses.checkCount.Load()
 	size, err := readDescriptor(descriptor, buffer)
 	isEmpty := err == syscall.EAGAIN //nolint:errorlint // A system call's error is never wrapped.
-	d.isEmpty.Store(isEmpty)
+	if d.isEmpty.Store(isEmpty); isEmpty {
+		d.emptyCheckCount.Store(checkCount)
+	}
 	if d.burstBytes += max(size, 0); d.burstBytes >= backlogBytes {
 		d.backlogCount.Add(1)
 	} else if !isEmpty {

@@ -164,6 +164,9 @@ func GetInputAge(conn net.Conn) time.Duration { return getStatistics(conn).input
 type tcpStatistics struct {
 	acknowledgedBytes int64
 	inputAge          time.Duration
+	// age is the time since the handshake. It is known until the connection sends data.
+	age        time.Duration
+	isAgeKnown bool
 }
 
 func getStatistics(conn net.Conn) (statistics tcpStatistics) {

@@ -48,7 +48,10 @@ func readStatistics(descriptor uintptr) tcpStatistics {
 	if err != nil {
 		return tcpStatistics{}
 	}
-	return tcpStatistics{acknowledgedBytes: int64(info.Bytes_acked), inputAge: time.Duration(info.Last_data_recv) * time.Millisecond}
+	return tcpStatistics{
+		acknowledgedBytes: int64(info.Bytes_acked), inputAge: time.Duration(info.Last_data_recv) * time.Millisecond,
+		age: time.Duration(info.Last_data_sent) * time.Millisecond, isAgeKnown: info.Data_segs_out == 0,
+	}
 }
 
 func countUnreadBytes(descriptor uintptr) int64 {

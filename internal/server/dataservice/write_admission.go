@@ -14,7 +14,7 @@ var errWriteCanceled = meta.NewError(meta.CodeUnavailable, "the call was cancele
 // AdmitWrite returns the context for a gRPC write, with the rest of its timeout, unless the write has been canceled or has timed out.
 // The timeout counts from receivedAt, because a client that does not read can delay the start for any time.
 func AdmitWrite(ctx context.Context, gateway *router.Client, receivedAt time.Time) (context.Context, *meta.Error) {
-	deadline := receivedAt.Add(gateway.GetTimeout(ctx, time.Since(receivedAt)))
+	deadline := receivedAt.Add(gateway.GetTimeout(ctx, time.Since(receivedAt)-inlinegrpc.GetCall(ctx).GetPauseDelay()))
 	bounded, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	isCanceled := inlinegrpc.IsCanceled(bounded)

@@ -69,7 +69,7 @@ func hasClientGone(r *http.Request) bool {
 // getRequestAge returns how long the part of a request that was read last has waited since its arrival, as behind an unread response.
 func getRequestAge(r *http.Request) time.Duration {
 	if conn, isAdmitted := r.Context().Value(connKey{}).(*clientConn); isAdmitted {
-		// Only the kernel sees what arrives during a pause of this process.
+		// The kernel's time also covers a late reader, and a pause that is too short to be detected.
 		return max(time.Since(conn.createdAt)-time.Duration(conn.inputOffset.Load()), socket.GetInputAge(conn.client))
 	}
 	return 0

@@ -90,6 +90,8 @@ var clockMutations = []Mutation{
 		newEdit("cluster/liveness/timekeeper.go", "!isDisputed", "!isDisputed || true")),
 	newMutation("An idle client's write expires by an outdated clock", inPackage("kv/router", "TestIdleClientRenewsItsClockBeforeAWrite"),
 		newEdit("kv/router/write_expiration.go", "age = max(now.Sub(sample.takenAt), 0)", "")),
+	newMutation("A pipelined write inherits the age of earlier input", inPackage("server/httpapi", "TestPipelinedWriteDoesNotInheritTheAgeOfEarlierInput"),
+		newEdit("net/socket/arrival.go", "buffer[:min(int64(len(buffer)), c.samples[0].endOffset-c.readOffset)]", "buffer[:]")),
 	newMutation("A slew ends the suspicion of a pause", inPackage("testing/sim", "TestSlewToSlowClocksAfterAPauseHidesNoWrite"),
 		newEdit("base/hlc/cluster_clock.go", "next.era = era\n", "")),
 	newMutation("A crash right after a pause forgets it", inPackage("server", "TestCrashRightAfterAPauseHidesNoWrite"),
