@@ -21,7 +21,7 @@ The leader also names one as soon as its own clock jumps, until later reports ou
 ## The cost
 
 After a forward step of most clocks, `staleness=D` waits or fails on those nodes for D, or until the clocks return or the time steps, about a minute later.
-If only the system leader's clock steps, its own such reads wait for up to one more heartbeat. Reports, answers and pongs have new fields, in version 4 of both protocols.
+If only the system leader's clock steps, its own such reads wait for up to two more heartbeats. Reports, answers and pongs have new fields, in version 4 of both protocols.
 
 ## What remains
 
@@ -33,12 +33,26 @@ If the clocks were behind by less than the pause, the step that followed added o
 A step that is shorter than the suspected pause now begins an era with a floor at the pause, and later steps keep that floor (`TestStepThatAddsOnlyAPartOfAPauseHidesNoWrite`).
 It may be shorter by 500 ms and 4% of the time since the pause: with only the 500 ms, drifting monotonic clocks kept a floor after an ordinary sleep.
 The same rule applies to the anchor, and to a leader that has missed the step (`TestLeaderThatMissedAPartialStepSetsAStalenessFloor`).
-The cost: the floor also stays if the clocks merely stepped by different amounts, a correction of the clocks no longer lifts the floor of a reboot on slow clocks, and the error speaks of a restart.
+The cost: the floor also stays if the clocks merely stepped by different amounts, and a correction of the clocks no longer lifts the floor of a reboot on slow clocks.
 A tester also suspected that a shutdown before the first heartbeat after a pause saved none, which a package test confirmed. The anchor now also holds a jump of the node's own clock that no step would cover (`TestShutdownSavesAPauseThatTheWallClockDoesNotCover`).
 
-Two cases with slow clocks stay open, and I have tried no fix for them. A crash of all nodes before the anchor's next check saves nothing (`TestKnownIssueCrashRightAfterAPauseSavesNoPause`); a start could compare the wall clock's gain on the boot clock.
-And the suspicion ends when the time has slewed to the clocks (`TestKnownIssueSlewEndsTheSuspicionOfAPause`); a fix needs an era that begins without a step.
-By the code, a report that a node sent after the leader's pause began, but before its own, also delays the detection by one heartbeat.
+## A floor as soon as no step can add the pause
+
+The floor began only at a step or a restart. So the suspicion of a pause ended without one when the time slewed to slow clocks, and the tolerance at a step had grown to 3 s.
+A model found these cases by reading, and each test failed before the fix.
+
+The leader now compares the jump of most wall clocks with their lead at every tick. If the lead is shorter by over 500 ms, it begins an era with a floor at once, without a step. A later leader takes that era from any node.
+
+| Case | Further change | Test |
+|---|---|---|
+| The time slews to the clocks | None | `TestSlewToSlowClocksAfterAPauseHidesNoWrite`, with a mutation |
+| The step lacks 2.5 s | None | `TestStepThatLacksLittleOfAPauseSetsAStalenessFloor` |
+| All nodes crash before they have saved the pause | A restarted node reports what its wall clock has gained on the boot clock since the anchor | `TestCrashRightAfterAPauseHidesNoWrite`, with a mutation |
+| A report from between the leader's pause and its sender's outvoted the leader for one heartbeat | Only a node that has had an answer since counts against the pause | `TestReportFromBeforeItsNodesPauseDoesNotOutvoteTheLeader` |
+| The floor was the leader's time, although others wrote until their own pause | It covers each node's jump, up to a TTL after that of a majority | `TestPauseFloorCoversTheNodesThatWerePausedLater` |
+
+The cost: the floor also stays if most clocks are corrected in two steps, or after the time has slewed toward them by over 500 ms. If they step forward one after another, 3 s reads wait for up to 3 s longer.
+One wrong clock sets no floor (`TestPartialCorrectionOfOneClockSetsNoStalenessFloor`).
 
 ## Tests
 

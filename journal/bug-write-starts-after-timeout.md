@@ -18,10 +18,34 @@ then hold input of one known age, and a write's timeout includes the wait of its
 Tests: `TestLaterPipelinedRequestsDoNotRestartAWritesTimeout` and `TestWriteTimeoutCoversTheWaitOfALargeHTTPBody`, which failed before, and `TestPipelinedWriteDoesNotInheritTheAgeOfEarlierInput`.
 
 A node cannot measure a wait outside its socket, as behind another large request in the client's send buffer.
-For a pause of its process it has only the kernel's time of the last input, and only on Linux. An independent tester (a model) showed that later requests then still hide the wait, which is open (`TestKnownIssuePauseHidesTheAgeOfAPipelinedWrite`).
-Dating all input of a pause to its start would also refuse timely writes, and net/http and TLS hide whether further requests follow one. Neither was built.
-The leaseholder's [margin of a second](conflicting-promises.md) is open too. `max_timestamp` bounds a write in every case. The macOS code was compiled, not run.
 
 **Cost.** Two calls of `getsockopt` per HTTP write, one clock reading per read of an HTTP socket, ten timers a second per busy HTTP connection, one timer per gRPC write, and one clock reading per Pipeline frame.
 
 **Tests.** `TestWriteTimeoutCoversTheWaitForThePingAcknowledgement` and `TestWriteTimeoutCoversTheWaitBehindUnreadReplies` in `internal/server`. All four of their writes committed before the fix.
+
+## A pause of the node
+
+**Found by** an independent tester (a model): an HTTP put with a timeout of 1 s started after a pause of 8 s, if further requests followed it. A model then found that every gRPC write did so, unless its client canceled it.
+
+**Cause.** The kernel keeps only the time of the last input, and the gRPC server took the time of its own read.
+
+**Fix.** A ticker notices each gap of 250 ms in the process's execution. For the next five ticks, input counts as having waited through that gap, unless its socket has been found empty since, or the connection is younger.
+It uses no data of the kernel but the connection's age, so macOS has it too. That code was compiled, not run.
+
+**Cost.** A timely write that arrives late in a long pause, or on an idle connection within half a second after it, gets `unavailable`. Ten wake-ups a second, and one or two clock readings per read of an HTTP socket and per gRPC frame that grpc-go handles.
+
+**Tests.** `TestPauseCountsTowardsTheTimeoutOfAPipelinedHTTPWrite` and `TestPauseCountsTowardsTheTimeoutOfAGRPCWrite`, whose three writes committed before. The tester's script found no reverted value in three runs.
+
+## The leaseholder's margin
+
+**Found by** an independent reviewer (a model), in the documents. A write's expiration was its deadline plus a second, so one that was delayed on its way started up to that late.
+
+**Cause.** The margin was meant for a leaseholder that stamps ahead, as after a takeover. It saved no write: one that is stamped above its deadline is also acknowledged only after it.
+
+**Fix.** The expiration is the lowest cluster time that the deadline can have: the leaseholder's last reading without half a round trip, plus 96% of the time from it to the deadline. A refusal carries the cluster time, not the stamp.
+That alone would leave an idle client's write too little time for a failover, because an attempt with an unknown outcome fixes the expiration. So such a client first pings the range's voters, and sends the write once any has answered.
+
+**Cost.** A write that reaches the leaseholder in the last 4% of its timeout, or 8% after a short idle time, is refused. A Go client that was idle for its timeout plus 3 s adds a round trip to the nearest voter to its next write. Each write reads the clock once more.
+The bound is as exact as the nodes' copies of the cluster time.
+
+**Tests.** `TestLeaseholderRefusesAWriteAfterItsTimeout`, which failed before, `TestIdleClientRenewsItsClockBeforeAWrite`, with a mutation, and `TestIdleClientsWriteFailsOverFromAnUnresponsiveLeaseholder`.

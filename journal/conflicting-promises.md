@@ -5,7 +5,7 @@ The stronger form stands if it can hold, even where the system still misses it.
 
 | Stronger form | Decision | Why |
 |---|---|---|
-| No write starts after its timeout | Stands, with `TestKnownIssueLeaseholderAcceptsAWriteAfterItsTimeout` | A write's expiration is its deadline plus a second (`expirationMargin`). The client estimates the leaseholder's clock from an earlier reading, so without the margin it would err on the early side. The cost would be refusals of timely writes while that clock is ahead, as after a takeover. Not tried |
+| No write starts after its timeout | Stands | The leaseholder's margin of a second [is removed](bug-write-starts-after-timeout.md#the-leaseholders-margin) |
 | Writes resume 3 s after a leaseholder dies | 3.5 s, with `TestKnownIssueFailoverIsLateIfAllRegionsAreDistant` | The holder's epoch lasts 3 s from its last heartbeat, and a successor that wrote sooner could write below a closed timestamp. Ending the epoch and settling the lease take further round trips. A shorter epoch [was tried](bug-late-failover.md), and broke other promises |
 | In a cut-off region, 3 s reads fail after 3 s | 3 to 5 s | This bounds nothing that a caller needs. A leaseholder in the region closes timestamps until it notices the cut, and reads at those are right. Failing at exactly 3 s needs the time of the cut, which no node knows |
 | A leaseholder without a majority refuses requests at once | Writes and strong reads, once it notices | Only a timeout tells a lost follower from a slow one. No write is acknowledged and no strong read confirmed meanwhile. For 3 s reads, the stronger promise is that they continue, and that stands |
