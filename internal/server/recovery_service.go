@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/recovery"
+	"github.com/tidemark-db/tidemark/internal/net/transport"
 	"github.com/tidemark-db/tidemark/internal/storage/datadir"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -79,7 +80,10 @@ func sendSignal(signals chan<- struct{}) {
 }
 
 // Inspect implements tidemarkv1.RecoveryServer.
-func (s *recoveryService) Inspect(ctx context.Context, _ *tidemarkv1.InspectRequest) (*tidemarkv1.InspectResponse, error) {
+func (s *recoveryService) Inspect(ctx context.Context, request *tidemarkv1.InspectRequest) (*tidemarkv1.InspectResponse, error) {
+	if err := recovery.CheckProtocolVersions(request.GetProtocolVersion(), transport.ProtocolVersion); err != nil {
+		return nil, err
+	}
 	var report *recovery.Report
 	err := s.callSuspended(func(suspended *recovery.SuspendedNode) error {
 		report = suspended.GetReport()
@@ -99,11 +103,14 @@ func (s *recoveryService) Inspect(ctx context.Context, _ *tidemarkv1.InspectRequ
 		return nil, err
 	}
 	encoded, err := recovery.Encode(report)
-	return &tidemarkv1.InspectResponse{Report: encoded}, err
+	return &tidemarkv1.InspectResponse{Report: encoded, ProtocolVersion: transport.ProtocolVersion}, err
 }
 
 // Suspend implements tidemarkv1.RecoveryServer.
 func (s *recoveryService) Suspend(_ context.Context, request *tidemarkv1.SuspendRequest) (*tidemarkv1.SuspendResponse, error) {
+	if err := recovery.CheckProtocolVersions(request.GetProtocolVersion(), transport.ProtocolVersion); err != nil {
+		return nil, err
+	}
 	attempt, generation := recovery.AttemptID(request.GetAttemptId()), meta.ClusterGeneration(request.GetGeneration())
 	if attempt == 0 {
 		return nil, meta.NewError(meta.CodeInvalidArgument, "attempt_id is zero")
@@ -121,7 +128,7 @@ func (s *recoveryService) Suspend(_ context.Context, request *tidemarkv1.Suspend
 		}
 		sendSignal(s.suspensionRequests)
 	}
-	response := &tidemarkv1.SuspendResponse{}
+	response := &tidemarkv1.SuspendResponse{ProtocolVersion: transport.ProtocolVersion}
 	return response, s.callSuspended(func(suspended *recovery.SuspendedNode) error {
 		report, err := suspended.Suspend(attempt, generation)
 		if err == nil {

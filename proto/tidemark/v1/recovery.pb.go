@@ -22,9 +22,10 @@ const (
 )
 
 type InspectRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	ProtocolVersion uint32                 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *InspectRequest) Reset() {
@@ -57,11 +58,19 @@ func (*InspectRequest) Descriptor() ([]byte, []int) {
 	return file_tidemark_v1_recovery_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *InspectRequest) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
+}
+
 type InspectResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Report        []byte                 `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Report          []byte                 `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
+	ProtocolVersion uint32                 `protobuf:"varint,2,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *InspectResponse) Reset() {
@@ -101,14 +110,22 @@ func (x *InspectResponse) GetReport() []byte {
 	return nil
 }
 
+func (x *InspectResponse) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
+}
+
 type SuspendRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random and nonzero. It is the same in all calls of one command.
 	AttemptId uint64 `protobuf:"varint,1,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
 	// The cluster generation in which the node must be.
-	Generation    uint32 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Generation      uint32 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	ProtocolVersion uint32 `protobuf:"varint,3,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SuspendRequest) Reset() {
@@ -155,11 +172,19 @@ func (x *SuspendRequest) GetGeneration() uint32 {
 	return 0
 }
 
+func (x *SuspendRequest) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
+}
+
 type SuspendResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Report        []byte                 `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Report          []byte                 `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
+	ProtocolVersion uint32                 `protobuf:"varint,2,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SuspendResponse) Reset() {
@@ -197,6 +222,13 @@ func (x *SuspendResponse) GetReport() []byte {
 		return x.Report
 	}
 	return nil
+}
+
+func (x *SuspendResponse) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
 }
 
 type StageRequest struct {
@@ -478,18 +510,22 @@ var File_tidemark_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_tidemark_v1_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x1atidemark/v1/recovery.proto\x12\vtidemark.v1\"\x10\n" +
-	"\x0eInspectRequest\")\n" +
+	"\x1atidemark/v1/recovery.proto\x12\vtidemark.v1\";\n" +
+	"\x0eInspectRequest\x12)\n" +
+	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\"T\n" +
 	"\x0fInspectResponse\x12\x16\n" +
-	"\x06report\x18\x01 \x01(\fR\x06report\"O\n" +
+	"\x06report\x18\x01 \x01(\fR\x06report\x12)\n" +
+	"\x10protocol_version\x18\x02 \x01(\rR\x0fprotocolVersion\"z\n" +
 	"\x0eSuspendRequest\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x01 \x01(\x04R\tattemptId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\rR\n" +
-	"generation\")\n" +
+	"generation\x12)\n" +
+	"\x10protocol_version\x18\x03 \x01(\rR\x0fprotocolVersion\"T\n" +
 	"\x0fSuspendResponse\x12\x16\n" +
-	"\x06report\x18\x01 \x01(\fR\x06report\"t\n" +
+	"\x06report\x18\x01 \x01(\fR\x06report\x12)\n" +
+	"\x10protocol_version\x18\x02 \x01(\rR\x0fprotocolVersion\"t\n" +
 	"\fStageRequest\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x01 \x01(\x04R\tattemptId\x12\x16\n" +
