@@ -45,7 +45,8 @@ func (l *leader) assessHealth(unreachableNodes []meta.NodeID) (health Health) {
 			nodeCount++
 		}
 		hints := &l.getSession(node.id).hints
-		isLive := node.liveness.IsLive && !node.isReplaced()
+		// A leader that commits nothing ends no epoch.
+		isLive := node.liveness.IsLive && !node.isReplaced() && now.Sub(l.getSession(node.id).renewedAt) <= l.config.LivenessTTL
 		isConfirmed := isLive && hints.isReceived && !slices.Contains(unreachableNodes, node.id)
 		if isLive {
 			liveNodes[node.id] = directory.NodeHealth{HealthReport: hints.health, IsUnconfirmed: !isConfirmed, IsDiskLow: node.report.load.IsDiskLow}
