@@ -2,18 +2,7 @@
 
 The fault suite, the benchmarks and the audit found several cases. These have their own files: [floods](bug-flood-refuses-other-clients.md), [bulk writers](bug-bulk-writers-refused.md),
 [refused reads](bug-overloaded-reads-time-out.md), [very slow nodes](bug-slow-node-queues-until-timeout.md), [lagging followers](bug-lagging-follower-sustains-overload.md),
-[the longest failover](bug-cut-off-seed-delays-join.md) and [stalled clients](bug-stalled-clients-refuse-others.md).
-
-## Recovery from stalled disks (open)
-
-It [had taken over 30 s](memory-under-faults.md#what-remains), and is now reproduced: three nodes with one thread each on a busy machine, 40,000 ranges, 6,000 writes a second, and all disks stalled for 15 s.
-The last write failed about 30 s after the stall. With 20,000 ranges and two threads, it was within 15 s.
-
-**Cause.** A heartbeat needs a sync, so the system leader ends every epoch, although no node could take over. Each range then needs a new lease. A CPU profile showed mostly Raft's work and its garbage, and no dominant function.
-
-**Not tried.** The leader could end no epoch while no node at all sends heartbeats. Restarts and witness waits also have such periods, and there was no time to show that none of them needs an epoch to end.
-
-**Test.** `TestKnownIssueStallOfAllDisksEndsEveryLease`. It shows the cause, since the simulation does not model CPU time.
+[the longest failover](bug-cut-off-seed-delays-join.md), [stalled disks](bug-stall-of-all-disks.md) and [stalled clients](bug-stalled-clients-refuse-others.md).
 
 ## Not reproduced
 

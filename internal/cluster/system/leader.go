@@ -20,6 +20,8 @@ type leader struct {
 	nextExpiry    hlc.Instant
 	holdRenewedAt map[HoldID]hlc.Instant
 	lowestHold    holdPublication
+	// commitStalledAt is the last instant at which isCommitStalled held, or zero.
+	commitStalledAt hlc.Instant
 	// contiguousAt is the last tick at which the directory had no gap, or startedAt.
 	contiguousAt hlc.Instant
 
@@ -102,6 +104,7 @@ func (l *leader) handleTick(now hlc.Instant) {
 	for _, session := range l.sessions {
 		l.enqueueHeartbeats(session)
 	}
+	l.probeCommits(now)
 	l.proposals.proposeQueued(&l.group)
 	l.repairMembership(now)
 	l.updateRedundancy(now)

@@ -120,8 +120,11 @@ func (l *leader) handleEpochEndRequests(requests []epochEndRequest) {
 
 // checkNodes ends epochs, marks nodes as dead and removes nodes, each when it is due.
 func (l *leader) checkNodes(now hlc.Instant) {
-	// After a pause of the leader, heartbeats are still queued or on their way.
-	earliestExpiry := l.election.unpausedSince.Add(l.config.HeartbeatInterval + l.config.RequestTimeout)
+	if l.isCommitStalled(now) {
+		l.commitStalledAt = now
+	}
+	// After a pause of the leader or of its commits, heartbeats are still queued or on their way.
+	earliestExpiry := max(l.election.unpausedSince, l.commitStalledAt).Add(l.config.HeartbeatInterval + l.config.RequestTimeout)
 	l.nextExpiry = now.Add(l.config.LivenessTTL)
 	for _, node := range l.state.nodes {
 		session := l.getSession(node.id)

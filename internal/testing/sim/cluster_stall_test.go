@@ -1,29 +1,54 @@
 package sim
 
 import (
-	"errors"
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 )
 
-// No node could take over during the stall. Every range then needs a new lease, which takes long on a node that is short of CPU time.
-func TestKnownIssueStallOfAllDisksEndsEveryLease(t *testing.T) {
+const clusterStallDuration = 10 * time.Second
+
+func (s *scenario) stallAllDisks() {
+	for _, p := range s.listProcesses() {
+		injectDiskStall(s.simulation, p, clusterStallDuration+s.random.drawDuration(0, 100*time.Millisecond))
+	}
+}
+
+func TestStallOfAllDisksEndsNoEpoch(t *testing.T) {
 	t.Parallel()
-	const stallDuration = 10 * time.Second
-	var violation error
-	runScenario(t, newParameters(3), func(s *scenario) {
-		epoch := s.holder.getEpoch()
-		for _, m := range s.machines {
-			injectDiskStall(s.simulation, m.process, stallDuration)
-		}
-		s.runFor(stallDuration)
-		s.requireProgress()
-		if s.holder.getEpoch() != epoch {
-			violation = errors.Join(violation, fmt.Errorf("the epoch of %v has ended", s.holder))
-		}
+	for _, machineCount := range []int{3, 6} {
+		runScenario(t, newManyRangeParameters(machineCount), func(s *scenario) {
+			s.runFor(s.random.drawDuration(0, s.parameters.node.System.HeartbeatInterval))
+			epochs := map[*machine]meta.Epoch{}
+			for _, m := range s.machines {
+				epochs[m] = m.getEpoch()
+			}
+			s.stallAllDisks()
+			s.runWithWrites(clusterStallDuration+5*time.Second, nil)
+			s.requireProgress()
+			for _, m := range s.machines {
+				oracle.Require(m.getEpoch() == epochs[m], "the epoch of %v has ended", m)
+			}
+		})
+	}
+}
+
+func TestEpochOfANodeThatDiesDuringAStallOfAllDisksEnds(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newManyRangeParameters(3), func(s *scenario) {
+		victim := s.findSystemFollower()
+		s.stallAllDisks()
+		s.runFor(clusterStallDuration / 2)
+		victim.restartAfter(lastingFaultDuration)
+		s.runFor(clusterStallDuration / 2)
+		s.requireEvent(nodeFailoverDuration, "writable leases on the other nodes", func() bool {
+			leaseCount := 0
+			for _, p := range s.listProcesses() {
+				leaseCount += p.machine.getStoreStatus().WritableLeaseCount
+			}
+			return leaseCount == degradedRangeCount
+		})
 	})
-	testkit.RequireKnownIssue(t, violation)
 }

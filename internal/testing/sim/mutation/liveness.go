@@ -10,4 +10,6 @@ var livenessMutations = []Mutation{
 		newEdit("cluster/system/election.go", "since := now.Add(-r.config.ElectionTimeout)", "since := now.Add(-2*r.config.ElectionTimeout)")),
 	newMutation("A recovery ignores the expirations that survivors have only logged", inPackage("cluster/system", "TestSurvivingMajorityKnowsEveryExpiration"),
 		newEdit("cluster/system/rebuild.go", "range logged {", "range logged[:0] {")),
+	newMutation("Epochs end while the system group commits nothing", inPackage("testing/sim", "TestStallOfAllDisksEndsNoEpoch"),
+		newEdit("cluster/system/leader_liveness.go", "if l.isCommitStalled(now) {", "if false {")),
 }
