@@ -70,6 +70,8 @@ type keyRead struct {
 	// result.Items is indexed like the request until the absent keys are removed.
 	result        ReadResult
 	responseBytes int
+	// maxPartCount bounds the ranges that are read at once. It falls whenever a replica has no memory for a part.
+	maxPartCount int
 }
 
 // keyGroup is the interval [start, end) of sortedKeys.
@@ -90,7 +92,7 @@ func (c *Client) readKeys(ctx context.Context, keys [][]byte, options *ReadOptio
 	if err != nil {
 		return ReadResult{}, err
 	}
-	read := &keyRead{multiRead: multi, result: ReadResult{Items: make([]Item, len(keys))}}
+	read := &keyRead{multiRead: multi, result: ReadResult{Items: make([]Item, len(keys))}, maxPartCount: len(keys)}
 	defer func() { read.memory.Release(read.heldBytes) }()
 	read.sortKeys(keys)
 	for groups := []keyGroup{{end: len(keys)}}; len(groups) > 0; read.isRetried = true {
@@ -120,7 +122,7 @@ func (r *keyRead) sortKeys(keys [][]byte) {
 	}
 }
 
-// readGroups reads the keys of groups, and returns the groups that a split has made it miss.
+// readGroups reads the keys of groups, and returns the groups that remain after a split or a refusal.
 func (r *keyRead) readGroups(groups []keyGroup) ([]keyGroup, *Error) {
 	groups, err := r.splitGroups(groups)
 	if err != nil {
@@ -140,16 +142,21 @@ func (r *keyRead) readGroups(groups []keyGroup) ([]keyGroup, *Error) {
 	if groups = r.readLocalGroups(groups); len(groups) == 0 {
 		return nil, nil
 	}
-	parts := make([]readPart, len(groups))
+	r.memory.Charge(r.responseBytes - r.heldBytes)
+	r.heldBytes = r.responseBytes
+	parts := make([]readPart, min(len(groups), r.maxPartCount))
+	groups, missed := groups[:len(parts)], groups[len(parts):]
 	for i, group := range groups {
-		parts[i].request.Keys = r.sortedKeys[group.start:group.end]
+		parts[i].request.Keys, parts[i].isOptional = r.sortedKeys[group.start:group.end], len(parts) > 1
 	}
 	if err := r.runParts(parts); err != nil {
 		return nil, err
 	}
-	var missed []keyGroup
 	for i, group := range groups {
-		if parts[i].isSplit {
+		if parts[i].isRefused {
+			r.maxPartCount = max(len(parts)/4, 1)
+		}
+		if parts[i].isSplit || parts[i].isRefused {
 			missed = append(missed, group)
 		} else if err := r.collectItems(&parts[i], group); err != nil {
 			return nil, err

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/rangecache"
@@ -109,7 +110,7 @@ func (m *multiRead) runParts(parts []readPart) *Error {
 		part := &parts[index]
 		part.batch, part.receiver, part.callerMemory = batch, part, callerMemory
 		part.initializeCall(m.client, &m.plan, batch.startedAt, batch.finished)
-		part.isSpeculative = part.isOptional && index > 0 && part.request.ByteLimit < meta.MaxValueBytes/2
+		part.isSpeculative = part.request.IsScan && part.isOptional && index > 0 && part.request.ByteLimit < meta.MaxValueBytes/2
 		part.dispatchAttempt(batch.startedAt)
 	})
 }
@@ -246,12 +247,22 @@ func startsWithin(part, buffer []byte) bool {
 }
 
 func (p *readPart) receiveError(cause *Error) {
-	p.isSplit, p.isRefused = cause == errRangeSplit, p.isOptional && cause.Code == meta.CodeOverloaded
+	p.isSplit, p.isRefused = cause == errRangeSplit, p.isOptional && p.mayFitSmallerBatch(cause)
 	if p.isSplit || p.isRefused {
 		p.batch.finishPart()
 	} else {
 		p.batch.finishBatch(cause)
 	}
+}
+
+// mayFitSmallerBatch reports whether the batch's other parts can explain cause. A get keeps all its rows, so only a replica's memory becomes free.
+func (p *readPart) mayFitSmallerBatch(cause *Error) bool {
+	if cause == errReplicasOverloaded && p.lastError != nil {
+		cause = p.lastError
+	}
+	isCallerExhausted := cause == budget.ErrExhausted || p.isChargedToCaller && p.target != nil && p.target.isInProcess
+	isReplicaExhausted := cause.Message == budget.ErrExhausted.Message && !isCallerExhausted
+	return cause.Code == meta.CodeOverloaded && (p.request.IsScan || isReplicaExhausted)
 }
 
 // takeItem consumes the first of the part's rows.

@@ -42,7 +42,8 @@ type Node struct {
 	interceptor  atomic.Pointer[WriteInterceptor]
 	process      atomic.Pointer[process]
 
-	frozenTopology atomic.Pointer[tidemarkv1.GetTopologyResponse]
+	readInterceptor atomic.Pointer[func() *meta.Error]
+	frozenTopology  atomic.Pointer[tidemarkv1.GetTopologyResponse]
 	// uploadTimePerByte and uploadGap are in nanoseconds.
 	uploadTimePerByte        atomic.Int64
 	uploadGap                atomic.Int64
@@ -208,6 +209,9 @@ func (n *Node) CountReceivedBytes() int { return int(n.receivedBytes.Load()) }
 
 // CountSentBytes returns what the node has written to its connections.
 func (n *Node) CountSentBytes() int { return int(n.sentBytes.Load()) }
+
+// InterceptReads makes the node answer each read with the error of intercept, unless that is nil.
+func (n *Node) InterceptReads(intercept func() *meta.Error) { n.readInterceptor.Store(&intercept) }
 
 // InterceptWrites passes the node's writes to intercept, or to none if that is nil.
 func (n *Node) InterceptWrites(intercept WriteInterceptor) { n.interceptor.Store(&intercept) }

@@ -99,6 +99,11 @@ func (s store) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult, *met
 		return meta.ReadResult{}, meta.ErrNotCached
 	}
 	time.Sleep(time.Duration(s.readDelay.Load()))
+	if intercept := s.readInterceptor.Load(); intercept != nil {
+		if requestErr := (*intercept)(); requestErr != nil {
+			return meta.ReadResult{}, requestErr
+		}
+	}
 	c := s.cluster
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
