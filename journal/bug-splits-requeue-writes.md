@@ -12,3 +12,9 @@ The range splits about once a second, so the ID was often outdated again when it
 **Cost.** A binary search and a lookup in the range cache for each queued write. Other writes are unaffected.
 
 **Test.** `TestThrottledAppendsSurviveSuccessiveSplits`, in virtual time. Without the fix, 2,010 of its 20,000 writes failed.
+
+**Result.** Old and new ran the scenario side by side, each on two cores with 3, 9, 12 and 12 busy loops. One of four old runs had refusals, and no new one.
+The oldest answered write of a run was 3.5 to 4.4 s old before, and 3.2 to 4.0 s after.
+
+**What remains.** That is still close to the [3.75 s at which a queued write is refused](bug-lone-batch-refused.md#batches-that-need-nearly-their-whole-timeout-open), so the scenario can still fail on such a machine.
+In the trace of the 4.0 s, the only loaded node counted as degraded. Its refusals are retried with a backoff instead of queued, in no order, because the lease is expected to leave.

@@ -63,7 +63,7 @@ type Client struct {
 	congestion routepolicy.Congestion
 	budget     routepolicy.Budget
 	gatherer   gatherer
-	scans      scanLimiter
+	scans      scanLimiters
 	memory     *budget.Budget
 	// isHedgingForced is false except in tests.
 	isHedgingForced atomic.Bool

@@ -154,10 +154,14 @@ func (c *Client) beginPage(ctx context.Context, request *ScanRequest, options *R
 
 func (p *pageRead) readWithinLimit() *Error {
 	c, rowCount := p.client, min(p.limit, DefaultScanLimit)
-	err := c.scans.beginScan(c.time.ReadMonotonic(), rowCount)
+	group := scanGroup{needsLeaseholder: p.plan.needsLeaseholder()}
+	if reservation := c.findReservation(p.ctx); reservation != nil {
+		group.caller = reservation.GetShare()
+	}
+	err := c.scans.beginScan(group, c.time.ReadMonotonic(), rowCount)
 	if err == nil {
 		err = p.readRanges()
-		c.scans.endScan(c.time.ReadMonotonic(), rowCount, err)
+		c.scans.endScan(group, c.time.ReadMonotonic(), rowCount, err)
 	}
 	return err
 }

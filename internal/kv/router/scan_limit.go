@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
@@ -20,11 +21,10 @@ const (
 
 var errTooManyScans = meta.NewError(meta.CodeOverloaded, "this client has too many scans in progress")
 
-// scanLimiter bounds a client's concurrent scans, and lowers the bound while the cluster refuses some. A scan fails if
+// scanLimiter bounds the concurrent scans of one scanGroup, and lowers the bound while the cluster refuses some. A scan fails if
 // any of its ranges does, so without a limit nearly all would fail late, after their other ranges had been read in vain.
-// The zero value is ready for use. It is safe for concurrent use.
+// The zero value is ready for use.
 type scanLimiter struct {
-	mutex      sync.Mutex
 	activeRows int
 	// limitRows applies until limitedUntil.
 	limitRows    int
@@ -32,8 +32,6 @@ type scanLimiter struct {
 }
 
 func (l *scanLimiter) beginScan(now hlc.Instant, rowCount int) *Error {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	if l.activeRows >= maxActiveRows || now < l.limitedUntil && l.activeRows >= l.limitRows {
 		return errTooManyScans
 	}
@@ -43,12 +41,46 @@ func (l *scanLimiter) beginScan(now hlc.Instant, rowCount int) *Error {
 
 // endScan follows each successful beginScan. An overloaded scan is not replaced by another.
 func (l *scanLimiter) endScan(now hlc.Instant, rowCount int, result *Error) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	l.activeRows -= rowCount
 	if result == nil {
 		l.limitRows += rowCount / scanLimitDivisor
 	} else if result.Code == meta.CodeOverloaded {
 		l.limitRows, l.limitedUntil = max(l.activeRows, minActiveRows), now.Add(scanLimitDuration)
+	}
+}
+
+// scanGroup identifies the scans that have one limit. They are divided as a node's memory is.
+type scanGroup struct {
+	// caller is the connection to a gateway, or nil.
+	caller           *budget.Share
+	needsLeaseholder bool
+}
+
+// scanLimiters has a scanLimiter for each group with a scan in progress. The zero value is ready for use. It is safe for concurrent use.
+type scanLimiters struct {
+	mutex    sync.Mutex
+	limiters map[scanGroup]scanLimiter
+}
+
+func (s *scanLimiters) beginScan(group scanGroup, now hlc.Instant, rowCount int) *Error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.limiters == nil {
+		s.limiters = map[scanGroup]scanLimiter{}
+	}
+	limiter := s.limiters[group]
+	err := limiter.beginScan(now, rowCount)
+	s.limiters[group] = limiter
+	return err
+}
+
+func (s *scanLimiters) endScan(group scanGroup, now hlc.Instant, rowCount int, result *Error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	limiter := s.limiters[group]
+	if limiter.endScan(now, rowCount, result); limiter.activeRows == 0 {
+		delete(s.limiters, group)
+	} else {
+		s.limiters[group] = limiter
 	}
 }

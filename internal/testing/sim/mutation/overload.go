@@ -37,4 +37,8 @@ var overloadMutations = []Mutation{
 	newMutation("Overload: a split sends a write to the end of the queue", inPackage("kv/router", "TestThrottledAppendsSurviveSuccessiveSplits"),
 		newEdit("kv/router/write_throttle.go", "slices.Insert(t.queue, index,", "slices.Insert(t.queue, max(index, len(t.queue)),"),
 		newEdit("kv/router/write_throttle.go", "request.getWrite().updateRangeID()", "")),
+	newMutation("Overload: a gateway's callers share one limit on scans", inPackage("kv/router", "TestRefusedScanLimitsOnlyItsOwnCaller"),
+		newEdit("kv/router/scan.go", "group.caller = reservation.GetShare()", "")),
+	newMutation("Overload: the parts of one get displace each other", inPackage("kv/router", "TestGetRepeatsOnlyThePartsThatLackedMemory"),
+		newEdit("kv/router/get_many.go", "len(parts) > 1", "false")),
 }
