@@ -13,7 +13,7 @@
 
 With only the first row's fix, 54 puts still failed in the tester's four link failures, against 148 before. With the fourth row's, none did.
 
-**Still open.** The handshakes through a relay run in sequence. With TLS and round trips of 220 and 170 ms to the relay, the first put took 3.3 s (`TestKnownIssueFirstWriteThroughADistantRelayIsLate`).
+**Still open.** The handshakes through a relay [run in sequence](bug-distant-relay.md).
 A client that loses all of its connections takes the silence for its own congestion, and replaces them only after 3 s.
 
 **Cost.** One dial for each connection of a Go client that falls silent, and up to 500 ms more until a client that reaches no node fails its calls. One relayed dial per second for each relayed connection, and one per region and second for each stopped node that a gateway needs.

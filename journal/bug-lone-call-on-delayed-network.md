@@ -11,3 +11,7 @@
 **Tests:** `TestLoneWriteSucceedsThroughADelayedGateway`, `TestOnlyARecentRepeatedPingDelayIsSustained`.
 
 **Still open.** Such calls stay slow after the node's leases have left, because the request and the reply cross its network (`TestKnownIssueWriteThroughADelayedGatewayIsLate`).
+No change of the node can meet the promise that writes are slow only "until its leases have left": with 1 s of delay, the forwarded request and the reply take 2 s. The caller must use another gateway.
+
+The first put of an idle gateway also fails, which is no necessity. In a trace, it was abandoned after 520 ms, and waited 2.2 s for a new connection to another replica.
+Less than twice the delay then remained, so it asked only for a successor. That rule saves the writes of a delayed leaseholder, and was left unchanged.

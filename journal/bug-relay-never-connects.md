@@ -12,6 +12,6 @@ With round trips of 64, 220 and 170 ms, of 20, 160 and 160 ms, and with the fire
 **Cost.** For each closed port that it needs, a node makes up to one relayed dial per region and second.
 
 **What remains.** The relayed dial itself must fit in 1.5 s plus two direct round trips. By calculation, with TLS that excludes relays more than about 210 ms from both ends.
-Without TLS, puts through both ends succeeded with a delay of 350 ms on the only relay, and failed with 500 ms (`TestKnownIssueWritesFailThroughAVeryDistantRelay`). That failure was not traced.
+Without TLS, puts through both ends succeeded with a delay of 350 ms on the only relay, and failed with 500 ms, which had [further causes](bug-distant-relay.md).
 
 **Tests:** `TestSlowDialOfAGatewayLeavesTimeForTheHello`, `TestDialAfterATimeoutStartsItsRelaysAtOnce`, `TestTunnelGoesAroundALinkThatRejectsConnections`.

@@ -15,3 +15,17 @@ The fault now follows the leadership from node to node. In the worst case, the v
 
 **Still open.** The request waits in the same queue. At 5 KB/s, the other nodes lack their liveness for about a second, and at 2.5 KB/s for 2.5 to 5 s (`TestKnownIssueSaturatedSystemLeaderDelaysWrites`).
 The simulation has one queue for all of a node's connections, which is worse than TCP's sharing.
+
+## Where the time goes
+
+This concerns the promise that writes "continue" beside a slow node. At 5 KB/s the verdict comes after 1.7 s and the handover starts at 2 s. By then the queue holds 2 s, so the successor leads at 4.2 s.
+A leaseholder at 3.3 KB/s has its verdict as early, and its transfers arrive after 5.1 to 6.5 s. The other nodes cannot act without it: they need its floor, which is in the same queue, or a TTL without its heartbeats.
+
+Three changes were simulated, and none was kept. The figures are the seeds of five with late writes.
+
+| Change | System leader | Leaseholder | [Packet loss](bug-packet-loss-keeps-leases.md) | Why not |
+|---|---|---|---|---|
+| None | 5 | 5 | 3 | |
+| A heartbeat and the request to campaign follow the verdict at once | 2 | 5 | 3 | It gains under half a second, and `TestLeasesLeaveANodeThatLosesPackets` failed |
+| That, and a verdict after three intervals instead of seven | 0 | 0 | 2 | 14 leases moved between equally slow nodes. And for its first 600 ms, a lasting saturation looks like a healthy node's burst |
+| A suspect peer that lags by a second counts as failed | 5 | 5 | 3 | More writes were late beside the saturated leaseholder |

@@ -18,7 +18,8 @@ import (
 
 const (
 	// transferTimeoutTicks is how long a leadership transfer may block proposals. Only leaders tick.
-	transferTimeoutTicks = 6
+	// It covers ElectionTimeout from the tick of expediteTransfer. An entry after that would cost the successor this replica's vote.
+	transferTimeoutTicks = 7
 	// maxInflightAppends and maxInflightChunks bound, in messages and in ChunkBytes, what a follower has not acknowledged.
 	maxInflightAppends = 64
 	maxInflightChunks  = 4

@@ -14,6 +14,8 @@ import (
 const (
 	// dialTimeout bounds connecting, the TLS handshake and the hello together. A gateway's hello gets as long again.
 	dialTimeout = 1500 * time.Millisecond
+	// relayDialTimeout is added for a gateway's dial of a node that is down. No call waits for that, and a distant relay may be the only route.
+	relayDialTimeout = 3500 * time.Millisecond
 	// maxRetainedQueueBytes is the largest write buffer that is kept for reuse.
 	maxRetainedQueueBytes = 1 << 20
 	// Writes to a distant node are spaced by its round trip divided by writesPerRoundTrip, up to maxDistantWriteInterval.
@@ -40,6 +42,9 @@ func (c *connection) runConnection() {
 
 func (c *connection) serveStream() error {
 	timeout := dialTimeout + 2*c.node.getRoundTrip() + c.node.client.congestion.GetTimeoutExtension()
+	if down := c.node.outage.Load(); c.node.client.gateway != nil && (c.predecessor != nil || down != nil && !down.isUnconfirmed) {
+		timeout += relayDialTimeout
+	}
 	dialTimer := time.AfterFunc(timeout, func() {
 		cause := meta.NewError(meta.CodeUnavailable, "node %d did not accept a connection within %s", c.node.id, timeout)
 		c.mutex.Lock()
@@ -96,6 +101,11 @@ func (c *connection) exchangeHello(stream net.Conn, reader *dataprotocol.FrameRe
 			return err
 		}
 		return requestErr
+	}
+	if client.gateway != nil {
+		c.mutex.Lock()
+		c.health.tunnelRoundTrip = min(client.time.ReadMonotonic().Sub(sentAt), dialTimeout)
+		c.mutex.Unlock()
 	}
 	pong, err := dataprotocol.DecodePong(frame.Body)
 	if err == nil {

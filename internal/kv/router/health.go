@@ -36,6 +36,8 @@ type health struct {
 	// idleDuration is the time since the last receipt. It adds up the monitor's intervals, so that a pause of this process does not count.
 	idleDuration time.Duration
 	isMarkedDown bool
+	// tunnelRoundTrip is the shortest of a gateway's connection, up to dialTimeout. Through a relay, it exceeds that of the node.
+	tunnelRoundTrip time.Duration
 	// isPingQueued is true for the first part of isPingInFlight, until the writer takes the ping and times it anew.
 	isPingInFlight, isPingQueued bool
 	ping                         routepolicy.Attempt
@@ -140,6 +142,7 @@ func (c *connection) handlePongLocked(frame dataprotocol.Frame, now hlc.Instant)
 	state := &c.health
 	state.isPingInFlight, state.isOverloaded = false, false
 	state.meter.RecordReply(state.ping, now)
+	state.tunnelRoundTrip = min(state.tunnelRoundTrip, now.Sub(state.ping.SentAt))
 	c.node.recordPong(pong, state.ping.SentAt, now)
 	c.node.policy.RecordPingDelay(now.Sub(state.ping.SentAt)-c.node.getRoundTrip(), state.isPingBehindReads, now)
 	if !c.isDraining {
@@ -225,7 +228,7 @@ func (c *connection) measureIdleDurationLocked(current *check) time.Duration {
 	current.hasReceived = current.hasReceived || hasReceived
 	isPingOverdue := isUnresponsive && state.isPingInFlight && current.now.Sub(state.ping.SentAt) >= pingInterval+roundTrip
 	current.hasOverduePing = current.hasOverduePing || isPingOverdue && !state.isMarkedDown
-	return state.idleDuration - 2*roundTrip - max(congestion.GetTimeoutExtension(), c.node.policy.GetSustainedDelay(current.now))
+	return state.idleDuration - 2*roundTrip - max(congestion.GetTimeoutExtension(), c.node.policy.GetSustainedDelay(current.now), state.tunnelRoundTrip-2*roundTrip)
 }
 
 // hedgeLateReadsLocked times the follower reads in flight, and returns hedges for the caller to dispatch.

@@ -57,7 +57,7 @@ func connectTCP(ctx context.Context, address string) (*net.TCPConn, error) {
 }
 
 // startSession runs TLS, if it is configured, and the handshake over socket. It closes socket on failure.
-func (t *Transport) startSession(ctx context.Context, socket net.Conn, to meta.NodeID, address string, channel meta.Channel) (net.Conn, error) {
+func (t *Transport) startSession(ctx context.Context, socket net.Conn, to meta.NodeID, address string, channel meta.Channel, firstPayload []byte) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	cancelClose := context.AfterFunc(ctx, func() { _ = socket.Close() })
@@ -77,7 +77,7 @@ func (t *Transport) startSession(ctx context.Context, socket net.Conn, to meta.N
 		channel:    channel,
 		endpoint:   endpoint{address: t.config.Address, region: t.config.Region},
 		processID:  t.processID,
-	})
+	}, firstPayload)
 	if other, isOther := errors.AsType[generationError](err); isOther && other.generation > t.config.Generation && t.config.OnNewerGeneration != nil {
 		t.config.OnNewerGeneration(other.generation)
 	}

@@ -101,10 +101,13 @@ func (h hello) checkRecipient(local *Config) error {
 	return nil
 }
 
-// sendHello runs the dialling side of the handshake.
-func sendHello(conn io.ReadWriter, h hello) error {
+// sendHello runs the dialling side of the handshake. A frame with firstPayload follows the hello at once, unless that is nil.
+func sendHello(conn io.ReadWriter, h hello, firstPayload []byte) error {
 	request := bytes.NewBufferString(Preamble)
 	_ = writeFrame(request, h.encodeHello())
+	if firstPayload != nil {
+		_ = writeFrame(request, firstPayload)
+	}
 	if _, err := request.WriteTo(conn); err != nil {
 		return err
 	}

@@ -137,7 +137,7 @@ func (l *link) dialPeer(address string) (net.Conn, *socket.BacklogConn, error) {
 		return nil, nil, err
 	}
 	backlogConn := &socket.BacklogConn{Conn: socket.NewImpaired(tcpConn, l.transport.config.Impairment)}
-	conn, err := l.transport.startSession(l.transport.ctx, backlogConn, l.peer.id, address, l.channel)
+	conn, err := l.transport.startSession(l.transport.ctx, backlogConn, l.peer.id, address, l.channel, nil)
 	if err != nil {
 		return nil, nil, err
 	}

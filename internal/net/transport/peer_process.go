@@ -88,7 +88,7 @@ func (t *Transport) probeProcess(nodeID meta.NodeID, address string) processID {
 	}
 	impaired := socket.NewImpaired(tcpConn, t.config.Impairment)
 	context.AfterFunc(ctx, func() { _ = impaired.Close() })
-	conn, err := t.startSession(ctx, impaired, nodeID, address, probeChannel)
+	conn, err := t.startSession(ctx, impaired, nodeID, address, probeChannel, nil)
 	if err != nil {
 		return 0
 	}

@@ -16,7 +16,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 )
 
-// A relay carries a tunnel around a failed link. After the handshake, the dialling node sends a frame with
+// A relay carries a tunnel around a failed link. With its hello, the dialling node sends a frame with
 // the target's ID, and the relay answers with an empty one once it has its own tunnel to the target.
 
 const (
@@ -46,7 +46,7 @@ func (t *Transport) DialTunnelOrRelay(ctx context.Context, nodeID meta.NodeID, o
 	result := t.raceDials(ctx, to, nil, to.isRelayed.Load())
 	isRelayed := result.err == nil && !result.isDirect
 	// After a dial that ran out of time, the next leaves all of its time to the relays.
-	if to.isRelayed.Store(isRelayed || ctx.Err() != nil); isRelayed {
+	if to.isRelayed.Store(isRelayed || ctx.Err() != nil || errors.Is(result.err, context.DeadlineExceeded)); isRelayed {
 		go t.probeDirectLink(ctx, to, onBetterRoute)
 		go t.probeOtherRelays(ctx, to, result.relay, onBetterRoute)
 	} else if errors.Is(result.err, syscall.ECONNREFUSED) && to.isProbingRelays.CompareAndSwap(false, true) {
@@ -136,14 +136,12 @@ func (t *Transport) chooseRelays(excluded ...*peer) []*peer {
 }
 
 func (t *Transport) dialRelay(ctx context.Context, relay *peer, target meta.NodeID) dialResult {
-	conn, err := t.dialStream(ctx, relay, relayChannel)
+	conn, err := t.dialStream(ctx, relay, relayChannel, wire.AppendInt(nil, target))
 	if err != nil {
 		return dialResult{err: err}
 	}
 	cancelClose := context.AfterFunc(ctx, func() { _ = conn.Close() })
-	if err = writeFrame(conn, wire.AppendInt(nil, target)); err == nil {
-		_, err = (&frameReader{reader: conn, limitBytes: maxHandshakeBytes}).readFrame()
-	}
+	_, err = (&frameReader{reader: conn, limitBytes: maxHandshakeBytes}).readFrame()
 	if !cancelClose() || err != nil {
 		_ = conn.Close()
 		return dialResult{err: errors.Join(err, ctx.Err())}

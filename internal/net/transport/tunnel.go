@@ -29,16 +29,16 @@ func (t *Transport) DialTunnel(ctx context.Context, nodeID meta.NodeID) (net.Con
 	if to == nil {
 		return nil, fmt.Errorf("the address of node %d is unknown", nodeID)
 	}
-	return t.dialStream(ctx, to, tunnelChannel)
+	return t.dialStream(ctx, to, tunnelChannel, nil)
 }
 
-func (t *Transport) dialStream(ctx context.Context, to *peer, channel meta.Channel) (net.Conn, error) {
+func (t *Transport) dialStream(ctx context.Context, to *peer, channel meta.Channel, firstPayload []byte) (net.Conn, error) {
 	address := to.endpoint.Load().address
 	tcpConn, err := connectTCP(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	conn, err := t.startSession(ctx, socket.NewImpaired(tcpConn, t.config.Impairment), to.id, address, channel)
+	conn, err := t.startSession(ctx, socket.NewImpaired(tcpConn, t.config.Impairment), to.id, address, channel, firstPayload)
 	if err == nil {
 		err = to.discardIfBlocked(ctx, conn, t.metrics)
 	}
