@@ -5,3 +5,6 @@
 **Cause.** go-ycsb's batch mode has neither operation (`DoBatchTransaction` in v1.0.3).
 
 **Fix.** The driver refuses that combination before it runs any phase. It has no cost.
+
+**Batches printed no measurement,** as an independent tester (a model) found at 6969da2. go-ycsb measures them only on a driver that has its batch interface.
+The driver now has it, through that library's own loops over the keys: `TestBatchesAreMeasured`.

@@ -3,12 +3,15 @@ package main
 import (
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 
 	"github.com/magiconair/properties"
+	"github.com/pingcap/go-ycsb/pkg/prop"
 
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 	"github.com/tidemark-db/tidemark/internal/tools/localcluster"
@@ -68,6 +71,18 @@ func TestBatchSizeRunsOrIsRefused(t *testing.T) {
 	for _, phase := range []string{"f", "e"} {
 		if err := s.runPhases(clustertest.NewContext(t), []string{phase}); err == nil || !strings.Contains(err.Error(), "batch.size") {
 			t.Errorf("phase %s returned %v, expected a refusal of batch.size", phase, err)
+		}
+	}
+}
+
+func TestBatchesAreMeasured(t *testing.T) {
+	s, outputPath := startCluster(t), filepath.Join(t.TempDir(), "measurements")
+	s.overrides = []string{"recordcount=200", "operationcount=200", "threadcount=4", "batch.size=10", prop.MeasurementRawOutputFile + "=" + outputPath}
+	for _, test := range []struct{ phase, operation string }{{"load", "BATCH_INSERT"}, {"c", "BATCH_READ"}} {
+		testkit.RequireNoError(t, s.runPhases(clustertest.NewContext(t), []string{test.phase}))
+		output, err := os.ReadFile(outputPath)
+		if testkit.RequireNoError(t, err); !strings.Contains(string(output), test.operation) {
+			t.Errorf("phase %s measured %q, expected %s", test.phase, output, test.operation)
 		}
 	}
 }

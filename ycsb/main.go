@@ -133,7 +133,12 @@ func (s settings) runPhase(ctx context.Context, phase string) error {
 	defer database.Close()
 	fmt.Println("Phase", phase)
 	measurement.InitMeasure(values)
-	ycsbclient.NewClient(values, workload, ycsbclient.DbWrapper{DB: database}).Run(ctx)
+	// DbWrapper measures batches only on a BatchDB. The inner one runs their keys one by one.
+	batching := struct {
+		ycsb.DB
+		ycsb.BatchDB
+	}{database, ycsbclient.DbWrapper{DB: database}}
+	ycsbclient.NewClient(values, workload, ycsbclient.DbWrapper{DB: batching}).Run(ctx)
 	measurement.Output()
 	if absentCount := database.absentCount.Load(); absentCount > 0 {
 		fmt.Println("Reads that found no record:", absentCount)
