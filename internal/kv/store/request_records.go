@@ -8,8 +8,6 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
-	"github.com/tidemark-db/tidemark/internal/kv/store/requeststore"
-	"github.com/tidemark-db/tidemark/internal/storage/mvcc"
 )
 
 // A range's data is its versions and its request records. This file has the operations that cover both.
@@ -31,18 +29,43 @@ func (b *applyBatch) clearData(span meta.Span) error {
 	return b.ClearSpan(span)
 }
 
-// measureData returns the size of the data in span, and a key that divides the larger of its two parts, or else the other.
-func measureData(versions *mvcc.Store, requests requeststore.Store, span meta.Span) (sizeBytes int64, middleKey []byte, err error) {
+// dataPart is the versions or the request records.
+type dataPart interface {
+	MeasureSpan(span meta.Span) (sizeBytes int64, middleKey []byte, err error)
+	FindFirstKey(span meta.Span) ([]byte, error)
+}
+
+// measureData returns the size of the data in span, and a key that divides the larger of its two parts.
+// If that part has a single key, middleKey separates it from the other part's keys.
+func measureData(versions, requests dataPart, span meta.Span) (sizeBytes int64, middleKey []byte, err error) {
 	versionBytes, middleKey, versionErr := versions.MeasureSpan(span)
-	requestBytes, requestMiddleKey, requestErr := requests.MeasureSpan(span)
-	findFirstKey := versions.FindFirstKey
-	if middleKey == nil || requestMiddleKey != nil && requestBytes > versionBytes {
-		middleKey, findFirstKey = requestMiddleKey, requests.FindFirstKey
+	requestBytes, otherMiddleKey, requestErr := requests.MeasureSpan(span)
+	larger := versions
+	if requestBytes > versionBytes {
+		larger, middleKey, otherMiddleKey = requests, otherMiddleKey, middleKey
 	}
-	if middleKey != nil {
-		middleKey, err = findEndOfLeftHalf(meta.Span{Start: span.Start, End: middleKey}, findFirstKey)
+	if middleKey == nil && otherMiddleKey != nil {
+		if middleKey, err = larger.FindFirstKey(span); bytes.Compare(middleKey, otherMiddleKey) < 0 {
+			middleKey = otherMiddleKey
+		}
+	}
+	if middleKey != nil && err == nil {
+		middleKey, err = chooseBoundary(larger, max(versionBytes, requestBytes), meta.Span{Start: span.Start, End: middleKey})
 	}
 	return versionBytes + requestBytes, middleKey, cmp.Or(versionErr, requestErr, err)
+}
+
+// chooseBoundary gives the gap between a single key in left and left.End to the smaller half of part.
+func chooseBoundary(part dataPart, partBytes int64, left meta.Span) ([]byte, error) {
+	end, err := findEndOfLeftHalf(left, part.FindFirstKey)
+	if err != nil || bytes.Equal(end, left.End) {
+		return end, err
+	}
+	leftBytes, _, err := part.MeasureSpan(left)
+	if 2*leftBytes < partBytes {
+		end = left.End
+	}
+	return end, err
 }
 
 // findEndOfLeftHalf returns left.End, or a boundary directly after the only key in left. That key can exceed the split size

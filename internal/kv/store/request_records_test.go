@@ -1,6 +1,8 @@
 package store
 
 import (
+	"bytes"
+	"slices"
 	"strings"
 	"testing"
 
@@ -33,6 +35,44 @@ func TestLeftHalfWithOneKeyEndsDirectlyAfterIt(t *testing.T) {
 		})
 		if err != nil || string(actual) != test.expected {
 			t.Errorf("the keys %.8q before %q end at %.8q with error %v, expected %.8q", test.keys, test.end, actual, err, test.expected)
+		}
+	}
+}
+
+// fakeDataPart has keys of equal size, in ascending order.
+type fakeDataPart struct {
+	keys        string
+	bytesPerKey int64
+}
+
+func (p fakeDataPart) listKeys(span meta.Span) [][]byte {
+	return slices.DeleteFunc(bytes.Fields([]byte(p.keys)), func(key []byte) bool { return !span.ContainsKey(key) })
+}
+
+func (p fakeDataPart) MeasureSpan(span meta.Span) (sizeBytes int64, middleKey []byte, err error) {
+	keys := p.listKeys(span)
+	if len(keys) > 1 {
+		middleKey = keys[len(keys)/2]
+	}
+	return int64(len(keys)) * p.bytesPerKey, middleKey, nil
+}
+
+func (p fakeDataPart) FindFirstKey(span meta.Span) ([]byte, error) {
+	return append(p.listKeys(span), nil)[0], nil
+}
+
+func TestSplitIsolatesTheOnlyKeyOfTheLargerPart(t *testing.T) {
+	for _, test := range []struct{ smallKeys, largeKeys, expected string }{
+		{"a b c m", "m", "m"},
+		{"m x y z", "m", "n"},
+		{"m", "m", ""},
+		{"a b c m x y", "a b", "b"},
+	} {
+		small, large := fakeDataPart{test.smallKeys, 1}, fakeDataPart{test.largeKeys, 100}
+		for _, parts := range [][]fakeDataPart{{small, large}, {large, small}} {
+			if _, actual, err := measureData(parts[0], parts[1], meta.Span{}); err != nil || string(actual) != test.expected {
+				t.Errorf("%v split at %q with error %v, expected %q", parts, actual, err, test.expected)
+			}
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 )
@@ -76,4 +77,43 @@ func TestOnlyALoadThatStaysOnBothSidesSplitsARange(t *testing.T) {
 			oracle.Require(len(s.listRanges()) == 1 == isMoving, "there are %d ranges with isMoving %t", len(s.listRanges()), isMoving)
 		})
 	}
+}
+
+// Each row that was inserted between the start of its range and the key would be split off as another range.
+func TestRangeOfOneLargeKeyStartsAtIt(t *testing.T) {
+	t.Parallel()
+	p := newParameters(3)
+	p.node.Store.SplitBytes = 10_000
+	runScenario(t, p, func(s *scenario) {
+		s.requireWriteOfSize(0, 1)
+		s.requireWriteOfSize(splitKey, 20_000)
+		s.runFor(5 * time.Second)
+		actual := string(s.model.GetRange(splitKey).Descriptor.Span.Start)
+		oracle.Require(actual == splitKey.String(), "the range starts at %q, expected %q", actual, splitKey)
+	})
+}
+
+type discardingRowWriter struct{}
+
+func (discardingRowWriter) WriteRow(_, _ []byte, _ hlc.Timestamp) {}
+
+func TestEachKeyOfAGetCountsTowardASplit(t *testing.T) {
+	t.Parallel()
+	const stepCount, getsPerStep, keysPerGet = 60, 300, 8
+	p := newParameters(3)
+	p.node.Store.SplitRequestsPerSecond = 10_000
+	runScenario(t, p, func(s *scenario) {
+		read := meta.Read{Mode: meta.ReadBounded}
+		for key := range oracle.KeyIndex(keysPerGet) {
+			read.Keys = append(read.Keys, key.GetKey())
+		}
+		for step := 0; len(s.listRanges()) == 1; step++ {
+			oracle.Require(step < stepCount, "the range has not split")
+			for range getsPerStep {
+				_, err := s.holder.process.node.Store.Read(&read, discardingRowWriter{})
+				oracle.Require(err == nil, "a read has error %v", err)
+			}
+			s.runFor(100 * time.Millisecond)
+		}
+	})
 }
