@@ -46,7 +46,8 @@ func (c *nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 	defer cancel()
 	output := metricOutput(metrics)
 	running, space := c.monitor.running, c.monitor.disk.getSpace()
-	output.addStoreStatus(c.monitor.sampleStatus(ctx))
+	status := c.monitor.sampleStatus(ctx)
+	output.addStoreStatus(status)
 	metrics <- c.monitor.lags.getMetric()
 	output.addFlag("tidemark_ready", "1 if /readyz succeeds.", c.monitor.checkReady() == nil)
 	output.addFlag("tidemark_live", "1 if the system group acknowledges this node's heartbeats.", running.node.IsLive())
@@ -57,7 +58,9 @@ func (c *nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 	output.addGauge("tidemark_disk_total_bytes", "Size of the data directory's file system.", int64(space.TotalBytes))
 	output.addGauge("tidemark_engine_bytes", "Size of the storage engine's files.", int64(c.engine.GetDiskBytes()))
 	output.addCounter("tidemark_engine_rewrites_total", "Slices of the base that were rewritten to free space.", c.engine.GetRewriteCount())
-	output.addFlag("tidemark_engine_overloaded", "1 while writes wait or are refused because flushes or compactions are behind.", c.engine.IsOverloaded())
+	// status is outdated while the engine blocks the store's loop.
+	output.addFlag("tidemark_engine_overloaded", "1 while writes wait or are refused because checkpoints, merges or compactions are behind.",
+		status.History.IsOverloaded || c.engine.IsOverloaded())
 
 	isLeader := running.node.Member.GetLeader() == running.id
 	output.addFlag("tidemark_system_leader", "1 if this node leads the system group.", isLeader)

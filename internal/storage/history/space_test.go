@@ -160,3 +160,13 @@ func TestCutGenerationKeepsTheRestOfItsFences(t *testing.T) {
 		}
 	}
 }
+
+func TestStatsReportABacklogOfMerges(t *testing.T) {
+	const maxGenerationCount = 4
+	s, err := Open(memengine.New(), Config{BufferBytes: rowValueBytes, MaxGenerationCount: maxGenerationCount})
+	testkit.RequireNoError(t, err)
+	addGenerations(t, s, 2*maxGenerationCount, 2*maxGenerationCount)
+	requireEqual(t, s.GetStats().IsOverloaded, false)
+	addGenerations(t, s, 2, 1)
+	requireEqual(t, s.GetStats().IsOverloaded, true)
+}

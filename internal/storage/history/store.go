@@ -264,12 +264,13 @@ func (s *Store) openEngineView(span meta.Span) (*Cursor, *layerSet, error) {
 type Stats struct {
 	BufferBytes, GenerationBytes int64
 	GenerationCount              int
+	IsOverloaded                 bool
 }
 
 // GetStats returns the current sizes.
 func (s *Store) GetStats() Stats {
 	layers := s.layers.Load()
-	stats := Stats{GenerationCount: len(layers.generations), GenerationBytes: sumSizes(layers.generations)}
+	stats := Stats{GenerationCount: len(layers.generations), GenerationBytes: sumSizes(layers.generations), IsOverloaded: s.IsOverloaded()}
 	for _, pair := range layers.buffers {
 		stats.BufferBytes += pair.getSizeBytes()
 	}
