@@ -102,7 +102,7 @@ type sentMessage struct {
 
 // AddRequest queues a snapshot of about sizeBytes, unless it is queued or being sent.
 func (s *Sender) AddRequest(request Request, sizeBytes int64) {
-	if _, isRequested := s.requested[request]; isRequested {
+	if _, isRequested := s.requested[s.findOriginalRequest(request)]; isRequested {
 		return
 	}
 	if s.requested == nil {
@@ -120,7 +120,18 @@ func (s *Sender) AddRequest(request Request, sizeBytes int64) {
 // the rate of all transfers, since it may be queued behind any.
 func (s *Sender) AddUrgentRequest(request Request, sizeBytes int64) {
 	s.AddRequest(request, sizeBytes)
-	s.urgent[request] = struct{}{}
+	s.urgent[s.findOriginalRequest(request)] = struct{}{}
+}
+
+// findOriginalRequest returns the unfinished request from before the target's promotion, or else request.
+// A duplicate would wait for that transfer, and block the requests behind it.
+func (s *Sender) findOriginalRequest(request Request) Request {
+	original := request
+	original.Target.IsLearner = true
+	if _, isRequested := s.requested[original]; isRequested {
+		return original
+	}
+	return request
 }
 
 // IsSending reports whether a snapshot of the range is on its way.
