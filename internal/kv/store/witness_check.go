@@ -9,7 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/witness"
 )
 
-// maxNewSpanCount bounds witnessChecks.newSpans. A forgotten span costs only a check.
+// maxNewSpanCount bounds witnessChecks.newSpans beyond one per replica. A forgotten span costs a check, which waits for all witnesses.
 const maxNewSpanCount = 1024
 
 // witnessChecks tracks the replicas that may have forgotten a vote or an acknowledgement; see package witness.
@@ -105,7 +105,7 @@ func (wc *witnessChecks) checkRightHalf(r, right *localReplica) {
 func (wc *witnessChecks) recordMissedSplits(r *localReplica, previous meta.Span) {
 	end := r.state.Descriptor.Span.End
 	if wc.health.startEpoch > 1 && r.check == nil && !slices.Equal(end, previous.End) {
-		wc.newSpans = append(wc.newSpans[max(len(wc.newSpans)-maxNewSpanCount+1, 0):], newSpan{meta.Span{Start: end, End: previous.End}, r.group.GetID()})
+		wc.newSpans = append(wc.newSpans[max(len(wc.newSpans)-wc.replicas.GetCount()-maxNewSpanCount+1, 0):], newSpan{meta.Span{Start: end, End: previous.End}, r.group.GetID()})
 	}
 }
 

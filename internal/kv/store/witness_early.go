@@ -19,7 +19,7 @@ type earlyWitnesses struct {
 	missing map[meta.RangeID]*missingReplica
 }
 
-// maxMissingReplicaCount bounds earlyWitnesses.missing. A forgotten report costs only another request.
+// maxMissingReplicaCount bounds earlyWitnesses.missing beyond one per replica. A forgotten report must be requested again, from a witness that may have failed.
 const maxMissingReplicaCount = 16 << 10
 
 // missingReplica collects the reports for a replica that the node does not have yet.
@@ -45,7 +45,7 @@ func (ew *earlyWitnesses) requestEarlyReports(sender meta.Replica, e *envelope) 
 	}
 	m := ew.missing[e.rangeID]
 	if m == nil || m.id < e.to {
-		if ew.missing == nil || len(ew.missing) == maxMissingReplicaCount {
+		if ew.missing == nil || len(ew.missing) >= ew.checks.replicas.GetCount()+maxMissingReplicaCount {
 			ew.missing = map[meta.RangeID]*missingReplica{}
 		}
 		m = &missingReplica{id: e.to}
