@@ -38,7 +38,7 @@ const (
 	FaultVoterBehind
 	// FaultUnconfirmedFollower means that a follower has restarted, and has not caught up with its witnesses.
 	FaultUnconfirmedFollower
-	// FaultMajorityBehind means that the voters that can take the leader's next entry are no quorum.
+	// FaultMajorityBehind means that the voters that can take and apply the leader's next entry are no quorum.
 	FaultMajorityBehind
 	// FaultUnusableLease means that the leader may not write under a lease.
 	FaultUnusableLease

@@ -34,6 +34,7 @@ type proposal struct {
 	// done, if not nil, gets the outcome of a command other than writes.
 	done       func(*meta.Error)
 	isRejected bool
+	proposedAt hlc.Instant
 }
 
 // proposeCommand appends command under getProposalLease. The caller is the leader, and has not begun a handover.
@@ -49,6 +50,7 @@ func (pr *proposer) proposeCommand(r *localReplica, command *replica.Command, si
 	if command.Kind != replica.CommandWrite {
 		leader.controlIndex = p.index
 	}
+	p.proposedAt = pr.now
 	leader.proposals.Append(p)
 	pr.closing.markChanged(r)
 	pr.scheduler.enqueueReplica(r)

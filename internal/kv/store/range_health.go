@@ -3,6 +3,7 @@ package store
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
@@ -10,6 +11,9 @@ import (
 
 // maxWritableRangeCount bounds meta.HealthReport.WritableRanges for each voter set.
 const maxWritableRangeCount = 64
+
+// stalledProposalAge is the default timeout of a write. A range whose oldest proposal has waited longer counts as unavailable.
+const stalledProposalAge = 5 * time.Second
 
 // listSuspectReplicas returns the replicas that can have a fault other than a silent peer: those with a timer or a waiting follower.
 func (dg *diagnostics) listSuspectReplicas() []*localReplica {
@@ -124,6 +128,8 @@ func (dg *diagnostics) findLeaderFault(r *localReplica, isLagging bool) meta.Ran
 		return meta.FaultNoLeaseholder // The followers report the same, and another fault would be added to theirs.
 	case isEstablished && !isWritable:
 		return meta.FaultUnusableLease
+	case leader.proposals.GetLength() > 0 && dg.now.Sub(leader.proposals.GetAll()[0].proposedAt) > stalledProposalAge:
+		return meta.FaultMajorityBehind
 	case !isRedundant && (r.waiting != nil || isEstablished && r.state.Descriptor.CountVoters() == 1):
 		return meta.FaultTooFewVoters
 	case !isRedundant || slices.ContainsFunc(leader.followers, isBehind):

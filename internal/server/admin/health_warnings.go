@@ -10,7 +10,7 @@ import (
 // unavailabilityCauses completes a sentence for each index of directory.HealthCounts.UnavailableByFault.
 var unavailabilityCauses = [meta.RangeFaultCount]string{
 	meta.FaultNone:           "no majority of their voters is live and connected",
-	meta.FaultMajorityBehind: "a majority of their voters is down, lacks the data, or waits for a witness",
+	meta.FaultMajorityBehind: "a majority of their voters is down, lacks the data, applies no writes, or waits for a witness",
 	meta.FaultUnusableLease:  "their leader has no usable lease",
 	meta.FaultTooFewVoters:   "their writes wait until they have been copied to more nodes",
 	meta.FaultNoLeaseholder:  "their live voters have elected no leaseholder",

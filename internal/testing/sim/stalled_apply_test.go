@@ -45,3 +45,18 @@ func TestRangeWhoseLeaderHasNoLeaseIsCountedOnce(t *testing.T) {
 		s.requireHealthCounts(time.Second, leaseCount, leaseCount)
 	})
 }
+
+func TestRangeWhoseMajorityAppliesNothingIsUnavailable(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newParameters(3), func(s *scenario) {
+		s.follower.stallApplies()
+		s.otherFollower.stallApplies()
+		s.startPut(s.holder, 0)
+		s.runFor(2 * nodeFailoverDuration)
+		s.requireHealthCounts(time.Second, 1, 1)
+		s.follower.process.node.Store.SetFaults(store.Faults{})
+		s.otherFollower.process.node.Store.SetFaults(store.Faults{})
+		s.runFor(2 * time.Second)
+		s.requireHealthCounts(time.Second, 0, 0)
+	})
+}
