@@ -38,7 +38,14 @@ That caused a regression, found by an independent tester (a model): the first li
 A link with no other request now also sends a second copy that has been on its way for 3 s. That offer obeys the limit of a third copy. Once the range has grown, its slow transfer no longer defers third copies.
 The cost: if the sender's own uplink is the bottleneck, its last ranges share it between two transfers. Test: `TestSlowLinkDelaysNoCopyToAnotherNode`.
 
-**Still open.** The flag comes from memory, so a restart can lose it (`TestKnownIssueRestartAfterARecoveryFillsTheSurvivingDisks`), and the right half of a later split lacks it.
+Both tests of the order passed only on their five seeds: 6 of 30 runs failed with 15 seeds each, for two causes.
+A lease moved before the third copy, and its new holder sent that at once. Such a move now waits while the copy is deferred or on its way.
+And the promotion of a slow target queued its range again, ahead of small ranges. It no longer does.
+
+At first the sender set the flag only if it remembered the range's growth, which a restart or a split erased.
+Now every copy that no majority needs has it, and the receiver exempts the keys that a missed split has made it drop.
+The cost: a scarce disk that restarts between the snapshots of the two halves gets the right one only once it has space, or a majority needs it.
+Tests: `TestRestartAfterARecoveryDoesNotFillTheSurvivingDisks`, `TestSplitAfterARecoveryDoesNotFillTheSurvivingDisks` and `TestScarceDiskTakesTheRightHalfOfAMissedSplit`.
 
 ## Tests
 

@@ -59,7 +59,7 @@ type Offer struct {
 	Closed hlc.Timestamp
 	// IsNeededForQuorum tells a receiver with a full disk that the range cannot commit without it.
 	IsNeededForQuorum bool
-	// IsThirdCopy tells a member without a replica that it has never had the data, and that two other copies exist or are being sent.
+	// IsThirdCopy tells a member without a replica that two other copies exist or are being sent.
 	IsThirdCopy bool
 }
 

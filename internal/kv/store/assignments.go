@@ -21,6 +21,7 @@ type replicaMover struct {
 	outboxes     *outboxSet
 	proposer     *proposer
 	leases       *leaseManager
+	sources      *snapshotSource
 }
 
 type activeAssignment struct {
@@ -95,7 +96,7 @@ func (mv *replicaMover) executeAssignment(r *localReplica) {
 		return
 	}
 	successor := mv.peers.findEligibleFollower(r, assignment.Leaseholder)
-	if successor != nil && (!mv.peers.isFit(successor.NodeID) || mv.peers.getPeer(successor.NodeID).IsOnProbation(mv.now)) {
+	if successor != nil && (!mv.peers.isFit(successor.NodeID) || mv.peers.getPeer(successor.NodeID).IsOnProbation(mv.now) || mv.sources.owesThirdCopy(r)) {
 		successor = nil
 	}
 	if successor == nil && isSurplus {

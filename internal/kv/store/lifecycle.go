@@ -13,6 +13,7 @@ type lifecycle struct {
 	*environment
 	replicas  *replicaIndex
 	scheduler *scheduler
+	health    *health
 	peers     *peerSet
 	storage   *storage
 	log       *logWriter
@@ -45,7 +46,6 @@ func (lf *lifecycle) handleDescriptorChange(r *localReplica, previous *meta.Desc
 	lf.peers.unlinkReplica(previous)
 	lf.peers.linkReplica(r, r.state.Descriptor)
 	r.unlistedSenders = nil
-	r.hasGrown = r.hasGrown || !previous.ToleratesVoterLoss()
 	lf.sources.releaseSecondCopies(r, previous)
 	if r.leader != nil {
 		r.updateFollowers()
@@ -82,6 +82,7 @@ func (lf *lifecycle) installSnapshot(r *localReplica, sn *snapshot.Snapshot) {
 	lf.storage.commitBatch()
 
 	lf.checks.recordMissedSplits(r, previous.Span)
+	lf.health.scarcity.recordDroppedSpan(previous.Span, r.state.Descriptor.Span)
 	lf.handleDescriptorChange(r, previous)
 	lf.retention.resumeMaintenance(r)
 	lf.counts.SnapshotCount++

@@ -45,8 +45,8 @@ type parts struct {
 	promises   promiser
 	elector    elector
 	leases     leaseManager
-	mover      replicaMover
 	sources    snapshotSource
+	mover      replicaMover
 	replicator replicator
 	flow       flowControl
 	writer     writer
@@ -127,7 +127,7 @@ func (p *parts) connectProtocol(env *environment) {
 		availability: &p.availability, outboxes: &p.outboxes, proposer: &p.proposer, roles: &p.roles,
 	}
 	p.mover = replicaMover{
-		environment: env, scheduler: &p.scheduler, peers: &p.peers, availability: &p.availability, views: &p.views,
+		environment: env, sources: &p.sources, scheduler: &p.scheduler, peers: &p.peers, availability: &p.availability, views: &p.views,
 		outboxes: &p.outboxes, proposer: &p.proposer, leases: &p.leases,
 	}
 	p.sources = snapshotSource{
@@ -161,7 +161,7 @@ func (p *parts) connectProtocol(env *environment) {
 
 func (p *parts) connectDrivers(env *environment) {
 	p.lifecycle = lifecycle{
-		environment: env, replicas: &p.replicas, scheduler: &p.scheduler, peers: &p.peers, storage: &p.storage, log: &p.log,
+		environment: env, health: &p.health, replicas: &p.replicas, scheduler: &p.scheduler, peers: &p.peers, storage: &p.storage, log: &p.log,
 		views: &p.views, outboxes: &p.outboxes, closing: &p.closing, compactor: &p.compactor, roles: &p.roles, waiting: &p.waiting,
 		splitter: &p.splitter, checks: &p.checks, early: &p.early, retention: &p.retention, sources: &p.sources,
 	}

@@ -1,14 +1,19 @@
 package store
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
 )
 
 // refusalReportDuration is how long a snapshot that cannot fit makes the disk count as scarce, so that the planner chooses another node.
 const refusalReportDuration = 5 * time.Second
+
+// maxDroppedSpanCount bounds diskScarcity.droppedSpans. The ranges of a forgotten span wait for space.
+const maxDroppedSpanCount = 8192
 
 // diskScarcity decides whether the node takes further replicas.
 type diskScarcity struct {
@@ -16,6 +21,19 @@ type diskScarcity struct {
 	// minFreeBytes is the free space that an added replica must leave.
 	minFreeBytes int64
 	refusedUntil hlc.Instant
+	// droppedSpans are the keys that snapshots from after a missed split have removed. Their ranges only take that space again.
+	droppedSpans []meta.Span
+}
+
+// recordDroppedSpan takes a replica's spans before and after a snapshot.
+func (d *diskScarcity) recordDroppedSpan(previous, current meta.Span) {
+	if !current.ContainsSpan(previous) {
+		d.droppedSpans = append(d.droppedSpans[max(len(d.droppedSpans)-maxDroppedSpanCount+1, 0):], meta.Span{Start: current.End, End: previous.End})
+	}
+}
+
+func (d *diskScarcity) hasDroppedKey(key []byte) bool {
+	return slices.ContainsFunc(d.droppedSpans, func(span meta.Span) bool { return span.ContainsKey(key) })
 }
 
 // SetDiskScarce tells the planner to add no replicas to the node.
@@ -30,12 +48,16 @@ func (h *health) isDiskScarce() bool { return h.scarcity.isScarce || h.now < h.s
 // of a scarce disk too late to stop those that it has assigned. Only a new learner or the third copy of a range with three voters is refused.
 func (sd *snapshotDestination) admitLearner(header *snapshot.Offer) bool {
 	descriptor := header.State.Descriptor
-	if member, _ := descriptor.FindReplica(header.To); !header.IsThirdCopy && (!member.IsLearner || !descriptor.ToleratesVoterLoss()) || sd.replicas.GetReplica(descriptor.RangeID) != nil {
+	member, _ := descriptor.FindReplica(header.To)
+	if !header.IsThirdCopy && (!member.IsLearner || !descriptor.ToleratesVoterLoss()) || sd.replicas.GetReplica(descriptor.RangeID) != nil {
 		return true
 	}
 	remainingBytes := sd.deps.Engine.GetFreeBytes() - sd.health.scarcity.minFreeBytes - header.State.SizeBytes
+	if remainingBytes >= sd.incoming.GetPendingBytes() || !member.IsLearner && sd.health.scarcity.hasDroppedKey(descriptor.Span.Start) {
+		return true
+	}
 	if remainingBytes < 0 {
 		sd.health.scarcity.refusedUntil = sd.now.Add(refusalReportDuration)
 	}
-	return remainingBytes >= sd.incoming.GetPendingBytes()
+	return false
 }

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
 )
@@ -86,7 +88,7 @@ func (ss *snapshotSource) OpenSnapshot(request snapshot.Request) (snapshot.Offer
 	ss.splitter.pruneSplitRecords(r)
 	offer := snapshot.Offer{From: request.From, To: request.Target.ID, State: *r.state, Closed: r.getClosed()}
 	offer.IsNeededForQuorum = !request.Target.IsLearner && !ss.peers.hasQuorumWithout(r.state.Descriptor, request.Target.NodeID)
-	offer.IsThirdCopy = r.hasGrown && r.state.Descriptor.CountVoters() >= meta.MinRedundantVoterCount && !offer.IsNeededForQuorum ||
+	offer.IsThirdCopy = r.state.Descriptor.CountVoters() >= meta.MinRedundantVoterCount && !offer.IsNeededForQuorum ||
 		ss.IsSecondCopy(request) && ss.outgoing.IsSending(request.RangeID)
 	exporter, err := snapshot.NewExporter(&r.machine, ss.storage.data, ss.storage.requests)
 	if ss.recordFatalError(err); r.leader != nil {
@@ -116,6 +118,12 @@ func (ss *snapshotSource) mustDeferThirdCopy(r *localReplica, target meta.Replic
 		return ss.now < r.leader.promotionDeadline
 	}
 	return len(ss.secondCopies) > 0 && ss.peers.hasQuorumWithout(r.state.Descriptor, target.NodeID)
+}
+
+// owesThirdCopy reports whether a voter's first copy is deferred or on its way. Another leaseholder would send it at once, or once more.
+func (ss *snapshotSource) owesThirdCopy(r *localReplica) bool {
+	isEmptyVoter := func(member meta.Replica) bool { return !member.IsLearner && r.isEmptyFollower(member.ID) }
+	return slices.ContainsFunc(r.state.Descriptor.Replicas, isEmptyVoter) && (len(ss.secondCopies) > 0 || ss.outgoing.IsSending(r.getRangeID()))
 }
 
 // releaseSecondCopies lets third copies start although a range that has grown still has a request for a slow target.

@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
-	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 const scarceFreeBytes = 1 << 30
@@ -104,7 +102,7 @@ func TestSlowLinkDelaysNoCopyToAnotherNode(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRestartAfterARecoveryFillsTheSurvivingDisks(t *testing.T) {
+func TestRestartAfterARecoveryDoesNotFillTheSurvivingDisks(t *testing.T) {
 	t.Parallel()
 	runScarceRecoveryScenario(t, func(s *scenario) {
 		// A checkpoint keeps the restart from replaying the growth.
@@ -116,10 +114,28 @@ func TestKnownIssueRestartAfterARecoveryFillsTheSurvivingDisks(t *testing.T) {
 			}
 		}
 		s.runFor(30 * time.Second)
-		var violation error
-		if copyCount := s.countCopies(0); copyCount > 2 {
-			violation = fmt.Errorf("the range has %d copies on scarce disks", copyCount)
-		}
-		testkit.RequireKnownIssue(t, violation)
+		oracle.Require(s.countCopies(0) == 2, "the range has %d copies on scarce disks, expected 2", s.countCopies(0))
+	})
+}
+
+func TestSplitAfterARecoveryDoesNotFillTheSurvivingDisks(t *testing.T) {
+	t.Parallel()
+	runScarceRecoveryScenario(t, func(s *scenario) {
+		s.getLeaseholder(0).startSplit(splitKey)
+		s.requireEvent(time.Second, "the split", func() bool { return s.model.GetRange(0) != s.model.GetRange(splitKey) })
+		s.runFor(30 * time.Second)
+		oracle.Require(s.countCopies(splitKey) == 2, "the right half has %d copies on scarce disks, expected 2", s.countCopies(splitKey))
+	})
+}
+
+func TestScarceDiskTakesTheRightHalfOfAMissedSplit(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newCompactingParameters(), func(s *scenario) {
+		s.setFreeBytesOfSurvivors(scarceFreeBytes - 1)
+		s.writeWithout(s.holder, s.otherFollower, 0)
+		s.holder.startSplit(splitKey)
+		s.runFor(witnessOutage + 10*time.Second)
+		right := s.otherFollower.getReplicaStatus(splitKey)
+		oracle.Require(right.AppliedIndex != 0 && len(right.Range.Descriptor.Span.Start) > 0, "%v has no replica of the right half", s.otherFollower)
 	})
 }
