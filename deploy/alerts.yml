@@ -11,15 +11,16 @@ groups:
           description: Restart it. After --dead-node-timeout its replicas are rebuilt on other nodes.
 
       - alert: TidemarkNodeNotLive
-        expr: tidemark_live == 0
+        # A node exports no state until it has started.
+        expr: tidemark_live == 0 or (up{job="tidemark"} == 1 unless on (instance) tidemark_live)
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} runs, but its heartbeats are not acknowledged."
-          description: Check its network path to the other regions, its disk and its clock.
+          description: Its /readyz gives the cause. Check its network path to the other regions, its disk and its clock.
 
       - alert: TidemarkNoSystemLeader
-        expr: max(tidemark_system_leader) == 0
+        expr: absent(tidemark_system_leader == 1)
         for: 30s
         labels: {severity: critical}
         annotations:

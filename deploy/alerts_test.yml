@@ -48,3 +48,14 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 80m
         exp_samples: [{labels: "{}", value: 13}]
+
+  - name: a node that waits at its start, without state metrics, raises alerts
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidemark", instance="a"}', values: 1x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="TidemarkNodeNotLive"}', value: 1}
+          - {labels: '{alertname="TidemarkNoSystemLeader"}', value: 1}
