@@ -67,20 +67,43 @@ func TestReadAtATimeOfDayBeforeACorrectionIsRefused(t *testing.T) {
 	}
 }
 
-func TestKnownIssueCorrectionDuringARebootPassesForADowntime(t *testing.T) {
+func TestReadAtATimeOfDayBeforeARebootIsRefused(t *testing.T) {
 	t.Parallel()
 	n, readTime := putAroundATimeOfDay(t)
 	// Without the anchor, as after a reboot, only the wall clock measures the downtime.
 	testkit.RequireNoError(t, os.Remove(n.getTimeAnchorPath()))
 	waitUntilReady(n.startNode())
+	n.expectHTTP("/v1/get?key=a&timestamp="+readTime, "", http.StatusConflict, "the cluster time was corrected")
+	n.expectHTTP("/v1/get?key=a&max_staleness=1h&timeout=1m", "", http.StatusOK, "delivered")
+	n.waitForHTTP("/v1/get?key=a&timestamp="+time.Now().UTC().Format(time.RFC3339Nano), "", "delivered")
+}
+
+func TestRebootedNodeWithoutAMajorityServesOnlyTimestamps(t *testing.T) {
+	nodes := startCluster(t, 3)
+	n := nodes[0]
+	readTime := time.Now().UTC().Format(time.RFC3339Nano)
+	n.putValue("a", "in transit")
+	n.waitForLocalValue("a", "in transit")
+	stopNodes(n)
+	stopNodes(nodes[1:]...)
+	testkit.RequireNoError(t, os.RemoveAll(n.getTimeAnchorPath()))
+	n.startNode().waitForHTTP("/v1/get?key=a&min_timestamp=1&route=local", "", "read_timestamp")
+	n.expectHTTP("/v1/get?key=a&route=local&timestamp="+readTime, "", http.StatusConflict, "reboot")
+	n.expectHTTP("/v1/get?key=a&route=local&max_staleness=1h&timeout=3s", "", http.StatusServiceUnavailable, "unavailable")
+}
+
+func TestKnownIssueReadAtATimeOfDayTrustsClocksThatAreAllSlow(t *testing.T) {
+	t.Parallel()
+	n := startNodes(t, 1, func(config *Config) { config.ClockOffset = -time.Hour })[0]
+	testkit.RequireNoError(t, n.requestInit(1))
+	waitUntilReady(n)
+	n.putValue("a", "delivered")
+	readTime := time.Now().Add(time.Second - time.Hour).UTC().Format(time.RFC3339Nano)
+	time.Sleep(2 * time.Second) // The cluster time must pass readTime.
 	var violation error
-	testkit.WaitUntil(t, testTimeout, "an answer or a lasting refusal", func() bool {
-		status, reply := n.callHTTP("/v1/get?key=a&timestamp="+readTime, "")
-		if strings.Contains(reply, "delivered") {
-			violation = fmt.Errorf("the read at %s returns a write that started later: %s", readTime, reply)
-		}
-		return status == http.StatusOK || strings.Contains(reply, "the cluster time was corrected")
-	})
+	if _, reply := n.callHTTP("/v1/get?key=a&timeout=1m&timestamp="+readTime, ""); strings.Contains(reply, "delivered") {
+		violation = fmt.Errorf("the read at %s returns a write that started an hour later: %s", readTime, reply)
+	}
 	testkit.RequireKnownIssue(t, violation)
 }
 
@@ -98,7 +121,7 @@ func TestExportClaimsNoAgeAfterARebootWithASlowClock(t *testing.T) {
 	n.waitForExport(1_000_000*time.Hour, "<nil>")
 	stopNodes(n)
 	n.config.ClockOffset = 0
-	n.startNode().waitForExport(time.Hour, "<nil>")
+	n.startNode().waitForExport(time.Hour, "is unknown")
 }
 
 // waitForExport repeats an export with maxStaleness until the text of its error contains expectedText. An unexpected success fails the test.

@@ -117,6 +117,9 @@ func (c *ClusterClock) GetResumedTime(now Instant) Timestamp {
 // SetTimeOfDayFloor sets Reading.TimeOfDayFloor, until the next sample. It is for a saved value, and for the system group's leader.
 func (c *ClusterClock) SetTimeOfDayFloor(floor Timestamp) { c.timeOfDayFloor.Store(int64(floor)) }
 
+// GetSharedTimeOfDayFloor returns Reading.TimeOfDayFloor without a reboot of this machine alone.
+func (c *ClusterClock) GetSharedTimeOfDayFloor() Timestamp { return Timestamp(c.timeOfDayFloor.Load()) }
+
 // GetLastEra returns the present era, or else the saved one.
 func (c *ClusterClock) GetLastEra() Era {
 	if state := c.state.Load(); state != nil && state.era != 0 {
@@ -148,6 +151,11 @@ func (c *ClusterClock) getEstimate(now Instant, minUptime time.Duration) Reading
 	present := c.source.ReadMonotonic()
 	wall, uptime := c.source.ReadWall().Add(now.Sub(present)), present.Sub(c.startedAt)
 	reading := Reading{Time: max(wall, c.savedTime.Add(now.Sub(c.startedAt))), TimeOfDayFloor: Timestamp(c.timeOfDayFloor.Load())}
+	if c.savedTime != 0 && c.resumedOrigin == 0 {
+		// During a reboot, the wall clock can have lost the downtime, or have been corrected.
+		reading.TimeOfDayFloor = max(reading.TimeOfDayFloor, reading.Time.Add(c.startedAt.Sub(now)))
+		return reading
+	}
 	// A wall clock that is behind the saved time says nothing about the downtime. Each may be off by the clock bound.
 	if uptime >= minUptime && reading.Time.Sub(wall) <= 2*c.maxOffset {
 		reading.Quality = QualityEstimated

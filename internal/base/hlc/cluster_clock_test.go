@@ -35,6 +35,8 @@ func TestClockEstimatesUntilItIsSynchronized(t *testing.T) {
 	source := &manualSource{now: 1}
 	savedTime := source.ReadWall().Add(testBound)
 	clock, slowClock := NewClusterClock(source, testBound, savedTime), NewClusterClock(source, testBound, testStartTime)
+	clock.SetResumedOrigin(savedTime)
+	slowClock.SetResumedOrigin(savedTime)
 	if reading := clock.GetReading(1); reading != (Reading{Time: savedTime}) {
 		t.Errorf("the first reading is %+v, expected the saved time and an unknown quality", reading)
 	}

@@ -6,9 +6,9 @@ import "time"
 type Quality uint8
 
 const (
-	// QualityUnknown is a wall clock on a node that has just started and expects to be synchronized soon, or one that is known to be slow.
+	// QualityUnknown is a wall clock on a node that has just started and expects to be synchronized soon, or one that may have lost the downtime of a reboot.
 	QualityUnknown Quality = iota
-	// QualityEstimated is a wall clock on a node that has not reached the system group since it started.
+	// QualityEstimated is a wall clock, raised to what the boot clock has measured, on a node that has not reached the system group since it started.
 	QualityEstimated
 	// QualitySynchronized is the system group's time, carried forward on monotonic clocks.
 	QualitySynchronized
@@ -16,41 +16,21 @@ const (
 
 // Era identifies a period in which the cluster time did not step. A later period has a higher value.
 //
-// A multiple of four is the time at which the period began. Any other value is above the timestamps of all writes from before a downtime.
-// It is odd if the length of that downtime is unknown, and even if only wall clocks have measured it.
+// A multiple of four is the time at which the period began. Any other value is above the timestamps of all writes from before a downtime
+// that no monotonic clock or boot clock has measured.
 type Era Timestamp
 
-const (
-	eraKindMask   = 3
-	eraKindReboot = 2
-)
+const eraKindMask = 3
 
 // NewEra returns the era that begins at start.
 func NewEra(start Timestamp) Era { return Era(start &^ eraKindMask) }
-
-// GetRebootSuccessor returns the era after a downtime that only wall clocks have measured. No earlier write is above highestTimestamp.
-func (e Era) GetRebootSuccessor(highestTimestamp Timestamp) Era {
-	highestTimestamp = max(highestTimestamp, Timestamp(e))
-	if e.GetStalenessFloor() != 0 {
-		return NewUnmeasuredEra(highestTimestamp)
-	}
-	return NewEra(highestTimestamp+eraKindReboot) + eraKindReboot
-}
-
-// GetExactStalenessFloor is GetStalenessFloor for a reader that does not trust wall clocks to have run through a reboot.
-func (e Era) GetExactStalenessFloor() Timestamp {
-	if e&eraKindMask == 0 {
-		return 0
-	}
-	return Timestamp(e)
-}
 
 // NewUnmeasuredEra returns an era after a downtime of unknown length. No earlier write or era is above highestTimestamp.
 func NewUnmeasuredEra(highestTimestamp Timestamp) Era { return Era((highestTimestamp + 1) | 1) }
 
 // GetStalenessFloor returns the timestamp below which a write may be older than its distance from the cluster time, or zero.
 func (e Era) GetStalenessFloor() Timestamp {
-	if e&1 == 0 {
+	if e&eraKindMask == 0 {
 		return 0
 	}
 	return Timestamp(e)
@@ -58,8 +38,8 @@ func (e Era) GetStalenessFloor() Timestamp {
 
 // GetSuccessor returns the era of a time that continues at start, with no more knowledge of a downtime than e has.
 func (e Era) GetSuccessor(start Timestamp) Era {
-	if floor := e.GetExactStalenessFloor(); floor != 0 {
-		return e.GetRebootSuccessor(floor)
+	if floor := e.GetStalenessFloor(); floor != 0 {
+		return NewUnmeasuredEra(floor)
 	}
 	return NewEra(start)
 }
@@ -81,7 +61,8 @@ type Reading struct {
 	WallJump time.Duration
 	// Pause is zero unless most wall clocks are ahead of the cluster time.
 	Pause Pause
-	// TimeOfDayFloor is the end of the last correction of the cluster time by more than the clock bound, or zero. A lower timestamp does not tell the time of day.
+	// TimeOfDayFloor is the end of the last correction of the cluster time by more than the clock bound, or of a reboot that may hide one, or zero.
+	// A lower timestamp does not tell the time of day.
 	TimeOfDayFloor Timestamp
 }
 
@@ -106,7 +87,7 @@ func (r Reading) AddWallJump() Reading {
 }
 
 // CanMeasure reports whether every write that is older than staleness has a timestamp below Time minus staleness.
-// A step that the reader has missed affects only the writes that follow it. The caller also checks Pause and the floors of Era.
+// A step that the reader has missed affects only the writes that follow it. The caller also checks Pause and the floor of Era.
 func (r Reading) CanMeasure(staleness time.Duration) bool {
 	return r.Quality == QualitySynchronized && !r.MayLag && staleness >= -r.Notice
 }

@@ -42,6 +42,6 @@ func CheckPastTimeOfDay(timestamp, floor hlc.Timestamp) error {
 	if timestamp >= floor {
 		return nil
 	}
-	return NewError(CodeTimestampRefused, "an RFC 3339 time before %s does not identify a timestamp, because the cluster time was corrected until then; "+
+	return NewError(CodeTimestampRefused, "an RFC 3339 time before %s does not identify a timestamp, because the cluster time was corrected until then, or a reboot may hide a correction; "+
 		"use a later time, or a timestamp from a reply in Unix nanoseconds", floor.Time().Format(time.RFC3339Nano))
 }

@@ -11,7 +11,7 @@ import (
 // The former leader has committed a step of 10 s, and died before any node learned its era.
 func TestLeaderThatMissedAPartialStepSetsAStalenessFloor(t *testing.T) {
 	const step = 10 * time.Second
-	for pauseDuration, expected := range map[time.Duration]bool{step: false, time.Minute: true} {
+	for pauseDuration, expected := range map[time.Duration]bool{step: true, time.Minute: true} {
 		clock := hlc.NewClusterClock(stoppedSource{}, time.Second, 0)
 		clock.SetTime(floor.Add(-step), 1)
 		clock.Confirm(hlc.Sample{Reading: hlc.Reading{Pause: hlc.Pause{Floor: floor.Add(-time.Minute), Duration: pauseDuration}}, SentAt: 1})

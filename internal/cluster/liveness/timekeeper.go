@@ -294,14 +294,12 @@ func (k *Timekeeper) tryStart(now hlc.Instant, nodeCount int, times reportedTime
 			agreeingCount++
 		}
 	}
-	isDisputed := false
 	if index := slices.IndexFunc(k.walls, k.isPlausible); index >= 0 && agreeingCount <= nodeCount/2 {
-		// Without a majority that agrees, a clock behind the last heartbeat has no vote, and any faster clock may be the right one.
+		// Without a majority that agrees, a clock behind the last heartbeat has no vote.
 		median = k.walls[(index+len(k.walls)-1)/2]
-		isDisputed = slices.Max(k.walls).Sub(median) > k.maxOffset
 	}
 	var start hlc.Timestamp
-	isDowntimeKnown, reliesOnWallClocks := true, false
+	isDowntimeKnown := true
 	switch {
 	case k.isPlausible(times.recent):
 		// A node that was suspended takes its time for recent, although the others' has run on.
@@ -311,10 +309,9 @@ func (k *Timekeeper) tryStart(now hlc.Instant, nodeCount int, times reportedTime
 	case k.isPlausible(times.steady):
 		start = times.steady
 	case k.isPlausible(median):
-		if start = max(median, times.running); !k.hasBootClockMeasured(start, times.lastEra, now) {
-			present := k.clock.GetReading(now).Time
-			reliesOnWallClocks, isDowntimeKnown = true, !isDisputed && !k.pauses.pause.ExceedsStep(start.Sub(present), present)
-		}
+		// Wall clocks that agree can still have lost the downtime, or have been corrected during it.
+		start = max(median, times.running)
+		isDowntimeKnown = k.hasBootClockMeasured(start, times.lastEra, now)
 	default:
 		// The wall clocks say nothing about the downtime. One TTL passes all writes, and another lets reads of that staleness see them.
 		start, isDowntimeKnown = max(k.floor.Add(2*k.ttl), times.running), false
@@ -325,12 +322,11 @@ func (k *Timekeeper) tryStart(now hlc.Instant, nodeCount int, times reportedTime
 	}
 	start = max(start, k.floor)
 	era := times.lastEra.GetSuccessor(start)
-	if !isDowntimeKnown && k.floor != 0 {
-		era = hlc.NewUnmeasuredEra(k.floor.Add(k.ttl))
-	} else if reliesOnWallClocks && k.floor != 0 {
-		era = times.lastEra.GetRebootSuccessor(k.floor.Add(k.ttl))
+	needsFloor := !isDowntimeKnown && k.floor != 0
+	if needsFloor {
+		era = hlc.NewUnmeasuredEra(max(k.floor.Add(k.ttl), min(hlc.Timestamp(times.lastEra), start.Add(k.ttl))))
 	}
-	if k.isStartAStep(start, times.running, now) {
+	if needsFloor || k.isStartAStep(start, times.running, now) {
 		k.clock.SetTimeOfDayFloor(start)
 	}
 	k.clock.SetTimeInEra(start, era, now)

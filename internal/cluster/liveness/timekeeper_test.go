@@ -184,8 +184,8 @@ func TestStartWithTwoOfThreeClocks(t *testing.T) {
 		other                        ClockReport
 		expectedStart, expectedFloor hlc.Timestamp
 	}{
-		{"both agree", ClockReport{Wall: correct}, correct, 0},
-		{"one is behind the last heartbeat", ClockReport{Wall: floor.Add(-time.Hour)}, correct, 0},
+		{"both agree", ClockReport{Wall: correct}, correct, floor.Add(ttl) + 1},
+		{"one is behind the last heartbeat", ClockReport{Wall: floor.Add(-time.Hour)}, correct, floor.Add(ttl) + 1},
 		{"one is slow", ClockReport{Wall: floor.Add(time.Minute)}, floor.Add(time.Minute), floor.Add(ttl) + 1},
 		{"one is fast", ClockReport{Wall: correct.Add(time.Hour)}, correct, floor.Add(ttl) + 1},
 		{"an earlier downtime is unknown", ClockReport{Wall: correct, Era: unmeasured, ResumedTime: correct}, correct, unmeasured.GetStalenessFloor() + 2},
@@ -242,7 +242,7 @@ func TestOnlyACurrentBootClockMeasuresADowntime(t *testing.T) {
 			recordDelayedReport(keeper, meta.NodeID(i+1), report, now, 0)
 		}
 		keeper.Update(now, 3)
-		if reading := keeper.GetReading(now); reading.Time != start || (reading.Era.GetExactStalenessFloor() == 0) != test.isMeasured {
+		if reading := keeper.GetReading(now); reading.Time != start || (reading.Era.GetStalenessFloor() == 0) != test.isMeasured {
 			t.Errorf("%s: the reading is %+v, expected the time %d and isMeasured %t", name, reading, start, test.isMeasured)
 		}
 	}

@@ -38,7 +38,7 @@ func (f *timeFollower) createReport(now hlc.Instant) liveness.ClockReport {
 	report := liveness.ClockReport{Wall: f.source.ReadWall(), IsWallUnfiltered: true, Era: f.clock.GetLastEra(), ResumedTime: f.clock.GetResumedTime(now)}
 	report.RawWall = report.Wall.Add(f.clock.GetOneWayDelay())
 	reading := f.clock.GetReading(now)
-	report.TimeOfDayFloor = reading.TimeOfDayFloor
+	report.TimeOfDayFloor = f.clock.GetSharedTimeOfDayFloor()
 	if reading.Quality == hlc.QualitySynchronized {
 		report.ClusterTime, report.SteadyUntil = reading.Time, max(reading.Time.Add(reading.Notice), 0)
 		// Without an era, reading.Time is only a lower bound, and the filter would take its lag for a step of the wall clock.

@@ -148,7 +148,7 @@ func (m *stalenessMeasurement) checkClock(client *Client) *Error {
 			return errPauseSuspected
 		}
 		return errClockCorrected // The next measurement is later, or asks for samples.
-	case m.timestamp < reading.Era.GetExactStalenessFloor():
+	case m.timestamp < reading.Era.GetStalenessFloor():
 		return errDowntimeUnknown
 	}
 	return nil

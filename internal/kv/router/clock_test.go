@@ -173,20 +173,6 @@ func TestNoReadWithAStalenessIgnoresASuspectedPause(t *testing.T) {
 	})
 }
 
-func TestOnlyABoundedReadReachesAcrossAReboot(t *testing.T) {
-	runWithBothConnectors(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster, connect func() *router.Client) {
-		t.Helper()
-		cluster.Load("a", "old")
-		setClockAccuracies(cluster, hlc.Reading{Era: hlc.Era(0).GetRebootSuccessor(hlc.FromTime(time.Now())), Notice: time.Hour})
-		cluster.GetNode(3).SetLag(time.Minute)
-		putKey(t, dialNode(t, cluster, 1), "a", "new")
-		db := connect()
-		expectEqual(t, "value", string(getKey(t, db, "a", router.ReadOptions{MaxStaleness: time.Hour, Route: router.RouteLocal}).Value), "old")
-		_, err := db.Get(newContext(t), []byte("a"), router.ReadOptions{Staleness: 5 * time.Minute})
-		expectError(t, err, router.ErrUnavailable)
-	})
-}
-
 // setClockAccuracies makes the clocks of all three nodes synchronized, with the other fields of accuracy.
 func setClockAccuracies(cluster *fakecluster.Cluster, accuracy hlc.Reading) {
 	accuracy.Quality = hlc.QualitySynchronized

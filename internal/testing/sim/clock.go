@@ -105,5 +105,5 @@ func (s *simulation) getClockLimit() hlc.Timestamp {
 func (p *process) canMeasureStaleness(staleness time.Duration) bool {
 	p.node.Clock.DetectSuspension(p.machine.clock.ReadMonotonic())
 	reading := p.readClock()
-	return reading.CanMeasure(staleness) && reading.Time.Add(-staleness) >= max(reading.Era.GetExactStalenessFloor(), reading.Pause.Floor)
+	return reading.CanMeasure(staleness) && reading.Time.Add(-staleness) >= max(reading.Era.GetStalenessFloor(), reading.Pause.Floor)
 }

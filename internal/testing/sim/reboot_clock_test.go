@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
-	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 func TestClocksThatAreWrongAtTheirRestartDoNotMoveTheClusterTime(t *testing.T) {
@@ -90,12 +88,13 @@ func TestRebootOnClocksThatLostTheDowntimeHidesNoWrite(t *testing.T) {
 		s.restartAll(time.Minute)
 		s.requireAllLive()
 		s.requireNoHiddenWrite(30 * time.Second)
+		s.requireBoundAboveLastWrite(30 * time.Second)
 		s.runFor(6 * time.Second)
 		oracle.Require(s.holder.process.canMeasureStaleness(followerReadAge), "%v refuses a staleness that has elapsed since the reboot", s.holder)
 	})
 }
 
-func TestKnownIssueBoundTrustsAClockThatLostTheDowntime(t *testing.T) {
+func TestRebootedNodeWithoutAMajorityBoundsNoStaleness(t *testing.T) {
 	t.Parallel()
 	const downtime, maxStaleness = time.Minute, 30 * time.Second
 	runScenario(t, newParameters(3), func(s *scenario) {
@@ -105,10 +104,8 @@ func TestKnownIssueBoundTrustsAClockThatLostTheDowntime(t *testing.T) {
 		m.restartAfter(downtime)
 		s.setClockOffset(m, -downtime)
 		s.runFor(downtime + 5*time.Second)
-		var violation error
-		if reading := m.process.readClock(); reading.Quality == hlc.QualityEstimated && reading.Time.Add(-maxStaleness) < s.model.GetVersionTimestamp(0) {
-			violation = fmt.Errorf("%v would serve a max_staleness of %v below a write from before a downtime of %v", m, maxStaleness, downtime)
-		}
-		testkit.RequireKnownIssue(t, violation)
+		reading := m.process.readClock()
+		oracle.Require(reading.Quality == hlc.QualityUnknown || reading.Time.Add(-maxStaleness) >= s.model.GetVersionTimestamp(0),
+			"%v would serve a max_staleness of %v below a write from before a downtime of %v", m, maxStaleness, downtime)
 	})
 }
