@@ -39,7 +39,8 @@ func (k *Timekeeper) checkOwnWall(present hlc.Timestamp) {
 	lead, _ := k.clock.MeasureWallOffset()
 	if jump := lead - k.pauses.ownLead; jump > hlc.MaxSampleError && lead.Abs() > hlc.MaxSampleError {
 		k.pauses.ownJump = hlc.Pause{Floor: present, Duration: max(lead, jump)}
-		k.pauses.pause = hlc.Pause{Floor: present, Duration: max(lead, jump+k.pauses.pause.Duration)}
+		// Other nodes may have reported the same jump. The sum of several is in ClockReport.WallJump.
+		k.pauses.pause = hlc.Pause{Floor: present, Duration: max(lead, jump, k.pauses.pause.Duration)}
 	}
 	k.pauses.ownLead = lead
 }
@@ -62,7 +63,7 @@ func (k *Timekeeper) updatePause(now hlc.Instant, nodeCount int) {
 			sentAfter = min(sentAfter, report.SteadyUntil.Add(-k.ttl))
 		}
 		if report.ClusterTime != 0 && k.pauses.ownJump.Floor != 0 && sentAfter <= k.pauses.ownJump.Floor {
-			outdatedCount, maxGain = outdatedCount+1, max(maxGain, k.pauses.ownJump.Duration)
+			outdatedCount, maxGain = outdatedCount+1, max(maxGain, k.pauses.ownJump.Duration, report.WallJump)
 		} else if gain > hlc.MaxSampleError {
 			aheadCount, maxGain = aheadCount+1, max(maxGain, gain)
 		}

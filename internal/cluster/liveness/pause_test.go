@@ -103,3 +103,15 @@ func TestStepThatIsShorterThanTheLeadersJumpSetsAStalenessFloor(t *testing.T) {
 		}
 	}
 }
+
+func TestJumpThatReachesTheLeaderLastCountsOnce(t *testing.T) {
+	c := newPausedCluster()
+	c.wallOffset, c.now = 0, c.now.Add(time.Second)
+	c.sendReport(2, time.Minute)
+	c.sendReport(3, time.Minute)
+	c.wallOffset = time.Minute
+	c.sendReport(1, time.Minute)
+	if pause := c.GetPause(1, c.now); pause.Duration != time.Minute {
+		t.Errorf("the pause is %+v, expected a Duration of a minute", pause)
+	}
+}
