@@ -14,6 +14,8 @@ type Batch struct {
 	WorkerCount int
 	// MaxFailureCount is the number of failures after which no further seed starts.
 	MaxFailureCount int
+	// HidesPauses adds pauses that no clock shows, after which a wrong staleness is counted and does not fail the seed.
+	HidesPauses bool
 }
 
 // Summary is the outcome of a Batch.
@@ -51,7 +53,7 @@ func RunBatch(batch Batch) Summary {
 	for range batch.WorkerCount {
 		workers.Go(func() {
 			for seed, isTaken := takeSeed(); isTaken; seed, isTaken = takeSeed() {
-				addResult(Run(seed, nil))
+				addResult(batch.RunSeed(seed, nil))
 			}
 		})
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -19,6 +20,8 @@ type clock struct {
 	scheduler *scheduler
 	// offset is the wall clock minus true time.
 	offset time.Duration
+	// heldOffset, unless nil, takes the place of offset until a suspension has ended.
+	heldOffset *time.Duration
 	// steppedAt is the true time of the last change of offset.
 	steppedAt time.Duration
 	// origin is the monotonic clock at the start of the run. It differs between processes.
@@ -41,7 +44,9 @@ func (c *clock) stopFor(duration time.Duration) {
 	}
 }
 
-func (c *clock) ReadWall() hlc.Timestamp { return startTimestamp.Add(c.scheduler.now + c.offset) }
+func (c *clock) ReadWall() hlc.Timestamp {
+	return startTimestamp.Add(c.scheduler.now + *cmp.Or(c.heldOffset, &c.offset))
+}
 
 func (c *clock) ReadMonotonic() hlc.Instant {
 	return c.origin.Add((c.scheduler.now - c.getStoppedDuration()) * (million + c.rateErrorPPM) / million)

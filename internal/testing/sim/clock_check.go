@@ -16,6 +16,7 @@ const (
 	maxSlewPPM = 20_000
 
 	counterStalenessChecked Counter = "staleness checked against real time"
+	counterWrongStaleness   Counter = "wrong staleness after a pause that no clock shows"
 )
 
 func (s *simulation) newClockModel() *oracle.ClockModel {
@@ -64,7 +65,7 @@ func (p *process) checkTime() {
 	}
 	for _, staleness := range []time.Duration{max(-reading.Notice, 0), followerReadAge, 3 * followerReadAge} {
 		if reading.CanMeasure(staleness) && reading.Time.Add(-staleness) >= reading.Era.GetStalenessFloor() {
-			p.clockChecker.CheckStaleness(reading, staleness, totalStopped)
+			p.checkStaleness(reading, staleness, totalStopped)
 			s.counts[counterStalenessChecked]++
 		}
 	}
@@ -74,6 +75,20 @@ func (p *process) checkTime() {
 	p.node.Store.VisitViews(func(info meta.RangeInfo, _, threshold hlc.Timestamp) {
 		s.timeline.CheckRetention(s.model, p.machine.String(), info.Descriptor.Span, threshold, s.now)
 	})
+}
+
+// checkStaleness lets a clock lag by totalStopped, the time for which any monotonic clock has stood still, only if the process would refuse the read.
+func (p *process) checkStaleness(reading hlc.Reading, staleness, totalStopped time.Duration) {
+	s, err := p.machine.simulation, p.clockChecker.CheckStaleness(reading, staleness, 0)
+	if err == nil {
+		return
+	}
+	if s.now >= p.machine.clock.stoppedUntil && p.canMeasureStaleness(staleness) {
+		oracle.Require(s.hidesPauses, "%v", err)
+		s.counts[counterWrongStaleness]++
+	}
+	err = p.clockChecker.CheckStaleness(reading, staleness, totalStopped)
+	oracle.Require(err == nil, "%v", err)
 }
 
 // checkClusterTime checks that a node can measure staleness, and that its cluster time is no longer a step behind the correct wall clocks.

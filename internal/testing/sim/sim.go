@@ -50,6 +50,9 @@ type simulation struct {
 	// clusterClockOffset is what correct wall clocks add to true time, and highestClusterOffset the most that any cluster time has added.
 	clusterClockOffset, highestClusterOffset time.Duration
 
+	// hidesPauses permits pauses that no clock shows. The wrong staleness after one is a known issue, and is counted.
+	hidesPauses bool
+
 	isInjectingFaults bool
 	// faults is the subset that the current fault phase uses.
 	faults []fault
@@ -63,9 +66,13 @@ type simulation struct {
 }
 
 // Run runs one seed. If trace is not nil, it receives one line per fault, request and change of a replica.
-func Run(seed Seed, trace io.Writer) Result {
+func Run(seed Seed, trace io.Writer) Result { return Batch{}.RunSeed(seed, trace) }
+
+// RunSeed is Run with the faults of b.
+func (b Batch) RunSeed(seed Seed, trace io.Writer) Result {
 	r := newRandom(seed)
 	s := newSimulation(r, drawParameters(r), trace)
+	s.hidesPauses = b.HidesPauses
 	err := s.runScript(func() {
 		for range s.parameters.roundCount {
 			if s.injectFaults(); !s.finishFaultPhase() {

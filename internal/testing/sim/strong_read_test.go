@@ -22,6 +22,7 @@ func TestSuspendedLeaseholderServesNoStrongRead(t *testing.T) {
 				if s.isolateMachine(s.holder, allChannels&^raftChannel, lastingFaultDuration); isIsolated {
 					s.isolateMachine(s.holder, allChannels, lastingFaultDuration)
 				}
+				s.hidesPauses = true
 				s.suspendMachine(s.holder, availabilityTimeout)
 				s.setClockOffset(s.holder, -availabilityTimeout)
 				s.isolateMachine(s.holder, allChannels, availabilityTimeout)

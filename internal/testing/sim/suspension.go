@@ -8,7 +8,7 @@ import (
 )
 
 // injectSuspension pauses a machine as a hypervisor does: its monotonic clock stands still too.
-// Its wall clock is either set forward when it resumes, or corrected later.
+// Its wall clock is set forward when it resumes. With hidesPauses, it is mostly corrected only later.
 func injectSuspension(s *simulation, p *process, duration time.Duration) {
 	m := p.machine
 	if s.now < m.pausedUntil {
@@ -16,7 +16,9 @@ func injectSuspension(s *simulation, p *process, duration time.Duration) {
 	}
 	duration += drawElement(s.random, 0, s.parameters.node.System.LivenessTTL, s.parameters.node.System.LivenessTTL)
 	s.recordFault(duration)
-	s.suspendMachine(m, duration)
+	if s.suspendMachine(m, duration); !s.hidesPauses {
+		p.deferClockSteps(duration)
+	}
 	// Strong reads that arrived during the suspension race with the peers' messages, whose connections may have broken.
 	if s.random.drawChance(70) {
 		s.isolateMachine(m, allChannels, duration)
@@ -31,11 +33,29 @@ func injectSuspension(s *simulation, p *process, duration time.Duration) {
 			}
 		}
 	})
-	if s.random.drawChance(80) {
+	if s.random.drawChance(80) && s.hidesPauses {
 		s.setClockOffset(m, m.clock.offset-duration)
 		s.scheduleEvent(2*duration, func() { s.correctClock(m) })
 		s.recordFault(2 * duration)
 	}
+}
+
+// deferClockSteps keeps backward steps of the wall clock from hiding a suspension of duration.
+func (p *process) deferClockSteps(duration time.Duration) {
+	m := p.machine
+	compareClocks := func() {
+		if m.process == p && p.node != nil {
+			p.node.Clock.RenewWallMark()
+		}
+	}
+	offset := new(m.clock.offset)
+	m.clock.heldOffset = offset
+	compareClocks()
+	m.simulation.scheduleEvent(duration, func() {
+		if compareClocks(); m.clock.heldOffset == offset {
+			m.clock.heldOffset = nil
+		}
+	})
 }
 
 func (s *simulation) suspendMachine(m *machine, duration time.Duration) {

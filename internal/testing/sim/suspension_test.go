@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -72,6 +73,7 @@ func TestResumedNodeFollowsANewEraWhileAStepIsAnnounced(t *testing.T) {
 	runScenario(t, p, func(s *scenario) {
 		m := s.findSystemNonVoter()
 		formerEra, resumesAt := m.process.readClock().Era, s.now+suspension
+		s.hidesPauses = true
 		s.suspendWithWallClock(m, suspension)
 		s.runFor(suspension / 3)
 		for _, other := range s.machines {
@@ -104,10 +106,19 @@ func TestKnownIssuePauseThatNoClockShowsHidesWrites(t *testing.T) {
 		m := s.findSystemFollower()
 		s.requirePut(s.holder)
 		s.isolateMachine(m, allChannels, lastingFaultDuration)
+		s.hidesPauses = true
 		s.suspendWithWallClock(m, 10*time.Second)
 		s.runFor(10*time.Second + 5*time.Millisecond)
 		testkit.RequireKnownIssue(t, m.process.checkNoHiddenWrite(followerReadAge))
 	})
+	// Such pauses must break nothing else.
+	batch := Batch{FirstSeed: 1, SeedCount: *seedCount, WorkerCount: runtime.GOMAXPROCS(0), MaxFailureCount: 1, HidesPauses: true}
+	if testing.Short() {
+		batch.SeedCount /= 10
+	}
+	for _, failure := range RunBatch(batch).Failures {
+		t.Errorf("seed %d with -hide-pauses: %v", failure.Seed, failure.Err)
+	}
 }
 
 func TestPauseOfAllMachinesHidesNoWrite(t *testing.T) {

@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"fmt"
 	"slices"
 	"sort"
 	"time"
@@ -264,17 +265,20 @@ func (c *ClockChecker) recordConfirmation(sample sentSample, now hlc.Instant) {
 }
 
 // CheckStaleness checks that a read with staleness, if the process would serve it now, is at or above the cluster time of that long ago.
-// Whatever the samples, its lag must be within the documented bound and totalStopped, the time for which any monotonic clock has stood still.
-func (c *ClockChecker) CheckStaleness(reading hlc.Reading, staleness, totalStopped time.Duration) {
+// Whatever the samples, its lag must be within the documented bound and extraLag.
+func (c *ClockChecker) CheckStaleness(reading hlc.Reading, staleness, extraLag time.Duration) error {
 	m := c.model
-	maxLag := min(c.GetMaxLag(), maxClockDifference+staleness/stalenessErrorDivisor+totalStopped+m.unmeasuredLag)
+	maxLag := min(c.GetMaxLag(), maxClockDifference+staleness/stalenessErrorDivisor+extraLag+m.unmeasuredLag)
 	since := m.getNow() - staleness - maxLag
 	if count := sort.Search(len(m.answers), func(i int) bool { return m.answers[i].at > since }); count > 0 {
 		if reading.Era.GetStalenessFloor() >= m.answers[count-1].highestExpiration {
-			return // The read is at or above that floor, and so above every write of that time.
+			return nil // The read is at or above that floor, and so above every write of that time.
 		}
 		expected := m.Origin.Add(since + m.answers[count-1].level - m.totalFall)
-		Require(reading.Time.Add(-staleness) >= expected, "%s would read with a staleness of %v at %d, and the cluster time was %d a further %v earlier",
-			c.name, staleness, reading.Time.Add(-staleness), expected, maxLag)
+		if reading.Time.Add(-staleness) < expected {
+			return fmt.Errorf("%s would read with a staleness of %v at %d, and the cluster time was %d a further %v earlier",
+				c.name, staleness, reading.Time.Add(-staleness), expected, maxLag)
+		}
 	}
+	return nil
 }

@@ -25,6 +25,7 @@ func main() {
 	flag.IntVar(&batch.SeedCount, "count", 1000, "number of seeds")
 	flag.IntVar(&batch.WorkerCount, "workers", runtime.GOMAXPROCS(0), "number of seeds that run at a time")
 	flag.IntVar(&batch.MaxFailureCount, "max-failures", 10, "number of failures after which to stop")
+	flag.BoolVar(&batch.HidesPauses, "hide-pauses", false, "add pauses that no clock shows, and only count the wrong staleness that follows")
 	isTraced := flag.Bool("trace", false, "run only the first seed, and print its trace")
 	flag.Parse()
 	batch.FirstSeed = sim.Seed(*firstSeed)
@@ -35,7 +36,7 @@ func main() {
 	case min(batch.SeedCount, batch.WorkerCount, batch.MaxFailureCount) < 1 || flag.NArg() > 0:
 		err = errors.New("-count, -workers and -max-failures must be positive, and there are no positional arguments")
 	case *isTraced:
-		err = traceSeed(batch.FirstSeed)
+		err = traceSeed(batch)
 	default:
 		err = runBatch(batch)
 	}
@@ -45,9 +46,9 @@ func main() {
 	}
 }
 
-func traceSeed(seed sim.Seed) error {
+func traceSeed(batch sim.Batch) error {
 	output := bufio.NewWriter(os.Stdout)
-	result := sim.Run(seed, output)
+	result := batch.RunSeed(batch.FirstSeed, output)
 	return errors.Join(result.Err, output.Flush())
 }
 
