@@ -12,8 +12,11 @@ That tester's script then still got up to three wrong answers in 8 of 13 runs, t
 
 **Cost.** A step after a sleep of all machines also ends such reads of the time before it, which was right. The field is in version 4 of the data directory and of both protocols. Corrections before the upgrade are not known.
 
-**What cannot be detected.** Clocks that are all an hour slow give a node the same inputs as correct clocks an hour earlier. If they are corrected during a reboot of all nodes, they give the inputs of a downtime that is an hour longer.
-In both other executions, the read must be served, because history lasts for the retention period and a downtime expires nothing.
+**Reboots.** Clocks that are corrected during a reboot of all nodes look like a longer downtime. An independent tester (a model) also found that a reboot soon after a sleep recorded no correction: 66 reads returned later writes.
+Every start that no boot clock has measured now counts as a correction, and so does a node's own reboot until it has the cluster time. That tester's script then got no wrong answer in three runs.
+The cost is that a read from before such a reboot needs Unix nanoseconds, also with correct clocks.
+
+**What cannot be detected.** Clocks that are all an hour slow give a node the same inputs as correct clocks an hour earlier. To refuse that read, it would have to refuse every RFC 3339 time.
 
 **Tests.** `TestReadAtATimeOfDayBeforeACorrectionIsRefused` and `TestEveryNodeLearnsOfACorrectionOfTheClusterTime`, with mutations, `TestSuspectedPauseRenewsTheTimeAnchor` and `TestWrongClocksThatDoNotMoveTheClusterTimeAreNoCorrection`.
-`TestKnownIssueCorrectionDuringARebootPassesForADowntime` is expected to fail.
+`TestReadAtATimeOfDayBeforeARebootIsRefused` has a mutation too. `TestKnownIssueReadAtATimeOfDayTrustsClocksThatAreAllSlow` is expected to fail.

@@ -31,15 +31,15 @@ After such a start, `staleness=D` fails for about D minus 3 s if the clocks are 
 ## Clocks that have lost only the downtime
 
 A machine without a battery-backed clock resumes at its last saved time. Such clocks agree, and are not behind the last heartbeat, so a staleness of 30 s missed a write from before a downtime of a minute.
-Now every start that only wall clocks have measured begins an era with a floor, marked by its second bit. `staleness` is refused below it.
-The cost is that `staleness=D` also fails after a reboot of all nodes on correct clocks, until D plus 3 s after they went down. Outside Linux, that holds for every restart of all nodes.
-An era holds one floor. So after a downtime of unknown length, each later reboot also raises the floor of `max_staleness` and of exports, until the time steps.
+A first fix refused only `staleness` across such a reboot. `max_staleness` and exports still trusted the clocks, because a node that has lost the downtime has the disk and clocks of one that was down briefly.
+But both know that they have rebooted, and can refuse. Now every start that no boot clock has measured sets the one floor, whatever the wall clocks say, and a rebooted node without the cluster time bounds no staleness.
+That replaces the second and third rule above. The even eras that 6969da2 saved after a reboot count as such floors.
 
-That floor does not apply to `max_staleness`, and no fix is possible there. A node that has lost the downtime has the disk and clocks of one that was down briefly.
-That one must serve bounded reads from what it had closed, also without a majority. A range with a majority closes the present again soon after the start, and its bounded reads are then current.
+The cost falls on correct clocks too. After a reboot of all nodes, `staleness=D` fails until D plus 3 s after they went down, and `max_staleness` until 3 s after it.
+A range without a majority then serves no `max_staleness`, and neither does a cut-off region whose machines have all rebooted. `min_timestamp` and an export of any age work. Outside Linux, that holds for every restart.
 
 ## Tests
 
-`TestRebootWithAllClocksSetBackHidesNoWrite`, `TestRebootOfAMajorityWithHalfOfTheClocksSlowHidesNoWrite` and `TestStalenessAcrossARebootWithASlowClockIsRefused`, each with a mutation, and `TestStartWithTwoOfThreeClocks`.
+`TestRebootWithAllClocksSetBackHidesNoWrite` and `TestStalenessAcrossARebootWithASlowClockIsRefused`, each with a mutation, `TestRebootOfAMajorityWithHalfOfTheClocksSlowHidesNoWrite` and `TestStartWithTwoOfThreeClocks`.
 The simulation no longer lets a clock that is behind the last heartbeat explain a start without a floor.
-`TestRebootOnClocksThatLostTheDowntimeHidesNoWrite`, with a mutation, and `TestOnlyABoundedReadReachesAcrossAReboot` cover the lost downtime. `TestKnownIssueBoundTrustsAClockThatLostTheDowntime` is expected to fail.
+`TestRebootOnClocksThatLostTheDowntimeHidesNoWrite` and `TestRebootedNodeWithoutAMajorityBoundsNoStaleness`, with mutations, and `TestRebootedNodeWithoutAMajorityServesOnlyTimestamps` cover the lost downtime.
