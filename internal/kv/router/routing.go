@@ -52,7 +52,9 @@ func (c *call) chooseTarget(now hlc.Instant) *node {
 	if c.isWrite && leaseholder != nil && leaseholder.isDegraded(now) {
 		// Near its deadline, a write that may have taken effect can learn its result only from a successor.
 		isTooLate := c.isAmbiguous && !leaseholder.policy.CanFinishWrite(c.deadline.Sub(now))
-		if successor := c.findSuccessor(now); c.round.triedCount == 0 && successor != nil || c.round.triedCount > 0 && isTooLate {
+		// A large write would be uploaded twice, and on a slow link the previous one makes a healthy leaseholder seem degraded.
+		mayTakeDetour := c.round.triedCount == 0 && len(c.operation.(*writeCall).storage) < minLargeFrameBytes
+		if successor := c.findSuccessor(now); mayTakeDetour && successor != nil || c.round.triedCount > 0 && isTooLate {
 			leaseholder.startProbe(now)
 			return successor
 		}
