@@ -45,6 +45,9 @@ func (c *acceptedConn) Read(buffer []byte) (int, error) {
 // NetConn returns the wrapped connection, as tls.Conn does.
 func (c *acceptedConn) NetConn() net.Conn { return c.Conn }
 
+// SetInputObserver implements socket.ObserveInput.
+func (c *acceptedConn) SetInputObserver(onInput func()) { socket.ObserveInput(c.Conn, onInput) }
+
 // dispatcher shares one port among gRPC, the data protocol and the peer protocol. It terminates TLS and
 // looks at the first bytes. As a net.Listener it yields only the gRPC connections.
 type dispatcher struct {
@@ -85,9 +88,9 @@ func (d *dispatcher) serveConnections(ctx context.Context) {
 }
 
 func (d *dispatcher) serveConnection(conn net.Conn) {
-	var secured *tls.Conn
+	var secured *socket.TLSConn
 	if d.tlsConfig != nil {
-		secured = tls.Server(conn, d.tlsConfig)
+		secured = socket.NewTLSConn(conn, d.tlsConfig, tls.Server)
 		conn = secured
 	}
 	for conn != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
+	"github.com/tidemark-db/tidemark/internal/net/socket"
 )
 
 const (
@@ -64,6 +65,7 @@ func (c *connection) serveStream() error {
 		dialTimer.Reset(timeout)
 	}
 	context.AfterFunc(c.lifetime, func() { _ = stream.Close() })
+	socket.ObserveInput(stream, func() { c.health.hasReceived.Store(true) })
 	reader := dataprotocol.NewFrameReader(stream, dataprotocol.MaxReplyFrameBytes)
 	if err := c.exchangeHello(stream, reader); err != nil {
 		return err

@@ -240,7 +240,7 @@ func dialAddress(ctx context.Context, address string, tlsConfig *tls.Config, pro
 	host, _, _ := net.SplitHostPort(address)
 	tlsConfig = tlsConfig.Clone()
 	tlsConfig.ServerName, tlsConfig.NextProtos = cmp.Or(tlsConfig.ServerName, host), []string{protocol}
-	secured := tls.Client(conn, tlsConfig)
+	secured := socket.NewTLSConn(conn, tlsConfig, tls.Client)
 	if err := secured.HandshakeContext(ctx); err != nil {
 		_ = conn.Close()
 		return nil, err

@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/net/admission"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
+	"github.com/tidemark-db/tidemark/internal/net/socket"
 )
 
 const (
@@ -73,6 +74,7 @@ func (c *connection) acceptHello() bool {
 	}
 	_ = c.stream.SetReadDeadline(time.Time{})
 	c.input.conn = c
+	socket.ObserveInput(c.stream, c.input.reportProgress)
 	c.reader = dataprotocol.NewFrameReader(&c.input, dataprotocol.MaxRequestFrameBytes)
 
 	// The lock keeps a shutdown's KindGoAway from overtaking the answer.

@@ -14,27 +14,34 @@ const progressInterval = 100 * time.Millisecond
 // The client's ping waits behind that request, and a proxy hides from the client how much of it has arrived.
 type progressReader struct {
 	conn *connection
-	// reportedAt is the time of the last KindProgress, or the start of the second read of the current frame. It is zero between frames.
+	// reportedAt is the time of the last KindProgress, or that at which the current frame began to arrive. It is zero between frames.
 	reportedAt hlc.Instant
 	// isWithinFrame is true if the next Read continues a frame.
 	isWithinFrame bool
 }
 
 func (r *progressReader) Read(buffer []byte) (int, error) {
-	c := r.conn
-	if r.isWithinFrame && r.reportedAt == 0 {
-		r.reportedAt = c.service.config.Time.ReadMonotonic()
-	}
-	size, err := c.stream.Read(buffer)
-	if !r.isWithinFrame || err != nil {
+	if !r.isWithinFrame {
 		r.reportedAt = 0
-		return size, err
+	} else if r.reportedAt == 0 {
+		r.reportedAt = r.conn.service.config.Time.ReadMonotonic()
 	}
+	size, err := r.conn.stream.Read(buffer)
+	if r.isWithinFrame && err == nil {
+		r.reportProgress()
+	}
+	return size, err
+}
+
+// reportProgress also runs within Read, for each part of a TLS record.
+func (r *progressReader) reportProgress() {
+	c := r.conn
 	// If another goroutine holds the mutex, the client is receiving its replies.
-	if now := c.service.config.Time.ReadMonotonic(); now.Sub(r.reportedAt) >= progressInterval && c.writeMutex.TryLock() {
+	if now := c.service.config.Time.ReadMonotonic(); r.reportedAt == 0 {
+		r.reportedAt = now
+	} else if now.Sub(r.reportedAt) >= progressInterval && c.writeMutex.TryLock() {
 		r.reportedAt = now
 		c.writeLocked(dataprotocol.AppendSignal(nil, dataprotocol.KindProgress))
 		c.writeMutex.Unlock()
 	}
-	return size, nil
 }

@@ -30,6 +30,8 @@ type Config struct {
 	MaxPendingBytes int
 	// IsInMemory replaces the sockets, so that the cluster can run on the virtual time of testing/synctest. Only Cluster.Dial reaches it.
 	IsInMemory bool
+	// WrapAccepted and WrapDialed, unless nil, wrap the connections of the nodes and the in-memory ones of Cluster.Dial.
+	WrapAccepted, WrapDialed func(net.Conn) net.Conn
 }
 
 // ThreeRegions is the usual value of Config.Regions.
@@ -113,7 +115,11 @@ func (c *Cluster) Dial(nodeID meta.NodeID) (*router.Client, error) {
 	config := router.Config{Addresses: []string{c.GetNode(nodeID).GetAddress()}}
 	if c.config.IsInMemory {
 		return router.DialWithDialer(ctx, config, func(ctx context.Context, address string, _ *tls.Config, _ string) (net.Conn, error) {
-			return c.network.dialAddress(ctx, address)
+			conn, err := c.network.dialAddress(ctx, address)
+			if err == nil && c.config.WrapDialed != nil {
+				conn = c.config.WrapDialed(conn)
+			}
+			return conn, err
 		})
 	}
 	return router.Dial(ctx, config)

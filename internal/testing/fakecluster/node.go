@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/router"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
+	"github.com/tidemark-db/tidemark/internal/net/socket"
 	"github.com/tidemark-db/tidemark/internal/server/dataservice"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -249,7 +250,11 @@ func (n *Node) acceptConnections(p *process) {
 		}
 		context.AfterFunc(p.lifetime, func() { _ = accepted.Close() })
 		go func() {
-			conn := &pausableConn{Conn: accepted, reader: bufio.NewReader(accepted), node: n, process: p, dropCount: n.dropCount.Load()}
+			wrapped := accepted
+			if wrap := n.cluster.config.WrapAccepted; wrap != nil {
+				wrapped = wrap(accepted)
+			}
+			conn := &pausableConn{Conn: wrapped, reader: bufio.NewReader(wrapped), node: n, process: p, dropCount: n.dropCount.Load()}
 			if start, _ := conn.reader.Peek(len(dataprotocol.Preamble)); string(start) == dataprotocol.Preamble {
 				p.service.ServeConnection(conn, n.authorizeClient)
 				return
@@ -286,6 +291,9 @@ type pausableConn struct {
 	// burstBytes have been read since the last gap.
 	burstBytes int
 }
+
+// SetInputObserver implements socket.ObserveInput.
+func (c *pausableConn) SetInputObserver(onInput func()) { socket.ObserveInput(c.Conn, onInput) }
 
 func (c *pausableConn) readBurst(buffer []byte) (int, error) {
 	gap := time.Duration(c.node.uploadGap.Load())

@@ -41,4 +41,10 @@ var overloadMutations = []Mutation{
 		newEdit("kv/router/scan.go", "group.caller = reservation.GetShare()", "")),
 	newMutation("Overload: the parts of one get displace each other", inPackage("kv/router", "TestGetRepeatsOnlyThePartsThatLackedMemory"),
 		newEdit("kv/router/get_many.go", "len(parts) > 1", "false")),
+	newMutation("Slow link: a client sees only whole TLS records", inPackage("kv/router", "TestLargeValuesCrossASlowLinkWithTLSOnce"),
+		newEdit("kv/router/connection_io.go", "func() { c.health.hasReceived.Store(true) }", "nil")),
+	newMutation("Slow link: a node sees only whole TLS records", inPackage("kv/router", "TestLargeValuesCrossASlowLinkWithTLSOnce"),
+		newEdit("server/dataservice/connection.go", "c.input.reportProgress", "nil")),
+	newMutation("Slow link: a large write goes to a follower first", inPackage("kv/router", "TestSlowUploadsGoOnlyToTheLeaseholder"),
+		newEdit("kv/router/routing.go", "< minLargeFrameBytes", ">= 0")),
 }
