@@ -1,11 +1,12 @@
-# Multi-key gets never split a range by load
+# Multi-key gets do not split a range by load (open)
 
 **Found by** an independent tester (a model), at 6969da2. After 25 s of 2,000 gets a second, of 100 keys each, there was still one range. 25,000 point reads a second split it.
 
-**Cause.** A get counted as one read, at its first key.
+**Cause.** A get counts as one read, at its first key.
 
-**Fix.** Each key counts, and the sample is a pseudorandom one of them. The same case makes 13 to 15 ranges in three runs. A scan still counts once: its rows cost much less than lookups.
+**An attempt that failed.** d1f8710 counted each key, and the case made 13 to 15 ranges. Another tester then polled the newest 1,000 of ascending keys 40 times a second, which split off a range of 50 kB every 5 s, without end.
+A window of keys that moves slowly enough passes any check for a lasting load, and ranges never merge. That is worse than a range that stays busy, so the change is undone.
 
-**Cost.** One atomic load and one pseudorandom number per get of several keys. Such workloads make more ranges.
+**Test.** `TestKnownIssueMultiKeyGetsSplitNoRange`.
 
-**Test.** `TestEachKeyOfAGetCountsTowardASplit`.
+**A sibling, fixed.** A tester read that a split by load could choose a scan's bound, which may be one byte above the key limit: `TestScanBoundAboveTheKeyLimitIsNoSplitKey`.

@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -99,19 +98,6 @@ func (lm *loadMeter) sampleLoad(r *localReplica, key []byte, units uint32) {
 	}
 }
 
-// sampleRead counts a scan as one read, and a get as one per key. It is safe for concurrent use.
-func (lm *loadMeter) sampleRead(r *localReplica, read *meta.Read) {
-	if read.IsScan || len(read.Keys) < 2 {
-		lm.sampleLoad(r, getFirstKey(read), readLoadUnits)
-		return
-	}
-	// A pseudorandom key keeps gets of equal length from being sampled at the same index.
-	for keys := range slices.Chunk(read.Keys, unitsPerSample) {
-		sampleIndex := uint64(r.loadUnits.Load() / unitsPerSample)
-		lm.sampleLoad(r, keys[rand.NewPCG(sampleIndex, 0).Uint64()%uint64(len(keys))], uint32(len(keys))*readLoadUnits)
-	}
-}
-
 // postSample counts unitsPerSample of load at key. It is safe for concurrent use.
 func (lm *loadMeter) postSample(r *localReplica, key []byte) {
 	sample := bytes.Clone(key)
@@ -154,7 +140,7 @@ func findBalancedKey(samples [][]byte) []byte {
 	var best []byte
 	bestSmallerSide := (len(samples) - 1) / 4
 	for i := 1; i < len(samples); i++ {
-		if smallerSide := min(i, len(samples)-i); smallerSide > bestSmallerSide && !bytes.Equal(samples[i-1], samples[i]) {
+		if smallerSide := min(i, len(samples)-i); smallerSide > bestSmallerSide && !bytes.Equal(samples[i-1], samples[i]) && len(samples[i]) <= meta.MaxKeyBytes {
 			best, bestSmallerSide = samples[i], smallerSide
 		}
 	}

@@ -3,6 +3,8 @@ package store
 import (
 	"bytes"
 	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
 func TestFindBalancedKey(t *testing.T) {
@@ -16,5 +18,12 @@ func TestFindBalancedKey(t *testing.T) {
 		if key := findBalancedKey(bytes.Fields([]byte(samples))); string(key) != expected {
 			t.Errorf("samples %q: split key %q, expected %q", samples, key, expected)
 		}
+	}
+}
+
+func TestScanBoundAboveTheKeyLimitIsNoSplitKey(t *testing.T) {
+	bound := bytes.Repeat([]byte("b"), meta.MaxKeyBytes+1)
+	if key := findBalancedKey([][]byte{[]byte("a"), []byte("a"), bound, []byte("c")}); string(key) != "c" {
+		t.Errorf("the split key is %.8q with %d bytes, expected \"c\"", key, len(key))
 	}
 }

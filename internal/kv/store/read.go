@@ -76,7 +76,7 @@ func (rd *reader) readRows(read *meta.Read, rows meta.RowWriter) (meta.ReadResul
 			return meta.ReadResult{}, requestErr
 		}
 	}
-	rd.load.sampleRead(r, read)
+	rd.load.sampleLoad(r, getFirstKey(read), readLoadUnits)
 	result = rd.newReadResult(before, result.Timestamp)
 	result.ResumeKey = resumeKey
 	return result, nil
