@@ -6,7 +6,7 @@
 |---|---|---|
 | Two ranges got one ID, and both stayed unavailable | The latest copy was not a system voter's, so the system log lacked its block of IDs | Fixed |
 | A range waited for good for the end of an epoch | That node's records were later than the log, so it ignored updates. Or its lease named an epoch that the log had not reached | Fixed |
-| `status` counted no fault meanwhile | No replica reports a range that is unlisted, or that no node holds | Fixed: it counts at least one as under-replicated, and a gap of over 3 s as unavailable. `unlisted_range_test.go`. Open: a listed range that no node holds is not counted as unavailable |
+| `status` counted no fault meanwhile | No replica reports a range that is unlisted, or that no node holds | Fixed: it counts at least one as under-replicated, and a gap of over 3 s as unavailable. `unlisted_range_test.go`. It also counts each listed range that no voter holds |
 | Keys were unavailable | The latest copy's directory had splits that no replica had | Open |
 | Rows that were older than all copies were deleted | The latest copy had one half of a split, and had handed on the other. Its snapshot replaced the unsplit replicas | Fixed: the rows stay, and are unavailable until `recover` |
 | A range that had moved was deleted | The directory showed the move, and the copies of its new nodes did not. Or the left half's removal notice destroyed an unsplit replica | Fixed likewise |
@@ -20,6 +20,9 @@ A replica drops rows only once other nodes have reported later replicas of all o
 The notice names the end of its sender's span. For the keys beyond that end, or beyond a snapshot's, the replica asks the sender, and then 32 nodes per attempt.
 At first only a snapshot waited, and only if the left half had lost a majority's entries. That missed a right half whose own nodes were restored.
 With `recover` run afterwards, the tester's case has 1,000 of 1,000 rows in 3 of 3 runs, where one run without this had 930.
+
+For `status`, the system leader scans the directory after each change of the node records, and asks one voter per range whether it holds it; the next is asked if not.
+The questions travel with the heartbeats, at most 512 range IDs each. Comparing replica counts was rejected on paper: a retained replica hides a missing one.
 
 **Cost.** One more command. A removal that is learned from the directory or follows a missed split takes another round trip.
 While no replica of a right half answers, the unsplit replica stays behind, and its node takes no range that overlaps it. More old disks are kept. Range IDs jump after a restart of all nodes.
@@ -35,4 +38,4 @@ The unavailable ranges have had all three disks go back, which the guarantees co
 `recover` takes each key from its latest copy, and rebuilds the directory. No range runs while a system voter stays down, so the manual has the operator use that.
 It kept 1,000 of 1,000 rows in the tester's case. Run after the nodes had served, it made 400 of 400 readable again with 4, 5 and 7 nodes. One run each.
 
-**Tests.** `restart_gap_test.go` in `internal/cluster/system`, `TestOldDisksDropSplitOffRowsOnlyIfAnotherNodeHasThem`, `last_copy_test.go` in the simulation, seven mutations, and `TestKnownIssueStaggeredRestoreKeepsSplitsThatNoReplicaHas`.
+**Tests.** `restart_gap_test.go` in `internal/cluster/system`, `TestOldDisksDropSplitOffRowsOnlyIfAnotherNodeHasThem`, `last_copy_test.go` and `missing_range_status_test.go` in the simulation, seven mutations, and `TestKnownIssueStaggeredRestoreKeepsSplitsThatNoReplicaHas`.

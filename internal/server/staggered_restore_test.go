@@ -34,6 +34,7 @@ func TestKnownIssueStaggeredRestoreKeepsSplitsThatNoReplicaHas(t *testing.T) {
 	var violation error
 	if status, reply := last.callHTTP("/v1/scan?timeout=5s", ""); status != http.StatusOK {
 		violation = fmt.Errorf("a scan of the restored cluster returned %s", reply)
+		last.waitForHTTP("/v1/status", "", "none of their live voters has a replica")
 	}
 	testkit.RequireKnownIssue(t, violation)
 }

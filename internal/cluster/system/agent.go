@@ -21,6 +21,7 @@ type LocalStore interface {
 	HandleUnlistedRange(rangeID meta.RangeID)
 	GetBootCounter() meta.DiskCounter
 	SyncDisk(done func(meta.DiskCounter))
+	HasReplica(rangeID meta.RangeID) bool
 	GetLoad() meta.NodeLoad
 	GetCollectionReport() meta.CollectionReport
 	GetDegradation() *peerhealth.Degradation
@@ -60,6 +61,7 @@ type Agent struct {
 	// heartbeat is the latest one. Its nodeID is zero before the first.
 	heartbeat     heartbeatCommand
 	hints         placementHints
+	auditAnswer   auditBatch
 	nextHeartbeat hlc.Instant
 	isSyncing     bool
 	isDraining    bool
@@ -200,7 +202,7 @@ func (a *Agent) sendHeartbeat(now hlc.Instant) {
 	for _, to := range []meta.NodeID{a.route.leader, a.route.relay} {
 		a.sendRequest(to, &request{
 			isHeartbeat: true, heartbeat: a.heartbeat, hints: a.hints, epochEnds: a.epochEnds, collection: a.store.GetCollectionReport(),
-			sentAt: now, clocks: clocks, redundancy: a.redundancy, isDiskOld: a.disk == diskOld, diskOrigin: origin,
+			sentAt: now, clocks: clocks, redundancy: a.redundancy, isDiskOld: a.disk == diskOld, diskOrigin: origin, audit: a.auditAnswer,
 		})
 	}
 	a.epochEnds = nil
@@ -253,6 +255,7 @@ func (a *Agent) handleOutcome(r *reply) {
 	case outcomeApplied:
 		a.time.handleAnswer(r)
 		a.holder.Acknowledge(r.record)
+		a.answerAudit(r.audit)
 		if epoch := a.GetLiveness().Epoch; epoch != 0 {
 			a.disk, a.keptEpoch = diskAccepted, max(a.keptEpoch, epoch) // A repeat of a refused heartbeat applies once the disk is kept.
 		}

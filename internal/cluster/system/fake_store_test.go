@@ -42,6 +42,8 @@ func (s *testStore) HandleUnchangedRange(meta.RangeID) { s.unchangedCount++ }
 
 func (*testStore) HandleUnlistedRange(meta.RangeID) {}
 
+func (*testStore) HasReplica(meta.RangeID) bool { return true }
+
 func (s *testStore) SyncDisk(done func(meta.DiskCounter)) {
 	s.process.runAfterSync(func() {
 		s.process.node.disk.storeCounter++

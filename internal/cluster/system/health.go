@@ -21,6 +21,8 @@ type Health struct {
 	AbsentVoters []meta.NodeID
 	// HasDirectoryGap is true if some keys have been in no listed range for longer than a split explains. UnavailableCount is then at least 1.
 	HasDirectoryGap bool
+	// MissingCount is the number of listed ranges that no live voter holds. UnavailableCount includes them.
+	MissingCount int
 
 	liveNodes map[meta.NodeID]directory.NodeHealth
 }
@@ -49,7 +51,10 @@ func (l *leader) assessHealth(unreachableNodes []meta.NodeID) (health Health) {
 		isLive := node.liveness.IsLive && !node.isReplaced() && now.Sub(l.getSession(node.id).renewedAt) <= l.config.LivenessTTL
 		isConfirmed := isLive && hints.isReceived && !slices.Contains(unreachableNodes, node.id)
 		if isLive {
-			liveNodes[node.id] = directory.NodeHealth{HealthReport: hints.health, IsUnconfirmed: !isConfirmed, IsDiskLow: node.report.load.IsDiskLow}
+			liveNodes[node.id] = directory.NodeHealth{
+				HealthReport: hints.health, IsUnconfirmed: !isConfirmed, IsDiskLow: node.report.load.IsDiskLow,
+				NeedsSecondCopies: l.growth.report.level != meta.RedundancyWaived,
+			}
 		}
 		if !isConfirmed && l.state.counts.GetVoterCount(node.id) > 0 {
 			health.AbsentVoters = append(health.AbsentVoters, node.id)
@@ -60,6 +65,9 @@ func (l *leader) assessHealth(unreachableNodes []meta.NodeID) (health Health) {
 	}
 	health.liveNodes = liveNodes
 	health.HealthCounts = l.state.counts.CountUnhealthy(min(placement.ReplicationFactor, nodeCount), liveNodes)
+	health.MissingCount = l.countMissingRanges(&health)
+	health.UnavailableCount = min(health.UnavailableCount+health.MissingCount, l.state.directory.CountRanges())
+	health.UnderReplicatedCount = min(health.UnderReplicatedCount+health.MissingCount, l.state.directory.CountRanges())
 	health.IsGroupUnderReplicated = len(health.LackingSystemVoters) > 0 || nodeCount >= minVoterCount && !l.voters.toleratesVoterLoss()
 	// No replica reports a fault of a range that is unlisted, or that no node holds.
 	lacksReplica := func(node *nodeState) bool {

@@ -15,6 +15,7 @@ type leader struct {
 	controller controller
 	timekeeper *liveness.Timekeeper
 	growth     growth
+	audit      replicaAudit
 	sessions   []*session // sessions[i] belongs to node i+1
 	// nextExpiry is no later than the first instant at which an epoch is due to end.
 	nextExpiry    hlc.Instant
@@ -56,6 +57,7 @@ type session struct {
 	// isChangePending is true while a command that ends the epoch, or marks or removes the node, is in flight.
 	isChangePending bool
 	oldDiskQuery    oldDiskQuery
+	audit           auditQueue
 	// hints and isStoreEmpty come from the last heartbeat.
 	hints        placementHints
 	isStoreEmpty bool
@@ -112,6 +114,7 @@ func (l *leader) handleTick(now hlc.Instant) {
 		l.contiguousAt = now
 	}
 	l.isForming.Store(l.settledVersion != l.state.viewVersion || l.state.initialRanges.countRanges() > 0)
+	l.advanceAudit()
 	l.considerTransfer(now)
 	l.controller.handleTick(now)
 }

@@ -32,6 +32,7 @@ func (l *leader) handleHeartbeat(from meta.NodeID, node *nodeState, r *request) 
 		l.writeOffAwaitedNodes(r.hints.awaitedNodes)
 		session.confirmedVersion, session.collection = r.viewVersion, r.collection
 		l.growth.recordReport(node.id, r.redundancy)
+		l.handleAuditAnswer(node.id, r.audit)
 		// A heartbeat with the current view was sent after the join at the node's address, so that join has not replaced the node.
 		if r.viewVersion == l.state.viewVersion && node.liveness.IsLive && r.heartbeat.heldEpoch == node.liveness.Epoch {
 			received.command.heldEpoch = max(r.heartbeat.heldEpoch, node.returnEpoch)
@@ -97,6 +98,7 @@ func (l *leader) answerHeartbeat(received *receivedHeartbeat, outcome heartbeatO
 	node := l.state.getNode(received.command.nodeID)
 	answer := reply{destination: node.id, outcome: outcome, incarnation: received.command.heartbeat.Incarnation, record: node.liveness}
 	if outcome == outcomeApplied {
+		answer.audit = l.takeAuditBatch(node.id)
 		now := l.Time.ReadMonotonic()
 		answer.time = hlc.Sample{Reading: l.timekeeper.GetReading(now), SentAt: received.sentAt, Held: now.Sub(received.receivedAt)}
 		answer.time.Pause = l.timekeeper.GetPause(node.id, now)

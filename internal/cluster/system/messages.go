@@ -29,6 +29,7 @@ type request struct {
 	redundancy redundancyReport
 	// collection is as of the sending, like viewVersion.
 	collection meta.CollectionReport
+	audit      auditBatch
 
 	batch directoryBatch
 }
@@ -100,6 +101,7 @@ type reply struct {
 	time hlc.Sample
 	// tenure is that of liveness.Timekeeper.
 	tenure time.Duration
+	audit  auditBatch
 
 	batchID      batchID
 	firstRangeID meta.RangeID // of a new block, or zero
@@ -123,6 +125,7 @@ func (r *request) encodeRequest() []byte {
 		buffer = r.diskOrigin.appendTo(buffer)
 		buffer = r.redundancy.appendTo(buffer)
 		buffer = wire.AppendInt(wire.AppendInt(buffer, r.collection.HighestThreshold), r.collection.RetentionStart)
+		buffer = r.audit.appendTo(buffer)
 		return appendList(buffer, r.epochEnds, epochEndRequest.appendTo)
 	}
 	buffer = wire.AppendInt(buffer, r.batch.id)
@@ -150,6 +153,7 @@ func decodeRequest(payload []byte) (*request, error) {
 		r.diskOrigin = decodeDiskOrigin(decoder)
 		r.redundancy = decodeRedundancyReport(decoder)
 		r.collection = meta.CollectionReport{HighestThreshold: wire.ReadInt[hlc.Timestamp](decoder), RetentionStart: wire.ReadInt[hlc.Timestamp](decoder)}
+		r.audit = decodeAuditBatch(decoder)
 		r.epochEnds = decodeList(decoder, decodeEpochEndRequest)
 		if r.heartbeat.nodeID != r.origin {
 			decoder.Fail()
@@ -175,6 +179,7 @@ func (r *reply) encodeReply() []byte {
 	buffer = r.record.AppendTo(buffer)
 	buffer = wire.AppendInt(wire.AppendInt(meta.AppendReading(buffer, r.time.Reading), r.time.SentAt), r.time.Held)
 	buffer = wire.AppendInt(buffer, r.tenure)
+	buffer = r.audit.appendTo(buffer)
 	buffer = wire.AppendInt(buffer, r.batchID)
 	buffer = wire.AppendInt(buffer, r.firstRangeID)
 	buffer = appendList(buffer, r.entries, meta.RangeInfo.AppendTo)
@@ -196,6 +201,7 @@ func decodeReply(payload []byte) (*reply, error) {
 		record:       liveness.DecodeRecord(decoder),
 		time:         hlc.Sample{Reading: meta.DecodeReading(decoder), SentAt: wire.ReadInt[hlc.Instant](decoder), Held: wire.ReadInt[time.Duration](decoder)},
 		tenure:       wire.ReadInt[time.Duration](decoder),
+		audit:        decodeAuditBatch(decoder),
 		batchID:      wire.ReadInt[batchID](decoder),
 		firstRangeID: wire.ReadInt[meta.RangeID](decoder),
 		entries:      decodeList(decoder, meta.DecodeRangeInfo),
