@@ -50,6 +50,7 @@ type Client struct {
 	gateway *GatewayConfig
 	// dialAddress is unused in a gateway.
 	dialAddress Dialer
+	dials       dialMeter
 	// homeNodeID is the gateway's node, or the one that answered Dial.
 	homeNodeID NodeID
 	// replicaSeed spreads clients over replicas that are equally near.
@@ -108,7 +109,7 @@ func DialWithDialer(ctx context.Context, config Config, dialer Dialer) (*Client,
 		}
 	}
 	c := newClient(config, hlc.NewSystemSource())
-	c.dialAddress = dialer
+	c.dialAddress = c.dials.wrapDialer(dialer)
 	callCtx, cancel := c.applyTimeout(ctx)
 	defer cancel()
 	if err := c.directory.joinCluster(callCtx); err != nil {

@@ -42,7 +42,7 @@ func (c *connection) runConnection() {
 }
 
 func (c *connection) serveStream() error {
-	timeout := dialTimeout + 2*c.node.getRoundTrip() + c.node.client.congestion.GetTimeoutExtension()
+	timeout := dialTimeout + 2*c.node.getRoundTrip() + c.node.client.congestion.GetTimeoutExtension() + c.node.client.dials.getTimeoutExtension()
 	if down := c.node.outage.Load(); c.node.client.gateway != nil && (c.predecessor != nil || down != nil && !down.isUnconfirmed) {
 		timeout += relayDialTimeout
 	}

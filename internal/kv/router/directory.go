@@ -74,8 +74,11 @@ func (d *directory) initializeDirectory(client *Client) {
 // joinCluster fetches the first topology, and completes the client's configuration from it.
 func (d *directory) joinCluster(ctx context.Context) *Error {
 	c := d.client
-	sentAt := c.time.ReadMonotonic()
+	sentAt, wasDistanceKnown := c.time.ReadMonotonic(), c.dials.getTimeoutExtension() != 0
 	response, err := callNearest(ctx, d, d.listTargets(), requestTopology)
+	if err != nil && ctx.Err() == nil && !wasDistanceKnown && c.dials.getTimeoutExtension() >= directoryTimeout/2 {
+		return d.joinCluster(ctx) // The timeout of the first attempt had no extension.
+	}
 	if err != nil {
 		return err
 	}
@@ -122,7 +125,7 @@ func (d *directory) fetchTopology(ctx context.Context, policy outdatedPolicy) *E
 	}
 	targets := d.appendOtherNodes(d.listTargets())
 	// In a cut-off region most targets do not answer, and the next refresh must not wait directoryTimeout for each.
-	ctx, cancel := context.WithTimeout(ctx, directoryTimeout+time.Duration(len(targets))*probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, directoryTimeout+time.Duration(len(targets))*probeTimeout+d.client.dials.getTimeoutExtension())
 	defer cancel()
 	_, err := callNearest(ctx, d, targets, func(ctx context.Context, service tidemarkv1.DirectoryClient) (*tidemarkv1.GetTopologyResponse, error) {
 		response, err := requestTopology(ctx, service)

@@ -92,7 +92,7 @@ func computeHedgeDelay(ctx context.Context, targetCount int) time.Duration {
 // callTarget counts a failure if the target is unavailable, or has not answered for probeTimeout when another does.
 func callTarget[Result any](ctx context.Context, d *directory, target directoryTarget, request directoryRequest[Result]) (result Result, err error) {
 	startedAt := d.client.time.ReadMonotonic()
-	attemptCtx, cancel := context.WithTimeout(ctx, directoryTimeout+4*target.location.simulatedRoundTrip)
+	attemptCtx, cancel := context.WithTimeout(ctx, directoryTimeout+4*target.location.simulatedRoundTrip+d.client.dials.getTimeoutExtension())
 	defer cancel()
 	if gateway := d.client.gateway; gateway != nil && target.nodeID == gateway.NodeID {
 		result, err = request(attemptCtx, inProcessDirectory{gateway.Directory})
