@@ -83,6 +83,7 @@ func (o *impairedOutput) sendChunks() {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for len(o.chunks) > 0 {
+		o.mergeDueChunksLocked()
 		chunk := o.chunks[0]
 		o.mutex.Unlock()
 		time.Sleep(time.Until(chunk.dueTime))
@@ -98,6 +99,18 @@ func (o *impairedOutput) sendChunks() {
 	}
 	if o.isClosed {
 		_ = o.socket.closeSocket()
+	}
+}
+
+// mergeDueChunksLocked fills the first chunk from those after it, as TCP fills its segments.
+// Each small message would otherwise wait for a whole chunk of every other connection.
+func (o *impairedOutput) mergeDueChunksLocked() {
+	for now := time.Now(); len(o.chunks) > 1; o.chunks = o.chunks[1:] {
+		first, second := &o.chunks[0], &o.chunks[1]
+		if first.dueTime.After(now) || second.dueTime.After(now) || len(first.data)+len(second.data) > impairedChunkBytes {
+			return
+		}
+		second.data, first.data = append(first.data, second.data...), nil
 	}
 }
 
