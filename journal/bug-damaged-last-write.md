@@ -26,4 +26,8 @@ In one run each, 6 of 63 failed at four a second and none at ten; at 05ed0db, 13
 On a saturated disk, each of the two writes waits in the queue. One of three survivors of a `recover` then counts as dead at 250 kB/s, where 05ed0db did at 125 kB/s, and all writes wait for a third system voter.
 At 500 kB/s they did not, in two runs. `TestKnownIssueStalledSurvivorStopsAllWritesAfterARecovery` shows the wait.
 
+**Failed attempt to restore the limit.** The slot could hold a copy of a small block, so that both are written at once and a start takes whichever is intact.
+A prototype of that timing still failed in three of three runs at three operations a second, since it needs two operations. With one operation per sync, no put failed in three runs of a minute.
+One write cannot keep the detection: if damage covers its whole extent, the file looks as it does after a power loss during that write. The concurrent writes would help only where latency is the limit, and need a new format, so they were left out.
+
 **Tests.** The cases `last payload`, `last block header` and `zeroed last page` of `TestDamageToSyncedDataIsReported`. `FuzzReplay` no longer excuses any lost record.

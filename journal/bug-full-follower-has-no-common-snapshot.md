@@ -16,4 +16,7 @@ Once the other nodes were lost, `export --max-staleness` failed with `history_co
 **What cannot be fixed.** A common snapshot contains either the deleted rows or the withheld puts. If the former must be freed and the latter do not fit, there is none, and the node chooses the space:
 `TestKnownIssueLargeDeletionsEndAFullFollowersCommonSnapshot`.
 
+Two further ways were considered, and not implemented. Keeping the rows unless their space suffices for the catch-up breaks the promise that deletions free their space within two retention periods.
+Spending the freed bytes on withheld puts helps only if those are smaller, and takes the scratch space that the next merge needs.
+
 **Tests,** with mutations: `TestFullFollowerKeepsACommonSnapshotThatTakesLittleSpace` and `TestFullFollowerFreesLargeDeletionsBesideALaggingRange`.

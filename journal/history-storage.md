@@ -96,3 +96,8 @@ Writes still failed there; [slices and one pacer](background-pacing.md) replaced
 - The disk holds up to two retention periods of history instead of one.
 - A row that is never overwritten is written twice, to a generation and to the base, besides the log.
 - A scan that misses the cache merges one source per generation that has an interval in its span.
+
+## Generations during a repair
+
+A node with `--memory 128MiB` took 1.5 GB in snapshots of 300 ranges, and reached 102 generations, above the 64 at which its writes wait.
+It was degraded by `apply` meanwhile, and none of 25,000 puts failed. Its resident memory peaked at 123 MiB. That was one run.

@@ -29,6 +29,7 @@ A later attempt used three small nodes on a busy 32-core machine, and took a hea
 | 512 | 20,000 ranges, 12,000 writes/s | One disk is full; all disks stall | 485 |
 | 256 | 90 HTTP clients, in 12 bursts | They read no replies of 0.5 to 8 MiB or of escaped text, or never finish a header of 30,000 fields | 260 |
 
+The first of these was repeated after 5fd846e, and peaked at 440 MiB.
 The read cache borrows from the heap only on larger nodes, so that was not exercised.
 
 ## The backlog's allocations

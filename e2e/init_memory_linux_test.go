@@ -1,0 +1,44 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+	"github.com/tidemark-db/tidemark/internal/tools/localcluster"
+	"github.com/tidemark-db/tidemark/internal/tools/localcluster/clustertest"
+)
+
+// The request, the first state, its log records, the directory and the join results each have a copy of the keys.
+func TestKnownIssueInitWithLongSplitKeysExceedsTheMemory(t *testing.T) {
+	skipIfShort(t)
+	t.Parallel()
+	const splitKeyCount, maxResidentKiB = 8000, (256 + 128) << 10
+	other := clustertest.Start(t, localcluster.Config{NodeCount: 1})
+	address := getSpareAddress(t, other, 10)
+	cli := newCLI(t, localcluster.Node{Address: address})
+	var nodes []*backgroundProcess
+	for index := range 3 {
+		nodes = append(nodes, cli.startCommand("start", "--data-dir", fmt.Sprint(index), "--memory", "256MiB", "--join", address+","+getSpareAddress(t, other, 11),
+			"--listen", getSpareAddress(t, other, 10+index), "--http", getSpareAddress(t, other, 110+index)))
+	}
+	for _, node := range nodes {
+		node.waitForOutput("waiting for init")
+	}
+	var splitKeys strings.Builder
+	for index := range splitKeyCount {
+		fmt.Fprintf(&splitKeys, "%04000d\n", index)
+	}
+	cli.withStdin(splitKeys.String()).requireSuccess("init", "--nodes", "3", "--split-keys", "-", "--timeout", "5m")
+
+	var residentKiB int
+	_, peakText, _ := strings.Cut(readFile(t, "/proc", fmt.Sprint(nodes[0].command.Process.Pid), "status"), "VmHWM:")
+	_, err := fmt.Sscan(peakText, &residentKiB)
+	testkit.RequireNoError(t, err)
+	var violation error
+	if residentKiB > maxResidentKiB {
+		violation = fmt.Errorf("the node has used %d KiB, expected at most %d", residentKiB, maxResidentKiB)
+	}
+	testkit.RequireKnownIssue(t, violation)
+}
