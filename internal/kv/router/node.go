@@ -38,6 +38,8 @@ type location struct {
 type clockSample struct {
 	clock   Timestamp
 	takenAt hlc.Instant
+	// isWallClock is true if the node did not have the cluster time.
+	isWallClock bool
 }
 
 func (s *clockSample) getClockAt(now hlc.Instant) Timestamp { return s.clock.Add(now.Sub(s.takenAt)) }
@@ -127,7 +129,7 @@ func (n *node) recordPong(pong dataprotocol.Pong, sentAt, now hlc.Instant) {
 	if previous := n.clock.Load(); previous != nil {
 		estimate = max(estimate, min(previous.getClockAt(now), clock.Add(now.Sub(sentAt)-roundTrip/2)))
 	}
-	n.clock.Store(&clockSample{clock: estimate, takenAt: now})
+	n.clock.Store(&clockSample{clock: estimate, takenAt: now, isWallClock: pong.Reading.Quality != hlc.QualitySynchronized})
 	n.client.clock.Synchronize(hlc.Sample{Reading: pong.Reading, SentAt: sentAt}, now)
 	n.client.recordUpperBound(hlc.Sample{Reading: pong.UpperBound, SentAt: sentAt}, now)
 }

@@ -13,27 +13,36 @@ import (
 // driftDivisor bounds how much the cluster time can lose on a monotonic clock, by a slew and a rate error.
 const driftDivisor = 25
 
+// minRoundTripsForPing is the shortest timeout, in round trips, that has room for a ping before the write.
+const minRoundTripsForPing = 3
+
 func (w *writeCall) chooseExpiration() Timestamp {
 	lastCommit := w.client.lastCommit.Load()
 	now := w.client.time.ReadMonotonic()
-	clock, _ := w.target.getLowestClock(now)
+	clock, age := w.target.estimateClock(now)
+	if w.hasTimeForPing() {
+		clock = clock.Add(-age / driftDivisor)
+	}
 	remaining := w.deadline.Sub(now)
 	return max(clock, lastCommit).Add(min(remaining-remaining/driftDivisor, w.request.GetMaxLifetime()))
 }
 
-// getLowestClock returns a time that the node's clock has reached by now, and for how long no node has confirmed it. It needs a sample of the node.
-func (n *node) getLowestClock(now hlc.Instant) (clock Timestamp, age time.Duration) {
+// estimateClock returns a time that the node's clock has reached by now unless it has drifted, and for how long no node has confirmed it. It needs a sample of the node.
+func (n *node) estimateClock(now hlc.Instant) (clock Timestamp, age time.Duration) {
 	sample := n.clock.Load()
-	// The whole round trip may have preceded the node's reading.
-	estimate := sample.getClockAt(now).Add(-time.Duration(n.roundTrip.Load()) / 2)
 	age = max(now.Sub(sample.takenAt), 0)
-	clock = estimate.Add(-age / driftDivisor)
-	// Another node may have confirmed the time since. A reading of the past includes all of a backward correction.
-	if reading := n.client.getReading(now.Add(-age)); reading.CanMeasure(0) {
-		estimate, age = min(estimate, reading.Time.Add(age)), max(age-reading.Notice, 0)
-		clock = max(clock, estimate.Add(-age/driftDivisor))
+	if sample.isWallClock || age > writePingInterval {
+		// A reading of the past includes all of a backward correction.
+		if reading := n.client.getReading(now.Add(-age)); reading.CanMeasure(0) || sample.isWallClock && reading.CanMeasure(maxTimeout) {
+			return reading.Time.Add(age), max(age-reading.Notice, 0)
+		}
 	}
-	return clock, age
+	// The whole round trip may have preceded the node's reading.
+	return sample.getClockAt(now).Add(-time.Duration(n.roundTrip.Load()) / 2), age
+}
+
+func (c *call) hasTimeForPing() bool {
+	return c.deadline.Sub(c.startedAt) >= minRoundTripsForPing*(time.Duration(c.target.roundTrip.Load())+minCheckInterval)
 }
 
 // needsClockSample reports whether the possible drift of an idle client would take much of a write's lifetime.
@@ -43,8 +52,8 @@ func (c *call) needsClockSample(now hlc.Instant) bool {
 	if !c.isWrite || c.isAmbiguous || now.Sub(c.target.clock.Load().takenAt) <= maxAge {
 		return false
 	}
-	_, age := c.target.getLowestClock(now)
-	return age > maxAge
+	_, age := c.target.estimateClock(now)
+	return age > maxAge && c.hasTimeForPing()
 }
 
 // waitForClockSample pings the range's voters, and retries the call once one has answered, or after pingInterval.

@@ -1,0 +1,67 @@
+package router
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+// recordPastPong takes a pong of age ago from a node whose clock is the monotonic clock plus offset.
+func (f *idleClient) recordPastPong(nodeID NodeID, age, offset time.Duration, quality hlc.Quality) {
+	sentAt := f.time.ReadMonotonic().Add(-age)
+	reading := hlc.Reading{Time: Timestamp(sentAt).Add(offset), Quality: quality}
+	if quality == hlc.QualitySynchronized {
+		reading.Era, reading.Notice = hlc.NewEra(reading.Time), 3*time.Second
+	}
+	f.nodes.findNode(nodeID).recordPong(dataprotocol.Pong{Reading: reading}, sentAt, sentAt)
+}
+
+func (f *idleClient) newWriteToFirstNode(timeout time.Duration) *writeCall {
+	now := f.time.ReadMonotonic()
+	return &writeCall{call: call{client: f.Client, isWrite: true, target: f.nodes.findNode(1), startedAt: now, deadline: now.Add(timeout)}}
+}
+
+func TestClusterTimeReplacesAnOldOrUnsynchronizedSample(t *testing.T) {
+	const timeout, offset = time.Minute, time.Hour
+	for _, test := range []struct {
+		age, offset time.Duration
+		quality     hlc.Quality
+	}{{0, 2 * offset, hlc.QualityUnknown}, {time.Minute, 2 * offset, hlc.QualityUnknown}, {time.Minute, 0, hlc.QualitySynchronized}} {
+		f := newIdleClient()
+		f.recordPastPong(1, test.age, test.offset, test.quality)
+		f.recordPastPong(2, 0, offset, hlc.QualitySynchronized)
+		w := f.newWriteToFirstNode(timeout)
+		if excess := w.chooseExpiration().Sub(Timestamp(w.deadline).Add(offset)); excess > 0 || excess < -timeout/10 {
+			t.Errorf("with the sample %+v, the expiration is %v after the deadline", test, excess)
+		}
+	}
+}
+
+// newDistantIdleWrite returns a write whose timeout has room for one round trip, after a minute without a pong.
+func newDistantIdleWrite() *writeCall {
+	f := newIdleClient()
+	f.recordPastPong(1, time.Minute, 0, hlc.QualitySynchronized)
+	f.nodes.findNode(1).roundTrip.Store(int64(150 * time.Millisecond))
+	return f.newWriteToFirstNode(280 * time.Millisecond)
+}
+
+func TestIdleClientsWriteWithAShortTimeoutTakesOneRoundTrip(t *testing.T) {
+	w := newDistantIdleWrite()
+	if lifetime := w.chooseExpiration().Sub(Timestamp(w.startedAt)); w.needsClockSample(w.startedAt) || lifetime < 150*time.Millisecond {
+		t.Errorf("needsClockSample is %t and the lifetime %v, expected false and a round trip", w.needsClockSample(w.startedAt), lifetime)
+	}
+}
+
+// A slew has taken 2% of the idle minute from the cluster time.
+func TestKnownIssueSlewDelaysTheExpirationOfAnIdleClientsShortWrite(t *testing.T) {
+	w := newDistantIdleWrite()
+	var violation error
+	if excess := w.chooseExpiration().Sub(Timestamp(w.deadline).Add(-time.Minute / 50)); excess > 0 {
+		violation = fmt.Errorf("the write may be proposed until %v after its timeout", excess)
+	}
+	testkit.RequireKnownIssue(t, violation)
+}
