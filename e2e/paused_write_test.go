@@ -80,3 +80,29 @@ func TestPauseCountsTowardsTheTimeoutOfAGRPCWrite(t *testing.T) {
 		t.Errorf("the Pipeline put returns %v, expected %s", reply, meta.CodeUnavailable)
 	}
 }
+
+func TestPauseDuringAnHTTPUploadCountsTowardsItsTimeout(t *testing.T) {
+	t.Parallel()
+	const body = `{"key": "a", "value": "late", "timeout": "1s"}`
+	node := clustertest.Start(t, localcluster.Config{NodeCount: 1}).FindProcess(1)
+	conn, err := net.Dial("tcp", node.GetNode().HTTPAddress)
+	testkit.RequireNoError(t, err)
+	defer conn.Close()
+	reader := bufio.NewReader(conn)
+	expectStatus := func(input string, expected int) {
+		_, err := io.WriteString(conn, input)
+		testkit.RequireNoError(t, err)
+		response, err := http.ReadResponse(reader, nil)
+		testkit.RequireNoError(t, err)
+		defer response.Body.Close()
+		if response.StatusCode != expected {
+			t.Fatalf("the status after %q is %d, expected %d", input, response.StatusCode, expected)
+		}
+	}
+	expectStatus(fmt.Sprintf("POST /v1/put HTTP/1.1\r\nHost: 127.0.0.1\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n", len(body)), http.StatusContinue)
+	testkit.RequireNoError(t, node.Pause())
+	time.Sleep(2 * time.Second)
+	testkit.RequireNoError(t, node.Resume())
+	time.Sleep(time.Second)
+	expectStatus(body, http.StatusServiceUnavailable)
+}

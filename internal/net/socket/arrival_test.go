@@ -11,14 +11,7 @@ import (
 
 // One read of the socket could return both requests.
 func TestReadReturnsInputOfOneArrivalTime(t *testing.T) {
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	testkit.RequireNoError(t, err)
-	defer listener.Close()
-	client, err := net.Dial("tcp", listener.Addr().String())
-	testkit.RequireNoError(t, err)
-	defer client.Close()
-	accepted, err := listener.AcceptTCP()
-	testkit.RequireNoError(t, err)
+	client, accepted := dialLoopback(t)
 	conn := NewArrivalConn(New(accepted), func() bool { return true })
 	defer conn.Close()
 	conn.StartSampling()
@@ -68,4 +61,40 @@ func TestPauseCountsUntilTheSocketIsEmptyOrEveryReaderHasRun(t *testing.T) {
 		log.recordCheck(now)
 	}
 	expectSum(0, 0)
+}
+
+func dialLoopback(t *testing.T) (net.Conn, *net.TCPConn) {
+	t.Helper()
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	testkit.RequireNoError(t, err)
+	defer listener.Close()
+	client, err := net.Dial("tcp", listener.Addr().String())
+	testkit.RequireNoError(t, err)
+	t.Cleanup(func() { _ = client.Close() })
+	accepted, err := listener.AcceptTCP()
+	testkit.RequireNoError(t, err)
+	return client, accepted
+}
+
+func TestPauseSparesOnlyASocketThatGotNoInputDuringIt(t *testing.T) {
+	client, accepted := dialLoopback(t)
+	conn := New(accepted)
+	GetPauseDelay(conn)
+	conn.drain.isEmpty.Store(true)
+	if exemptIdleConns(1); conn.drain.emptyCheckCount.Load() != 1 {
+		t.Error("the empty socket is not exempt")
+	}
+	_, err := io.WriteString(client, "put")
+	testkit.RequireNoError(t, err)
+	testkit.RequireNoError(t, conn.raw.Read(func(descriptor uintptr) bool { return countUnreadBytes(descriptor) > 0 }))
+	exemptIdleConns(2)
+	_, err = conn.Read(make([]byte, 16))
+	testkit.RequireNoError(t, err)
+	if exemptIdleConns(3); conn.drain.emptyCheckCount.Load() != 1 {
+		t.Errorf("the socket with input is exempt at check %d", conn.drain.emptyCheckCount.Load())
+	}
+	testkit.RequireNoError(t, conn.Close())
+	if _, isWatched := watchedConns.Load(conn); isWatched {
+		t.Error("the closed socket is still watched")
+	}
 }

@@ -50,6 +50,8 @@ type drainTracker struct {
 	backlogCount       atomic.Uint64
 	// emptyCheckCount is the checkCount of processPauses before the last read that found no input.
 	emptyCheckCount atomic.Int64
+	// isReading is true from before a read until isEmpty has its result.
+	isReading atomic.Bool
 	// burstBytes belongs to the reader. It counts from the last empty read or backlog.
 	burstBytes int
 
@@ -61,11 +63,13 @@ type drainTracker struct {
 // readTracked is readDescriptor for the socket's reader.
 func (d *drainTracker) readTracked(descriptor uintptr, buffer []byte) (int, error) {
 	checkCount := processPauses.checkCount.Load()
+	d.isReading.Store(true)
 	size, err := readDescriptor(descriptor, buffer)
 	isEmpty := err == syscall.EAGAIN //nolint:errorlint // A system call's error is never wrapped.
 	if d.isEmpty.Store(isEmpty); isEmpty {
 		d.emptyCheckCount.Store(checkCount)
 	}
+	d.isReading.Store(false)
 	if d.burstBytes += max(size, 0); d.burstBytes >= backlogBytes {
 		d.backlogCount.Add(1)
 	} else if !isEmpty {

@@ -30,6 +30,8 @@ type pauseLog struct {
 type pauseState struct {
 	checkedAt time.Time
 	pauses    []processPause
+	// total includes the pauses that are no longer recent.
+	total time.Duration
 }
 
 type processPause struct {
@@ -40,15 +42,38 @@ type processPause struct {
 
 var processPauses pauseLog
 
+// watchedConns has as its keys the open sockets that GetPauseDelay has seen.
+var watchedConns sync.Map
+
 // StartPauseDetection enables GetPauseDelay for the rest of the process's life.
 var StartPauseDetection = sync.OnceFunc(func() {
 	processPauses.recordCheck(time.Now())
 	go func() {
+		var handledTotal time.Duration
 		for range time.Tick(pauseCheckInterval) {
 			processPauses.recordCheck(time.Now())
+			if state := processPauses.state.Load(); state.total != handledTotal {
+				handledTotal = state.total
+				go exemptIdleConns(processPauses.checkCount.Load())
+			}
 		}
 	}()
 })
+
+// exemptIdleConns records which sockets are empty after checkCount checks. A reader that waits for input would not look.
+func exemptIdleConns(checkCount int64) {
+	for key := range watchedConns.Range {
+		s, unreadBytes := key.(*Conn), int64(0)
+		err := s.raw.Control(func(descriptor uintptr) { unreadBytes = countUnreadBytes(descriptor) })
+		// In this order, the conditions also exclude input that the reader has just taken.
+		if err == nil && unreadBytes == 0 && !s.drain.isReading.Load() && s.drain.isEmpty.Load() {
+			s.drain.emptyCheckCount.Store(checkCount)
+		}
+	}
+}
+
+// GetTotalPause returns the length of all pauses of this process so far.
+func GetTotalPause() time.Duration { return processPauses.getState(time.Now()).total }
 
 func (l *pauseLog) recordCheck(now time.Time) {
 	l.mutex.Lock()
@@ -60,24 +85,30 @@ func (l *pauseLog) recordCheck(now time.Time) {
 			return // Many readers notice the end of one pause.
 		}
 		next.pauses = slices.DeleteFunc(slices.Clone(previous.pauses), func(p processPause) bool { return count-p.checkCount >= resumeCheckCount })
-		if interval >= minPause {
+		if next.total = previous.total; interval >= minPause {
 			next.pauses = append(next.pauses, processPause{count, interval})
+			next.total += interval
 		}
 	}
 	l.state.Store(&next)
 	l.checkCount.Store(count)
 }
 
-// sumPauses returns the length of the recent pauses that ended after the first checkCount checks.
-func (l *pauseLog) sumPauses(checkCount int64, now time.Time) (sum time.Duration) {
+// getState includes a pause that has just ended.
+func (l *pauseLog) getState(now time.Time) pauseState {
 	state := l.state.Load()
 	if state == nil {
-		return 0
+		return pauseState{}
 	}
 	if now.Sub(state.checkedAt) >= minPause {
 		l.recordCheck(now)
 	}
-	for _, pause := range l.state.Load().pauses {
+	return *l.state.Load()
+}
+
+// sumPauses returns the length of the recent pauses that ended after the first checkCount checks.
+func (l *pauseLog) sumPauses(checkCount int64, now time.Time) (sum time.Duration) {
+	for _, pause := range l.getState(now).pauses {
 		if pause.checkCount > checkCount {
 			sum += pause.duration
 		}
@@ -91,6 +122,7 @@ func GetPauseDelay(conn net.Conn) time.Duration {
 	if s == nil {
 		return 0
 	}
+	s.watchOnce.Do(func() { watchedConns.Store(s, nil) })
 	delay := processPauses.sumPauses(s.drain.emptyCheckCount.Load(), time.Now())
 	if delay > 0 {
 		if statistics := getStatistics(s); statistics.isAgeKnown {

@@ -18,6 +18,8 @@ type Conn struct {
 	raw            syscall.RawConn
 	reader, writer socketCall
 	drain          drainTracker
+	// watchOnce adds the socket to watchedConns, unless it is closed.
+	watchOnce sync.Once
 	// batched is nil until MoveToPoller, and then takes the place of the embedded connection.
 	batched atomic.Pointer[io.ReadCloser]
 	// impaired is nil without fault injection.
@@ -139,6 +141,8 @@ func (s *Conn) Close() error {
 }
 
 func (s *Conn) closeSocket() error {
+	s.watchOnce.Do(func() {})
+	watchedConns.Delete(s)
 	err := s.Conn.Close()
 	if batched := s.batched.Load(); batched != nil {
 		return (*batched).Close()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
+	"github.com/tidemark-db/tidemark/internal/net/socket"
 )
 
 // writeBody is the JSON of a put or a delete. Timestamps are strings, because many JSON libraries
@@ -36,7 +37,7 @@ func (h *handler) serveWrite(w http.ResponseWriter, r *http.Request, isDelete bo
 		return q.err
 	}
 	// The end of a large body arrives only once the node reads it, so its age omits the wait.
-	headerAge := getRequestAge(r)
+	earlierPauses, headerAge := socket.GetTotalPause(), getRequestAge(r)
 	var body writeBody
 	if err := DecodeBody(w, r, &body); err != nil {
 		return err
@@ -48,6 +49,7 @@ func (h *handler) serveWrite(w http.ResponseWriter, r *http.Request, isDelete bo
 	if hasClientGone(r) {
 		return meta.NewError(meta.CodeUnavailable, "the client closed its side of the connection before the write began")
 	}
+	headerAge += socket.GetTotalPause() - earlierPauses
 	if q.timeout = cmp.Or(q.timeout, router.DefaultTimeout) - max(headerAge, getRequestAge(r)); q.timeout <= 0 {
 		return meta.NewError(meta.CodeUnavailable, "the request timed out before the write began")
 	}
