@@ -32,7 +32,7 @@ A node cannot measure a wait outside its socket, as behind another large request
 **Fix.** A ticker notices each gap of 250 ms in the process's execution. For the next five ticks, input counts as having waited through that gap, unless its socket has been found empty since, or the connection is younger.
 It uses no data of the kernel but the connection's age, so macOS has it too. That code was compiled, not run.
 
-**Cost.** A timely write that arrives late in a long pause, or on an idle connection within half a second after it, gets `unavailable`. Ten wake-ups a second, and one or two clock readings per read of an HTTP socket and per gRPC frame that grpc-go handles.
+**Cost.** A timely write that arrives late in a long pause gets `unavailable`. Ten wake-ups a second, and one or two clock readings per read of an HTTP socket and per gRPC frame that grpc-go handles.
 
 **Tests.** `TestPauseCountsTowardsTheTimeoutOfAPipelinedHTTPWrite` and `TestPauseCountsTowardsTheTimeoutOfAGRPCWrite`, whose three writes committed before. The tester's script found no reverted value in three runs.
 
@@ -49,3 +49,18 @@ That alone would leave an idle client's write too little time for a failover, be
 The bound is as exact as the nodes' copies of the cluster time.
 
 **Tests.** `TestLeaseholderRefusesAWriteAfterItsTimeout`, which failed before, `TestIdleClientRenewsItsClockBeforeAWrite`, with a mutation, and `TestIdleClientsWriteFailsOverFromAnUnresponsiveLeaseholder`.
+
+## Defects of those two fixes
+
+An independent tester (a model) found five on real processes. Its scripts pass with these changes.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A write started 3.6 s late | The sample was the fast wall clock of a starting node | The client's cluster time replaces a sample that is unsynchronized or over a second old | `TestClusterTimeReplacesAnOldOrUnsynchronizedSample` |
+| After a slew of 450 ms, an idle gateway's put with a timeout of 400 ms failed | The old sample overrode the gateway's own time | The same | The same |
+| A client 150 ms away that wrote every 5 s with a timeout of 280 ms always failed | The ping took the write's time | A timeout below three round trips gets no ping, and no deduction for drift | `TestIdleClientsWriteWithAShortTimeoutTakesOneRoundTrip` |
+| Writes on idle connections were refused for half a second after a pause | A waiting reader never finds its socket empty | The end of a pause checks every socket | `TestPauseSparesOnlyASocketThatGotNoInputDuringIt` |
+| An HTTP put whose upload spanned a pause started 7 s late | Only the first and the last read counted | All pauses during the upload count | `TestPauseDuringAnHTTPUploadCountsTowardsItsTimeout` |
+
+The third undoes a part of the fix (`TestKnownIssueSlewDelaysTheExpirationOfAnIdleClientsShortWrite`). An idle client cannot know of a slew without a round trip, so it must either fail every such write or risk a late one.
+Pings during the idle time would avoid both, and were not tried.
