@@ -110,12 +110,13 @@ func TestHoldCountsTheCollectionOfAStoppedNode(t *testing.T) {
 	p.node.Store.Retention = 10 * time.Second
 	runScenario(t, p, func(s *scenario) {
 		s.writeFor(15 * time.Second)
-		timestamp := s.readClusterTime().Add(-p.node.Store.Retention)
-		collector, other := s.waitForFirstCollection(timestamp)
-		s.holder = other
-		s.requireHoldChange(timestamp, time.Hour)
+		collector, other := s.waitForFirstCollection(s.getHighestCollectionThreshold())
+		timestamp := collector.getReplicaStatus(0).CollectionThreshold - 1
+		// The collector stops before its next heartbeat, and a partial hold keeps the other nodes from collecting.
 		collector.restartAfter(20 * time.Second)
-		s.runFor(5 * time.Second)
+		s.holder = other
+		s.runFor(2 * time.Second)
+		s.requireHoldChange(timestamp, time.Hour)
 		oracle.Require(!s.tryHold(system.HoldID{2}, timestamp), "a timestamp that a stopped node has collected is held")
 		oracle.Require(s.tryHold(system.HoldID{3}, s.readClusterTime().Add(-p.node.Store.Retention)), "a timestamp within the retention is refused")
 		s.runFor(20 * time.Second)
