@@ -43,8 +43,9 @@ A lease moved before the third copy, and its new holder sent that at once. Such 
 And the promotion of a slow target queued its range again, ahead of small ranges. It no longer does.
 
 At first the sender set the flag only if it remembered the range's growth, which a restart or a split erased.
-Now every copy that no majority needs has it, and the receiver exempts the keys that a missed split has made it drop.
-The cost: a scarce disk that restarts between the snapshots of the two halves gets the right one only once it has space, or a majority needs it.
+In a recovered cluster, every copy that no majority needs now has it, and the receiver exempts the keys that a missed split has made it drop.
+That first applied to all clusters, a regression that an independent tester (a model) found: a scarce disk that restarted between the snapshots of two halves lacked up to 10 of 200 replicas until it had space.
+In a recovered cluster that remains (`TestKnownIssueRestartedScarceDiskLacksARightHalfAfterARecovery`), since full disks are worse. A fix would store the dropped spans, in a new format.
 Tests: `TestRestartAfterARecoveryDoesNotFillTheSurvivingDisks`, `TestSplitAfterARecoveryDoesNotFillTheSurvivingDisks` and `TestScarceDiskTakesTheRightHalfOfAMissedSplit`.
 
 ## Tests

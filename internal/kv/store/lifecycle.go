@@ -46,6 +46,7 @@ func (lf *lifecycle) handleDescriptorChange(r *localReplica, previous *meta.Desc
 	lf.peers.unlinkReplica(previous)
 	lf.peers.linkReplica(r, r.state.Descriptor)
 	r.unlistedSenders = nil
+	r.hasGrown = r.hasGrown || !previous.ToleratesVoterLoss()
 	lf.sources.releaseSecondCopies(r, previous)
 	if r.leader != nil {
 		r.updateFollowers()

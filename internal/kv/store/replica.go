@@ -84,6 +84,8 @@ type localReplica struct {
 	unlistedSenders []meta.Replica
 	// unmeasuredBytes is how far merges may have left state.SizeBytes too high.
 	unmeasuredBytes int64
+	// hasGrown means that this process has seen the range with too few voters. The third is promoted before it has its copy.
+	hasGrown bool
 	// isHeldBack is true from the refusal of a snapshot for a history hold until the next one is accepted.
 	isHeldBack bool
 	// splitOffRanges is keyed by start key. It is nil unless the disk has been full, or isHeldBack has been true.

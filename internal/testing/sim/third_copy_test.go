@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 const scarceFreeBytes = 1 << 30
@@ -130,12 +132,66 @@ func TestSplitAfterARecoveryDoesNotFillTheSurvivingDisks(t *testing.T) {
 
 func TestScarceDiskTakesTheRightHalfOfAMissedSplit(t *testing.T) {
 	t.Parallel()
-	runScenario(t, newCompactingParameters(), func(s *scenario) {
+	p := newParameters(5)
+	p.node.Store.RetainedLogBytes = 0
+	runScenario(t, p, func(s *scenario) {
+		s.recoverFromTheHolder()
+		s.runFor(40 * time.Second)
 		s.setFreeBytesOfSurvivors(scarceFreeBytes - 1)
-		s.writeWithout(s.holder, s.otherFollower, 0)
-		s.holder.startSplit(splitKey)
+		holder, lagging := s.findHolderAndFollower()
+		s.writeWithout(holder, lagging, 0)
+		holder.startSplit(splitKey)
 		s.runFor(witnessOutage + 10*time.Second)
-		right := s.otherFollower.getReplicaStatus(splitKey)
-		oracle.Require(right.AppliedIndex != 0 && len(right.Range.Descriptor.Span.Start) > 0, "%v has no replica of the right half", s.otherFollower)
+		right := lagging.getReplicaStatus(splitKey)
+		oracle.Require(right.AppliedIndex != 0 && len(right.Range.Descriptor.Span.Start) > 0, "%v has no replica of the right half", lagging)
+	})
+}
+
+// findHolderAndFollower expects three running machines.
+func (s *scenario) findHolderAndFollower() (holder, follower *machine) {
+	holder = s.getLeaseholder(0)
+	return holder, s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return m != holder && m.process != nil })]
+}
+
+// regainsRightHalfAfterRestart restarts a follower on a scarce disk between the snapshots of the two halves of a missed split.
+func (s *scenario) regainsRightHalfAfterRestart() bool {
+	holder, lagging := s.findHolderAndFollower()
+	s.writeWithout(holder, lagging, 0)
+	s.isolateMachine(lagging, raftChannel|snapshotChannel, witnessOutage)
+	s.requireWriteOfSize(splitKey, 200_000)
+	holder.startSplit(splitKey)
+	s.requireEvent(2*witnessOutage, "the snapshot of the left half", func() bool { return !lagging.hasReplica(splitKey) })
+	// A checkpoint keeps the restart from replaying the snapshot.
+	s.isolateMachine(lagging, snapshotChannel, 5*time.Second)
+	s.requireWriteOfSize(0, 2000)
+	s.runFor(4 * time.Second)
+	lagging.restartAfter(time.Second)
+	s.requireEvent(2*time.Second, "the restart", func() bool { return lagging.process != nil })
+	s.setFreeBytesOfSurvivors(scarceFreeBytes - 1)
+	oracle.Require(!lagging.hasReplica(splitKey), "%v has got the right half before its restart", lagging)
+	return s.waitUntil(30*time.Second, func() bool { return lagging.hasReplica(splitKey) })
+}
+
+func TestRestartedScarceDiskTakesTheRightHalfOfAMissedSplit(t *testing.T) {
+	t.Parallel()
+	p := newCompactingParameters()
+	p.node.Store.SnapshotChunkBytes, p.node.Store.CheckpointBytes = 2000, 200
+	runScenario(t, p, func(s *scenario) {
+		oracle.Require(s.regainsRightHalfAfterRestart(), "the follower has no replica of the right half")
+	})
+}
+
+func TestKnownIssueRestartedScarceDiskLacksARightHalfAfterARecovery(t *testing.T) {
+	t.Parallel()
+	p := newParameters(5)
+	p.node.Store.RetainedLogBytes, p.node.Store.SnapshotChunkBytes, p.node.Store.CheckpointBytes = 0, 2000, 200
+	runScenario(t, p, func(s *scenario) {
+		s.recoverFromTheHolder()
+		s.runFor(40 * time.Second)
+		var violation error
+		if !s.regainsRightHalfAfterRestart() {
+			violation = errors.New("the follower has no replica of the right half")
+		}
+		testkit.RequireKnownIssue(t, violation)
 	})
 }
