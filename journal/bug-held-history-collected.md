@@ -54,12 +54,15 @@ Three cases remained, each reproduced in the simulation. A review of the code fo
 **Cause.** The hold was confirmed although a node had already collected its timestamp. Any snapshot from that node spreads its threshold, also when a replica moves.
 
 **Fix.** Each heartbeat reports the node's highest threshold with its view version. Once the hold is published, the system leader compares them, and a hold below any of them fails with `history_collected`.
-A node that has not confirmed the hold counts as having collected all that has left the retention, up to the end of its liveness. So no snapshot has a threshold above a confirmed hold.
+A node that has not confirmed the hold counts as having collected all that had left the retention at the end of its liveness. So no snapshot has a threshold above a confirmed hold.
 `TestHoldCountsTheCollectionOfAStoppedNode` and `TestLossOfTheSystemLeaderRefusesNoRenewal` cover stopped nodes.
 
 An export sets a *partial* hold instead, which is not refused, because its ranges may be idle: `TestCollectionInOneRangeRefusesAHoldButNoExportOfAnother`. The refusal of snapshots above now serves only that hold.
 
-**Cost.** Up to 18 bytes per heartbeat, and version 5 of the protocol between nodes. A program can no longer hold a timestamp beyond the retention that only some ranges or replicas have, or while a node is down.
+**Cost.** About 24 bytes per heartbeat, and version 5 of the protocol between nodes. A program can no longer hold a timestamp beyond the retention that only some ranges or replicas have, or while a node is down.
 The first case's script required every hold to succeed. Adapted to accept a refusal if a replica has collected the timestamp, it lost 0 of 32 held timestamps in three runs, and 4 of 17 at 697212c.
+
+**Regression.** An independent tester (a model) found that a second hold of a held timestamp was refused after the system leader's death, since the reports are not replicated.
+Each node now also bounds what the holds in its views have ever permitted. A node that has restarted or lost its liveness during the hold cannot, so that refusal remains after this second fault.
 
 **Limit.** The bound for a stopped node comes from the running ones. It is too low if that node has a shorter `--retention`, or if all of them are younger than one retention period.

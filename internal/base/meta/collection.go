@@ -1,13 +1,18 @@
 package meta
 
-import "github.com/tidemark-db/tidemark/internal/base/hlc"
+import (
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+)
 
 // CollectionReport says how much history a node has collected.
 type CollectionReport struct {
 	// HighestThreshold is the highest collection threshold that a replica has had in the node's process.
 	HighestThreshold hlc.Timestamp
-	// RetentionStart is the highest threshold that the node could set without a hold.
+	// RetentionStart is the highest threshold that the node could set without a hold. A heartbeat lowers it to what the holds have permitted.
 	RetentionStart hlc.Timestamp
+	Retention      time.Duration
 }
 
 // NewPartialHoldError refuses a hold of timestamp, which is below the oldest one that every replica keeps.

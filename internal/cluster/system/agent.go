@@ -73,6 +73,8 @@ type Agent struct {
 	lastOutcome heartbeatOutcome
 	// epochEnds has at most one request per node. They leave with the next heartbeat, and the store repeats them.
 	epochEnds []epochEndRequest
+	// permittedThreshold is the highest collection threshold that any node can have set by the views so far.
+	permittedThreshold hlc.Timestamp
 
 	redundancy      redundancyReport
 	redundancyLevel atomic.Uint32 // a copy for other goroutines
@@ -201,7 +203,7 @@ func (a *Agent) sendHeartbeat(now hlc.Instant) {
 	}
 	for _, to := range []meta.NodeID{a.route.leader, a.route.relay} {
 		a.sendRequest(to, &request{
-			isHeartbeat: true, heartbeat: a.heartbeat, hints: a.hints, epochEnds: a.epochEnds, collection: a.store.GetCollectionReport(),
+			isHeartbeat: true, heartbeat: a.heartbeat, hints: a.hints, epochEnds: a.epochEnds, collection: a.createCollectionReport(),
 			sentAt: now, clocks: clocks, redundancy: a.redundancy, isDiskOld: a.disk == diskOld, diskOrigin: origin, audit: a.auditAnswer,
 		})
 	}
@@ -280,6 +282,9 @@ func (a *Agent) updateView(update viewUpdate) {
 	view, isApplied := previous.applyUpdate(update)
 	if !isApplied {
 		return
+	}
+	if view.HistoryHold != previous.HistoryHold {
+		a.recordPermittedThreshold()
 	}
 	a.view.Store(view)
 	if a.dependencies.OnViewChange != nil {

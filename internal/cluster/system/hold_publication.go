@@ -52,15 +52,19 @@ func (l *leader) waitForHoldPublication(publication holdPublication, timestamp h
 // findHighestThreshold bounds the collection thresholds that nodes have set without knowing publication.
 // One that has not confirmed it may have collected whatever has left the retention period, until its liveness expired.
 func (l *leader) findHighestThreshold(publication holdPublication) hlc.Timestamp {
-	var reported, retentionStart, unconfirmedUntil hlc.Timestamp
+	var highest, unconfirmedUntil hlc.Timestamp
 	for _, node := range l.state.nodes {
-		session := l.getSession(node.id)
-		reported, retentionStart = max(reported, session.collection.HighestThreshold), max(retentionStart, session.collection.RetentionStart)
-		if node.membership != meta.MembershipRemoved && session.confirmedVersion < publication.version {
+		if node.membership != meta.MembershipRemoved && l.getSession(node.id).confirmedVersion < publication.version {
 			unconfirmedUntil = max(unconfirmedUntil, node.liveness.Expiration, node.liveness.EndedExpiration)
 		}
 	}
-	return max(reported, min(retentionStart, unconfirmedUntil))
+	for _, session := range l.sessions {
+		report := session.collection
+		// RetentionStart is the lower of the two after a forward step of the cluster time.
+		unconfirmedThreshold := min(report.RetentionStart, unconfirmedUntil.Add(-report.Retention-l.config.LivenessTTL))
+		highest = max(highest, report.HighestThreshold, unconfirmedThreshold)
+	}
+	return highest
 }
 
 // setCompleteHold releases a new hold that is partial. It refuses no renewal, since a new leader lacks the reports of stopped nodes.

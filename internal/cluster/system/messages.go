@@ -125,6 +125,7 @@ func (r *request) encodeRequest() []byte {
 		buffer = r.diskOrigin.appendTo(buffer)
 		buffer = r.redundancy.appendTo(buffer)
 		buffer = wire.AppendInt(wire.AppendInt(buffer, r.collection.HighestThreshold), r.collection.RetentionStart)
+		buffer = wire.AppendInt(buffer, r.collection.Retention)
 		buffer = r.audit.appendTo(buffer)
 		return appendList(buffer, r.epochEnds, epochEndRequest.appendTo)
 	}
@@ -153,6 +154,7 @@ func decodeRequest(payload []byte) (*request, error) {
 		r.diskOrigin = decodeDiskOrigin(decoder)
 		r.redundancy = decodeRedundancyReport(decoder)
 		r.collection = meta.CollectionReport{HighestThreshold: wire.ReadInt[hlc.Timestamp](decoder), RetentionStart: wire.ReadInt[hlc.Timestamp](decoder)}
+		r.collection.Retention = wire.ReadInt[time.Duration](decoder)
 		r.audit = decodeAuditBatch(decoder)
 		r.epochEnds = decodeList(decoder, decodeEpochEndRequest)
 		if r.heartbeat.nodeID != r.origin {

@@ -135,5 +135,20 @@ func TestLossOfTheSystemLeaderRefusesNoRenewal(t *testing.T) {
 		s.findSystemLeader().machine.restartAfter(lastingFaultDuration)
 		s.runFor(5 * time.Second)
 		oracle.Require(s.tryHold(system.HoldID{1}, timestamp), "the renewal is refused")
+		oracle.Require(s.tryHold(system.HoldID{3}, timestamp), "the new leader refuses a further hold of a held timestamp")
+	})
+}
+
+// The election and the wait for the lost node take the timestamp beyond the retention of the other nodes.
+func TestLossOfTheSystemLeaderRefusesNoHoldFromWithinItsRetention(t *testing.T) {
+	t.Parallel()
+	p := newShortRetentionParameters()
+	runScenario(t, p, func(s *scenario) {
+		s.runFor(30 * time.Second)
+		timestamp := s.readClusterTime().Add(-p.node.Store.Retention + time.Second)
+		s.holder = s.findSystemFollower()
+		s.findSystemLeader().machine.restartAfter(lastingFaultDuration)
+		s.runFor(8 * time.Second)
+		oracle.Require(s.tryHold(system.HoldID{1}, timestamp), "a timestamp that no node can have collected is refused")
 	})
 }

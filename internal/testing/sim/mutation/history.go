@@ -96,7 +96,7 @@ var historyMutations = []Mutation{
 	newMutation("A hold of a collected timestamp is confirmed", inPackage("testing/sim", "TestMissedSplitCollectsNoHeldHistory"),
 		newEdit("cluster/system/hold_publication.go", "oldest == hold.timestamp", "true")),
 	newMutation("A hold ignores what a stopped node has collected", inPackage("testing/sim", "TestHoldCountsTheCollectionOfAStoppedNode"),
-		newEdit("cluster/system/hold_publication.go", "min(retentionStart, unconfirmedUntil)", "0")),
+		newEdit("cluster/system/hold_publication.go", "min(report.RetentionStart, ", "min(0, ")),
 	newMutation("A restarted node reports no collection", inPackage("testing/sim", "TestHoldCountsTheCollectionOfAStoppedNode"),
 		newEdit("kv/store/lifecycle.go", "max(lf.highestThreshold, r.state.CollectionThreshold)", "0")),
 	newMutation("A recovery drops a hold that the survivors have only logged", inPackage("testing/sim", "TestHoldSurvivesARecovery"),
