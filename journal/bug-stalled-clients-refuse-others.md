@@ -13,3 +13,5 @@ Beside 40 stalled HTTP clients, 2 of 75 gets of 1 MiB were refused, against 37 o
 Letting refused requests wait would queue the stalled clients too, for 2 s each. Replies that are read and encoded as the client takes them would solve it, and are a new design.
 
 **Tests.** `TestStalledClientsLeaveMemoryForAnotherClientsLargeRequest` for up to 40 clients; `TestKnownIssueStalledClientsGetLargeRequestsRefused` now needs more, and has 100.
+
+No division of the memory can pass the second test: its 100 replies of 1 MiB exceed the 84 MiB of both pools, and each looks like the last client's when it is admitted.
