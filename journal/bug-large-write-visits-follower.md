@@ -4,9 +4,10 @@
 
 **Cause.** A ping waits behind the upload, so the leaseholder seemed degraded. The next write then asked another replica for the lease, with its whole value.
 
-**Fix.** Writes of 16 KiB or more go to the last known leaseholder. All 45 puts of three runs then succeeded, with one upload each.
+**Fix.** A write takes the detour only if the node's delay exceeds its own upload time at 800 kbit/s.
+The first version exempted all writes from 16 KiB. Another independent tester (a model) found that puts of 20 kB then waited for a node with 2 s of delay.
 Ignoring such pings would not suffice, since reads wait behind an upload too.
 
-**Cost.** If the leaseholder really is degraded, the first large write to each of its former ranges waits for its redirect, or times out there.
+**Cost.** If the leaseholder really is degraded, but by less than that (10 s per MB), the first large write to each of its former ranges waits for its redirect, or times out there.
 
 **Test.** `TestSlowUploadsGoOnlyToTheLeaseholder`.

@@ -5,8 +5,11 @@ The same happened for a second after a leaseholder's death, beside 500 strong sc
 
 **Cause.** A gateway had one limit on the scans in progress. It fell after any refusal, also that of a caller's own share, and scans that waited for a leaseholder filled it.
 
-**Fix.** Each connection has its own limit, and a second one for scans that need a leaseholder, as its memory does. The Go client also has both. No small scan was refused in three runs of either case.
+**Fix.** Scans with a `limit` of up to 100 count separately, and so do those that need a leaseholder.
 
-**Cost.** Four map operations per page. Only memory now bounds the scans of many connections together, as it does their gets.
+**A fix that was undone.** 58c0a5a9 gave each connection its own limit. An HTTP/1.1 connection has one scan at a time, so none applied.
+Another independent tester (a model) found that 1,500 connections then completed 857 scans instead of 5,071. So larger scans still share one limit (`TestKnownIssueRefusedScanLimitsOtherCallersLargeScans`).
 
-**Tests.** `TestRefusedScanLimitsOnlyItsOwnCaller` and `TestScansThatWaitForALeaseholderDoNotLimitFollowerScans`.
+**Cost.** Four map operations per page.
+
+**Tests.** `TestRefusedLargeScanLimitsNoSmallScan` and `TestScansThatWaitForALeaseholderDoNotLimitFollowerScans`.

@@ -154,10 +154,7 @@ func (c *Client) beginPage(ctx context.Context, request *ScanRequest, options *R
 
 func (p *pageRead) readWithinLimit() *Error {
 	c, rowCount := p.client, min(p.limit, DefaultScanLimit)
-	group := scanGroup{needsLeaseholder: p.plan.needsLeaseholder()}
-	if reservation := c.findReservation(p.ctx); reservation != nil {
-		group.caller = reservation.GetShare()
-	}
+	group := scanGroup{needsLeaseholder: p.plan.needsLeaseholder(), isSmall: p.limit <= maxSmallScanRows}
 	err := c.scans.beginScan(group, c.time.ReadMonotonic(), rowCount)
 	if err == nil {
 		err = p.readRanges()

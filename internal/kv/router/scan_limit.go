@@ -4,7 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
@@ -17,6 +16,8 @@ const (
 	minActiveRows, maxActiveRows = 16 * DefaultScanLimit, 1024 * DefaultScanLimit
 	// Each success raises the limit by this fraction of its rows, so that share of the admitted scans fails while the overload lasts.
 	scanLimitDivisor = 16
+	// Scans with a row limit of up to maxSmallScanRows are not refused because of larger ones.
+	maxSmallScanRows = 100
 )
 
 var errTooManyScans = meta.NewError(meta.CodeOverloaded, "this client has too many scans in progress")
@@ -51,12 +52,10 @@ func (l *scanLimiter) endScan(now hlc.Instant, rowCount int, result *Error) {
 
 // scanGroup identifies the scans that have one limit. They are divided as a node's memory is.
 type scanGroup struct {
-	// caller is the connection to a gateway, or nil.
-	caller           *budget.Share
-	needsLeaseholder bool
+	isSmall, needsLeaseholder bool
 }
 
-// scanLimiters has a scanLimiter for each group with a scan in progress. The zero value is ready for use. It is safe for concurrent use.
+// scanLimiters has a scanLimiter for each group. The zero value is ready for use. It is safe for concurrent use.
 type scanLimiters struct {
 	mutex    sync.Mutex
 	limiters map[scanGroup]scanLimiter
@@ -78,9 +77,6 @@ func (s *scanLimiters) endScan(group scanGroup, now hlc.Instant, rowCount int, r
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	limiter := s.limiters[group]
-	if limiter.endScan(now, rowCount, result); limiter.activeRows == 0 {
-		delete(s.limiters, group)
-	} else {
-		s.limiters[group] = limiter
-	}
+	limiter.endScan(now, rowCount, result)
+	s.limiters[group] = limiter
 }

@@ -64,9 +64,10 @@ func TestLargeValuesCrossASlowLinkWithTLSOnce(t *testing.T) {
 
 // A ping waits behind each upload, so the leaseholder seems slow.
 func TestSlowUploadsGoOnlyToTheLeaseholder(t *testing.T) {
-	runInVirtualTime(t, fakecluster.Config{WrapAccepted: func(conn net.Conn) net.Conn { return slowConn{conn} }}, func(t *testing.T, cluster *fakecluster.Cluster) {
+	runInVirtualTime(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster) {
 		t.Helper()
-		db, value := dialNode(t, cluster, 1), string(make([]byte, 32<<10))
+		db, value := dialNode(t, cluster, 1), string(make([]byte, 1<<20))
+		cluster.GetNode(1).SetUploadTimePerByte(3 * time.Microsecond)
 		wasDegraded := false
 		for range 10 {
 			wasDegraded = wasDegraded || db.IsDegraded(1)

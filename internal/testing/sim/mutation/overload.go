@@ -37,8 +37,8 @@ var overloadMutations = []Mutation{
 	newMutation("Overload: a split sends a write to the end of the queue", inPackage("kv/router", "TestThrottledAppendsSurviveSuccessiveSplits"),
 		newEdit("kv/router/write_throttle.go", "slices.Insert(t.queue, index,", "slices.Insert(t.queue, max(index, len(t.queue)),"),
 		newEdit("kv/router/write_throttle.go", "request.getWrite().updateRangeID()", "")),
-	newMutation("Overload: a gateway's callers share one limit on scans", inPackage("kv/router", "TestRefusedScanLimitsOnlyItsOwnCaller"),
-		newEdit("kv/router/scan.go", "group.caller = reservation.GetShare()", "")),
+	newMutation("Overload: small and large scans share one limit", inPackage("kv/router", "TestRefusedLargeScanLimitsNoSmallScan"),
+		newEdit("kv/router/scan.go", "p.limit <= maxSmallScanRows", "false")),
 	newMutation("Overload: the parts of one get displace each other", inPackage("kv/router", "TestGetRepeatsOnlyThePartsThatLackedMemory"),
 		newEdit("kv/router/get_many.go", "len(parts) > 1", "false")),
 	newMutation("Slow link: a client sees only whole TLS records", inPackage("kv/router", "TestLargeValuesCrossASlowLinkWithTLSOnce"),
@@ -46,5 +46,5 @@ var overloadMutations = []Mutation{
 	newMutation("Slow link: a node sees only whole TLS records", inPackage("kv/router", "TestLargeValuesCrossASlowLinkWithTLSOnce"),
 		newEdit("server/dataservice/connection.go", "c.input.reportProgress", "nil")),
 	newMutation("Slow link: a large write goes to a follower first", inPackage("kv/router", "TestSlowUploadsGoOnlyToTheLeaseholder"),
-		newEdit("kv/router/routing.go", "< minLargeFrameBytes", ">= 0")),
+		newEdit("kv/router/routing.go", "+uploadTime, now", "+0*uploadTime, now")),
 }
