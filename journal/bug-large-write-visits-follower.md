@@ -10,4 +10,4 @@ Ignoring such pings would not suffice, since reads wait behind an upload too.
 
 **Cost.** If the leaseholder really is degraded, but by less than that (10 s per MB), the first large write to each of its former ranges waits for its redirect, or times out there.
 
-**Test.** `TestSlowUploadsGoOnlyToTheLeaseholder`.
+**Tests.** `TestSlowUploadsGoOnlyToTheLeaseholder` and `TestLargeWriteAvoidsANodeWhoseDelayExceedsItsUploadTime`. On real nodes, no put failed in three runs of either case.

@@ -78,3 +78,20 @@ func TestSlowUploadsGoOnlyToTheLeaseholder(t *testing.T) {
 		expectAtMost(t, "bytes received by followers", cluster.GetNode(2).CountReceivedBytes()+cluster.GetNode(3).CountReceivedBytes(), len(value)-1)
 	})
 }
+
+func TestLargeWriteAvoidsANodeWhoseDelayExceedsItsUploadTime(t *testing.T) {
+	runInVirtualTime(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster) {
+		t.Helper()
+		db, slowNode := dialNode(t, cluster, 3), cluster.GetNode(1)
+		putKey(t, db, "a", "1")
+		slowNode.SetUploadTimePerByte(8 * time.Millisecond)
+		for range 20 {
+			time.Sleep(time.Second)
+			putKey(t, db, "a", "1")
+		}
+		cluster.MoveLease("", 2)
+		start := time.Now()
+		putKey(t, db, "a", string(make([]byte, 16<<10)))
+		expectAtMost(t, "duration of the write", time.Since(start), 50*time.Millisecond)
+	})
+}
