@@ -216,7 +216,12 @@ func checkOversizedInput(n limitedNode) {
 			t.Fatalf("a write of a lone large batch failed: %v", result.GetError())
 		}
 	}
-	largestGet := formatGet("/v1/get?timeout=" + testTimeout.String() + strings.Repeat("&key="+strings.Repeat("k", 1600), meta.MaxRequestKeys))
+	// The get must meet the default timeout, except in the short tests, which run under the race detector.
+	timeoutParameter := ""
+	if testing.Short() {
+		timeoutParameter = "timeout=" + testTimeout.String()
+	}
+	largestGet := formatGet("/v1/get?" + timeoutParameter + strings.Repeat("&key="+strings.Repeat("k", 1600), meta.MaxRequestKeys))
 	expectPrefix(t, n.dialHTTP().sendRequest(largestGet), "200 ")
 	oversizedGet := formatGet("/v1/get?key=" + strings.Repeat("k", 17<<20))
 	expectPrefix(t, n.dialHTTP().sendRequest(oversizedGet), "431 ")

@@ -11,15 +11,24 @@ import (
 
 var seedCount = flag.Int("seeds", 1500, "number of seeds that TestRandomSeeds runs")
 
-// TestRandomSeeds also requires the seeds to reach every rare path, since a check that never runs cannot fail.
-func TestRandomSeeds(t *testing.T) {
-	batch := Batch{FirstSeed: 1, SeedCount: *seedCount, WorkerCount: runtime.GOMAXPROCS(0), MaxFailureCount: 1}
+func TestRandomSeeds(t *testing.T) { runRandomSeeds(t, false) }
+
+// The wrong staleness is the subject of TestKnownIssuePauseThatNoClockShowsHidesWrites.
+func TestHiddenPausesBreakOnlyStaleness(t *testing.T) {
+	t.Parallel()
+	runRandomSeeds(t, true)
+}
+
+// runRandomSeeds also requires the seeds to reach every rare path, since a check that never runs cannot fail.
+func runRandomSeeds(t *testing.T, hidesPauses bool) {
+	t.Helper()
+	batch := Batch{FirstSeed: 1, SeedCount: *seedCount, WorkerCount: runtime.GOMAXPROCS(0), MaxFailureCount: 1, HidesPauses: hidesPauses}
 	if testing.Short() {
 		batch.SeedCount /= 10
 	}
 	summary := RunBatch(batch)
 	for _, failure := range summary.Failures {
-		t.Fatalf("seed %d: %v\nreplay with: go run ./internal/testing/sim/cmd/simulate -trace -seed %d", failure.Seed, failure.Err, failure.Seed)
+		t.Fatalf("seed %d: %v\nreplay with: go run ./internal/testing/sim/cmd/simulate -trace -hide-pauses=%t -seed %d", failure.Seed, failure.Err, hidesPauses, failure.Seed)
 	}
 	expected := []Counter{
 		CounterAcknowledgedWrite, CounterAmbiguousWrite, CounterFollowerRead, CounterStrongRead, CounterOnDemandRead,

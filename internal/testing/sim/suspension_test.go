@@ -3,7 +3,6 @@ package sim
 import (
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -111,14 +110,6 @@ func TestKnownIssuePauseThatNoClockShowsHidesWrites(t *testing.T) {
 		s.runFor(10*time.Second + 5*time.Millisecond)
 		testkit.RequireKnownIssue(t, m.process.checkNoHiddenWrite(followerReadAge))
 	})
-	// Such pauses must break nothing else.
-	batch := Batch{FirstSeed: 1, SeedCount: *seedCount, WorkerCount: runtime.GOMAXPROCS(0), MaxFailureCount: 1, HidesPauses: true}
-	if testing.Short() {
-		batch.SeedCount /= 10
-	}
-	for _, failure := range RunBatch(batch).Failures {
-		t.Errorf("seed %d with -hide-pauses: %v", failure.Seed, failure.Err)
-	}
 }
 
 func TestPauseOfAllMachinesHidesNoWrite(t *testing.T) {
