@@ -66,3 +66,4 @@ The first case's script required every hold to succeed. Adapted to accept a refu
 Each node now also bounds what the holds in its views have ever permitted. A node that has restarted or lost its liveness during the hold cannot, so that refusal remains after this second fault.
 
 **Limit.** The bound for a stopped node comes from the running ones. It is too low if that node has a shorter `--retention`, or if all of them are younger than one retention period.
+An independent reviewer (a model) reproduced the second case in the simulation: `TestKnownIssueNewNodesConfirmAHoldThatACutOffNodeHasCollected`. No fix was tried.

@@ -36,6 +36,7 @@ Reads served by other regions in the 2 s after `/readyz` passed, at 20,000 a sec
 | With the fix | 1 | 13,629: they had all returned, and left again after 0.4 s. The hypervisor withheld 22% of the CPU time in that run; I did not trace it |
 
 What remains is the interval of the probes: a client learns of the node's readiness up to 100 ms late.
+That is still 2 to 5% of those reads, so the issue stays open. `TestKnownIssueReadsLeaveTheRegionAfterASecondRecovery` shows the only case that the routing model covers.
 
 **Cost.** A cold node that does not say so gets 16 reads per client at first instead of one. They are hedged after 20 ms.
 

@@ -40,4 +40,4 @@ Only a round trip to a majority per read would tell, which is a strong read.
 
 `TestAnswerFromWithinASuspensionConfirmsNoClock` (91009887), `TestSampleThatWasHeldLongerThanItsRoundTripConfirmsNoClock` (90042950), `TestResumedNodeFollowsANewEraWhileAStepIsAnnounced` (94014406)
 and `TestResumedNodeWhoseWallClockHasRunMeasuresNoStaleness`, each with a mutation. Random seeds allow no lag for a pause, and inject only those that the wall clock shows.
-`TestKnownIssuePauseThatNoClockShowsHidesWrites` is expected to fail. It also runs the seeds with the other pauses, which must break nothing else.
+`TestKnownIssuePauseThatNoClockShowsHidesWrites` is expected to fail. `TestHiddenPausesBreakOnlyStaleness` runs the seeds with the other pauses, which must break nothing else.

@@ -23,7 +23,7 @@ type Write struct {
 	// The write commits above it, unless MaxTimestamp forbids that.
 	PreviousCommit hlc.Timestamp
 
-	// Expiration is the highest timestamp at which the leaseholder may propose the write, shortly after its caller
+	// Expiration is the highest timestamp at which the leaseholder may propose the write, shortly before its caller
 	// stops waiting. All attempts that may have an effect carry the same one. It may be zero only without a Nonce.
 	Expiration hlc.Timestamp
 	// Nonce or RequestID, but not both, makes the attempts take effect at most once.

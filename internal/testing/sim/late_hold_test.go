@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 // tryHold reports whether a hold of timestamp is confirmed. Otherwise it must fail with history_collected.
@@ -151,4 +152,28 @@ func TestLossOfTheSystemLeaderRefusesNoHoldFromWithinItsRetention(t *testing.T) 
 		s.runFor(8 * time.Second)
 		oracle.Require(s.tryHold(system.HoldID{1}, timestamp), "a timestamp that no node can have collected is refused")
 	})
+}
+
+// The two new nodes have run for less than one retention period, so their reports bound no collection.
+func TestKnownIssueNewNodesConfirmAHoldThatACutOffNodeHasCollected(t *testing.T) {
+	t.Parallel()
+	p := newParameters(1)
+	p.node.Store.Retention = time.Minute
+	var violation error
+	runScenario(t, p, func(s *scenario) {
+		collector := s.holder
+		s.writeFor(p.node.Store.Retention)
+		s.growToThreeNodes()
+		s.requireFirstWrite(availabilityTimeout)
+		timestamp := max(s.getHighestCollectionThreshold(), 1)
+		s.requireEvent(p.node.Store.Retention, "a collection", func() bool { return collector.getReplicaStatus(0).CollectionThreshold > timestamp })
+		s.isolateMachine(collector, allChannels, 20*time.Second)
+		s.holder = s.machines[1]
+		s.runFor(8 * time.Second)
+		isHeld := s.tryHold(system.HoldID{1}, timestamp)
+		if s.runFor(15 * time.Second); isHeld && collector.getReplicaStatus(0).CollectionThreshold > timestamp {
+			violation = errors.New("a replica has collected the timestamp of a confirmed hold")
+		}
+	})
+	testkit.RequireKnownIssue(t, violation)
 }

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/kv/routepolicy"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 func TestReadsStayInTheRegionAfterARecovery(t *testing.T) {
@@ -59,4 +61,18 @@ func TestWindowOfAReturningNodeGrowsWithItsAnswers(t *testing.T) {
 			t.Errorf("%d reads left the region after a %s, expected at most %d", remoteCount, name, maxRemoteCount)
 		}
 	}
+}
+
+func TestKnownIssueReadsLeaveTheRegionAfterASecondRecovery(t *testing.T) {
+	t.Parallel()
+	m := newRoutingModel(1, 1, fastServiceTime)
+	for range 2 {
+		m.regions[0][0].policy.RecordRecovery(m.getInstant())
+	}
+	m.runLoad(20_000, 1)
+	var violation error
+	if second := m.seconds[0]; 100*second.localCount < 99*second.readCount {
+		violation = fmt.Errorf("%d of %d reads were local in the second after the recovery", second.localCount, second.readCount)
+	}
+	testkit.RequireKnownIssue(t, violation)
 }
