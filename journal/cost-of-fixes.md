@@ -32,6 +32,16 @@ These add a second synced write to each sync of the log, the throttling of refus
 
 Only the disk writes differ, by about 11%. The round trips between the regions hide the longer sync on this disk. On a slow one, it halves the rate of syncs.
 
+## The strict timeout of writes
+
+It adds clock readings per write and per socket read, beside a check of the lease and a timestamp per proposal. The method and the outcome are again the same, and no difference exceeds the drift.
+
+| Measure, in the order of the runs | 6969da2 | c27e672 |
+|---|---|---|
+| Reads per CPU-second | 202,596; 223,517; 239,865 | 225,678; 231,478; 237,483 |
+| Read p99, ms | 6.1; 4.0; 3.9 | 4.4; 4.0; 4.3 |
+| Write p99, ms | 235; 231; 231 | 232; 231; 232 |
+
 ## By interface
 
 ```sh
