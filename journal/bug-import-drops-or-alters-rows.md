@@ -44,4 +44,4 @@ Two further traces were considered. The empty line gives the bytes of a first fi
 Both are ordinary files, so neither trace is a reason to refuse.
 
 The pairs showed another bug. If only one file has a space after each delimiter, the first header decided for both, so the second file's cells gained or lost leading spaces.
-Such a repeated header is now refused, unless `--trim-spaces` is set. Two cases of `TestInputsThatWouldDropOrAlterRowsAreRefused` failed before.
+Such a repeated header is now refused, unless `--trim-spaces` is set without `--lazy-quotes`, with which the space also decides whether a quote opens a cell. Two cases of `TestInputsThatWouldDropOrAlterRowsAreRefused` failed before.

@@ -41,6 +41,7 @@ func TestInputsThatWouldDropOrAlterRowsAreRefused(t *testing.T) {
 		{firstFile + "origin,shipment,destination\n", byID, `line 100: ["origin" "shipment" "destination"] looks like a header`},
 		{"a,late,1,,\n\nid,status,eta,city,note\n", byID, `line 1: ["a" "late" "1" "" ""] looks like a row`},
 		{"key,value\na,1\nkey, value\nb, 2\n", InputOptions{}, "line 3: only one of this header and the first has a space"},
+		{"key,value\na,1\nkey, value\nb, \"2\"\n", InputOptions{TrimSpaces: true, LazyQuotes: true}, "line 3: only one of this header"},
 		{"key, value\na, 1\nkey,value\nb, 2\n", InputOptions{}, "line 3: only one of this header and the first has a space"},
 		{"\ufeffa,1\r\n\ufeffb,2\r\n", headless, "line 2: the row starts with a byte order mark"},
 		{"key,value\r\r\na,\"sent\"\r\r\n", InputOptions{}, "line 1: an unquoted cell has a CR"},

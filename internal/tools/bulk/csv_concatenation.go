@@ -24,10 +24,10 @@ func isSameName(cell, name string) bool {
 // checkHeaderPadding refuses a repeated header whose file, imported by itself, would keep leading spaces that the first drops, or the reverse.
 func (s *csvSource) checkHeaderPadding() error {
 	repeated := csvLayout{delimiter: s.layout.delimiter, cells: parseLineLazily(s.recordText, s.layout.delimiter)}
-	if repeated.hasPaddedCells() == s.layout.hasPaddedCells() || s.options.TrimSpaces {
+	if repeated.hasPaddedCells() == s.layout.hasPaddedCells() || s.options.TrimSpaces && !s.options.LazyQuotes {
 		return nil
 	}
-	return errors.New("only one of this header and the first has a space after each delimiter; import each file by itself, or pass --trim-spaces")
+	return errors.New("only one of this header and the first has a space after each delimiter; import each file by itself, or pass --trim-spaces without --lazy-quotes")
 }
 
 // mayFollowTitle reports whether the row before a repeated header may be the next file's title, or end with its first line for lack of a line break.
