@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/rangecache"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 )
 
 // maxRemeasureCount bounds the restarts of a read of several ranges after errClockCorrected.
@@ -131,7 +132,7 @@ func (m *multiRead) runBatch(callCount, requestBytes int, startCall func(index i
 		return meta.NewError(meta.CodeUnavailable, "the read did not cover all its ranges before its timeout")
 	}
 	current.remainingCount.Store(int32(callCount))
-	for index := range callCount {
+	for index := 0; index < callCount && !current.isFinished(); index++ {
 		startCall(index, current)
 	}
 	if !m.mayBeGathered {
@@ -170,7 +171,31 @@ type partBatch struct {
 	mutex         sync.Mutex
 	reservedBytes int
 	isReleased    bool
+	// lastCharged starts the list of the parts whose rows are in reservedBytes.
+	lastCharged *readPart
 }
+
+func (b *partBatch) isFinished() bool {
+	select {
+	case <-b.finished:
+		return true
+	default:
+		return false
+	}
+}
+
+// addChargedPart makes a failure of the batch drop the part's rows. A part in flight would otherwise keep those of all others alive.
+func (b *partBatch) addChargedPart(part *readPart) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.isReleased {
+		part.dropRows()
+	} else {
+		part.previousCharged, b.lastCharged = b.lastCharged, part
+	}
+}
+
+func (p *readPart) dropRows() { p.reply, p.inlineBuffer = dataprotocol.RowsReply{}, nil }
 
 func (b *partBatch) finishBatch(cause *Error) {
 	b.finishOnce.Do(func() {
@@ -202,6 +227,9 @@ func (b *partBatch) releaseMemory() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.isReleased = true
+	for part := b.lastCharged; part != nil && b.err != nil; part = part.previousCharged {
+		part.dropRows()
+	}
 	b.memory.Release(b.reservedBytes)
 }
 
@@ -210,6 +238,8 @@ type readPart struct {
 	readCall
 	batch     *partBatch
 	resumeKey []byte
+	// previousCharged continues partBatch.lastCharged.
+	previousCharged *readPart
 	// isSplit is true if the part's keys must be regrouped.
 	isSplit bool
 	// isOptional is true if the read can ask for the part again in a smaller batch. An overload then sets isRefused, and does not fail the batch.
@@ -226,8 +256,10 @@ func newScanParts(spans []meta.Span, rowLimit, byteLimit int) []readPart {
 
 func (p *readPart) receiveRows() error {
 	// Small replies are covered by callOverheadBytes.
-	if size := len(p.reply.Rows); size > callOverheadBytes {
+	size := len(p.reply.Rows)
+	if size > callOverheadBytes {
 		if err := p.batch.reserveMemory(size); err != nil {
+			p.dropRows()
 			p.receiveError(err)
 			return nil
 		}
@@ -236,6 +268,9 @@ func (p *readPart) receiveRows() error {
 	// Any other buffer belongs to a connection or to a hedge.
 	if !startsWithin(p.reply.Rows, p.inlineBuffer) {
 		p.reply.Rows = slices.Clone(p.reply.Rows)
+	}
+	if size > callOverheadBytes {
+		p.batch.addChargedPart(p)
 	}
 	p.batch.finishPart()
 	return nil

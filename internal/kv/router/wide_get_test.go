@@ -71,3 +71,31 @@ func TestGetReturnsLargeRowsOfSeveralRanges(t *testing.T) {
 		expectEqual(t, "item count", len(result.Items), keyCount)
 	})
 }
+
+// Each further part would keep rows that are charged to nobody.
+func TestRefusedGetStartsNoFurtherPart(t *testing.T) {
+	const keyCount = 100
+	runInVirtualTime(t, fakecluster.Config{SplitKeys: formatKeys(1, keyCount)}, func(t *testing.T, cluster *fakecluster.Cluster) {
+		t.Helper()
+		var keys []string
+		for index := range keyCount {
+			keys = append(keys, formatKey(index))
+			cluster.Load(formatKey(index), string(make([]byte, 100<<10)))
+		}
+		var readCount atomic.Int64
+		cluster.GetNode(3).InterceptReads(func() *meta.Error {
+			readCount.Add(1)
+			return nil
+		})
+		countReads := func(poolBytes int) (int64, error) {
+			reservation := budget.NewPool(poolBytes).NewShare().NewReservation()
+			_, err := cluster.GetNode(3).GetGateway().GetMany(budget.WithReservation(t.Context(), &reservation), convertToBytes(keys...), stale)
+			return readCount.Swap(0), err
+		}
+		completeCount, err := countReads(1 << 30)
+		expectEqual(t, "error", err, nil)
+		refusedCount, err := countReads(1 << 20)
+		expectError(t, err, router.ErrOverloaded)
+		expectAtMost(t, "number of reads", refusedCount, completeCount-keyCount*8/10)
+	})
+}
