@@ -115,3 +115,17 @@ func TestJumpThatReachesTheLeaderLastCountsOnce(t *testing.T) {
 		t.Errorf("the pause is %+v, expected a Duration of a minute", pause)
 	}
 }
+
+// The leader has restarted with a floor that it saved after a jump of its wall clock. Node 2 has kept the time.
+func TestSavedStalenessFloorNeedsTheJumpOfANodeThatKeptRunning(t *testing.T) {
+	for _, jump := range []time.Duration{0, time.Minute} {
+		keeper := newTestTimekeeper(hlc.NewClusterClock(stoppedSource{}, time.Second, 0), floor.Add(ttl))
+		recordDelayedReport(keeper, 1, ClockReport{Wall: floor, IsWallUnfiltered: true, Era: hlc.NewUnmeasuredEra(floor)}, 1, 0)
+		running := ClockReport{Wall: floor, RawWall: floor, WallJump: jump, Era: hlc.NewEra(floor.Add(-time.Hour)), ClusterTime: floor, SteadyUntil: floor}
+		recordDelayedReport(keeper, 2, running, 1, 0)
+		keeper.Update(1, 3)
+		if hasFloor := keeper.GetReading(1).Era.GetStalenessFloor() != 0; !keeper.IsRunning() || hasFloor != (jump != 0) {
+			t.Errorf("with a WallJump of %v, IsRunning is %t and hasFloor %t", jump, keeper.IsRunning(), hasFloor)
+		}
+	}
+}
