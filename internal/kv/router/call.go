@@ -260,7 +260,9 @@ func (c *call) handleError(requestErr *Error) {
 	case meta.CodeOutcomeUnknown:
 		c.isAmbiguous = true
 	case meta.CodeWriteExpired:
-		c.target.clock.Store(&clockSample{clock: requestErr.Timestamp, takenAt: c.client.time.ReadMonotonic()})
+		// Like that of a pong, the sample includes the reply's delay, which estimateClock subtracts.
+		clock := requestErr.Timestamp.Add(time.Duration(c.target.roundTrip.Load()) / 2)
+		c.target.clock.Store(&clockSample{clock: clock, takenAt: c.client.time.ReadMonotonic()})
 	case meta.CodeOverloaded:
 		c.round.isLeaseholderOverloaded = c.round.isLeaseholderOverloaded || c.target.id == c.entry.Leaseholder
 		if c.isRedirectedWrite(requestErr) || c.isAwaitingFollower() && isRemote(c.target) {

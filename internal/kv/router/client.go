@@ -70,6 +70,8 @@ type Client struct {
 	isHedgingForced atomic.Bool
 	// clock follows the pongs of all nodes.
 	clock *hlc.ClusterClock
+	// clockRefresh starts refreshClock at the first write.
+	clockRefresh sync.Once
 	// upperBound follows the dataprotocol.Pong.UpperBound with the longest notice. It is nil before the first.
 	upperBound atomic.Pointer[hlc.ClusterClock]
 	// lastCommit covers the acknowledged writes. Later writes commit above it.

@@ -1,13 +1,12 @@
 package router
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
-	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 // recordPastPong takes a pong of age ago from a node whose clock is the monotonic clock plus offset.
@@ -41,27 +40,30 @@ func TestClusterTimeReplacesAnOldOrUnsynchronizedSample(t *testing.T) {
 	}
 }
 
-// newDistantIdleWrite returns a write whose timeout has room for one round trip, after a minute without a pong.
-func newDistantIdleWrite() *writeCall {
+// newDistantIdleWrite returns a write whose timeout has room for one round trip, pongAge after the last pong.
+func newDistantIdleWrite(pongAge time.Duration) *writeCall {
 	f := newIdleClient()
-	f.recordPastPong(1, time.Minute, 0, hlc.QualitySynchronized)
+	f.recordPastPong(1, pongAge, 0, hlc.QualitySynchronized)
 	f.nodes.findNode(1).roundTrip.Store(int64(150 * time.Millisecond))
 	return f.newWriteToFirstNode(280 * time.Millisecond)
 }
 
-func TestIdleClientsWriteWithAShortTimeoutTakesOneRoundTrip(t *testing.T) {
-	w := newDistantIdleWrite()
-	if lifetime := w.chooseExpiration().Sub(Timestamp(w.startedAt)); w.needsClockSample(w.startedAt) || lifetime < 150*time.Millisecond {
-		t.Errorf("needsClockSample is %t and the lifetime %v, expected false and a round trip", w.needsClockSample(w.startedAt), lifetime)
+// The client was paused for a minute, of which a slew has taken 2% from the cluster time.
+func TestSlewDoesNotDelayTheExpirationOfAPausedClientsShortWrite(t *testing.T) {
+	w := newDistantIdleWrite(time.Minute)
+	if excess := w.chooseExpiration().Sub(Timestamp(w.deadline).Add(-time.Minute / 50)); excess > 0 && !w.needsClockSample(w.startedAt) {
+		t.Errorf("the write may be proposed until %v after its timeout", excess)
 	}
 }
 
-// A slew has taken 2% of the idle minute from the cluster time.
-func TestKnownIssueSlewDelaysTheExpirationOfAnIdleClientsShortWrite(t *testing.T) {
-	w := newDistantIdleWrite()
-	var violation error
-	if excess := w.chooseExpiration().Sub(Timestamp(w.deadline).Add(-time.Minute / 50)); excess > 0 {
-		violation = fmt.Errorf("the write may be proposed until %v after its timeout", excess)
+func TestExpiredWriteSetsTheClockEstimateToTheLeaseholdersTime(t *testing.T) {
+	const refusedAt = Timestamp(time.Hour)
+	w := newDistantIdleWrite(0)
+	target := w.target
+	w.operation = w
+	w.client.endLifetime() // The call ends instead of its retry.
+	w.handleError(&Error{Code: meta.CodeWriteExpired, Timestamp: refusedAt})
+	if clock, _ := target.estimateClock(target.clock.Load().takenAt); clock != refusedAt {
+		t.Errorf("the estimate is %v from the time in the refusal, expected 0s", clock.Sub(refusedAt))
 	}
-	testkit.RequireKnownIssue(t, violation)
 }

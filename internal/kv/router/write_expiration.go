@@ -20,6 +20,7 @@ func (w *writeCall) chooseExpiration() Timestamp {
 	lastCommit := w.client.lastCommit.Load()
 	now := w.client.time.ReadMonotonic()
 	clock, age := w.target.estimateClock(now)
+	// A write with a shorter timeout could not repeat a refused attempt. needsClockSample bounds its age.
 	if w.hasTimeForPing() {
 		clock = clock.Add(-age / driftDivisor)
 	}
@@ -32,8 +33,8 @@ func (n *node) estimateClock(now hlc.Instant) (clock Timestamp, age time.Duratio
 	sample := n.clock.Load()
 	age = max(now.Sub(sample.takenAt), 0)
 	if sample.isWallClock || age > writePingInterval {
-		// A reading of the past includes all of a backward correction.
-		if reading := n.client.getReading(now.Add(-age)); reading.CanMeasure(0) || sample.isWallClock && reading.CanMeasure(maxTimeout) {
+		// A reading from before the sample includes all of a backward correction, also of its own.
+		if reading := n.client.getReading(now.Add(-age - 1)); reading.CanMeasure(0) || sample.isWallClock && reading.CanMeasure(maxTimeout) {
 			return reading.Time.Add(age), max(age-reading.Notice, 0)
 		}
 	}
@@ -53,7 +54,7 @@ func (c *call) needsClockSample(now hlc.Instant) bool {
 		return false
 	}
 	_, age := c.target.estimateClock(now)
-	return age > maxAge && c.hasTimeForPing()
+	return age > maxAge
 }
 
 // waitForClockSample pings the range's voters, and retries the call once one has answered, or after pingInterval.

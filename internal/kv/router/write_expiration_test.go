@@ -2,13 +2,18 @@ package router_test
 
 import (
 	"context"
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
+	"github.com/tidemark-db/tidemark/internal/net/socket"
 	"github.com/tidemark-db/tidemark/internal/testing/fakecluster"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 // CheckExpiration is the leaseholder's check of a write that has been delayed on its way. putKey has a timeout of testTimeout.
@@ -30,6 +35,7 @@ func TestIdleClientRenewsItsClockBeforeAWrite(t *testing.T) {
 	const timeout, loss = 5 * time.Second, 500 * time.Millisecond
 	cluster := startCluster(t, fakecluster.Config{})
 	db := dialNode(t, cluster, 3)
+	db.DisableClockRefresh()
 	putKey(t, db, "connect", "")
 	time.Sleep(timeout + 4*time.Second)
 	for nodeID := router.NodeID(1); nodeID <= 3; nodeID++ {
@@ -59,4 +65,72 @@ func TestIdleClientsWriteFailsOverFromAnUnresponsiveLeaseholder(t *testing.T) {
 	defer cancel()
 	_, err := db.Put(ctx, []byte("a"), nil, router.WriteOptions{})
 	expectEqual(t, "error", err, nil)
+}
+
+func TestIdleClientsWriteWithAShortTimeoutTakesOneRoundTrip(t *testing.T) {
+	const roundTrip, slewPerPing = 150 * time.Millisecond, 2 * time.Second / 50
+	if excess := measureExpirationExcess(t, roundTrip); excess > slewPerPing+roundTrip/2 {
+		t.Errorf("the write may be proposed until %v after its timeout", excess)
+	}
+}
+
+func TestKnownIssueSlewBetweenTwoPingsDelaysAWritesExpiration(t *testing.T) {
+	var violation error
+	if excess := measureExpirationExcess(t, 150*time.Millisecond); excess > 0 {
+		violation = fmt.Errorf("the write may be proposed until %v after its timeout", excess)
+	}
+	testkit.RequireKnownIssue(t, violation)
+}
+
+// measureExpirationExcess returns the expiration minus the deadline of a write that must succeed within two round trips.
+// Before it, the client is idle for a minute, of which a slew takes 2% from the cluster time.
+func measureExpirationExcess(t *testing.T, roundTrip time.Duration) (excess time.Duration) {
+	t.Helper()
+	const idleDuration = time.Minute
+	timeout := 2*roundTrip - 20*time.Millisecond
+	config := fakecluster.Config{RoundTrips: socket.RoundTrips{{RegionA: "us-east", RegionB: "eu-west", Duration: roundTrip}}}
+	runInVirtualTime(t, config, func(t *testing.T, cluster *fakecluster.Cluster) {
+		t.Helper()
+		db := dialNode(t, cluster, 3)
+		putKey(t, db, "connect", "")
+		for elapsed := time.Duration(0); elapsed <= idleDuration; elapsed += time.Second {
+			for nodeID := router.NodeID(1); nodeID <= 3; nodeID++ {
+				cluster.GetNode(nodeID).SetClockOffset(-elapsed / 50)
+			}
+			time.Sleep(time.Second)
+		}
+		deadline := hlc.NewSystemSource().ReadWall().Add(timeout - idleDuration/50)
+		var expiration atomic.Int64
+		cluster.GetNode(1).InterceptWrites(func(write *meta.Write, apply applyFunc) (hlc.Timestamp, *meta.Error) {
+			expiration.Store(int64(write.Expiration))
+			return apply()
+		})
+		_, err := db.Put(router.WithTimeout(t.Context(), timeout), []byte("a"), nil, router.WriteOptions{})
+		expectEqual(t, "error", err, nil)
+		excess = hlc.Timestamp(expiration.Load()).Sub(deadline)
+	})
+	return excess
+}
+
+func TestOnlyAGoClientThatHasWrittenPingsWhileIdle(t *testing.T) {
+	runInVirtualTime(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster) {
+		t.Helper()
+		countReceivedBytes := func() int {
+			return cluster.GetNode(1).CountReceivedBytes() + cluster.GetNode(2).CountReceivedBytes() + cluster.GetNode(3).CountReceivedBytes()
+		}
+		countIdleBytes := func() int {
+			time.Sleep(time.Minute + time.Second/8)
+			byteCount := countReceivedBytes()
+			time.Sleep(time.Minute)
+			return countReceivedBytes() - byteCount
+		}
+		db := dialNode(t, cluster, 3)
+		_, err := db.Get(newContext(t), []byte("a"), strong)
+		expectEqual(t, "error", err, nil)
+		readerBytes, pingBytes := countIdleBytes(), len(dataprotocol.AppendSignal(nil, dataprotocol.KindPing))
+		putKey(t, cluster.GetNode(3).GetGateway(), "a", "1")
+		expectEqual(t, "idle bytes after a gateway's write", countIdleBytes(), readerBytes)
+		putKey(t, db, "a", "2")
+		expectEqual(t, "idle bytes after a Go client's write", countIdleBytes(), readerBytes+30*pingBytes)
+	})
 }
