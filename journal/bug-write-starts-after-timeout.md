@@ -62,5 +62,18 @@ An independent tester (a model) found five on real processes. Its scripts pass w
 | Writes on idle connections were refused for half a second after a pause | A waiting reader never finds its socket empty | The end of a pause checks every socket | `TestPauseSparesOnlyASocketThatGotNoInputDuringIt` |
 | An HTTP put whose upload spanned a pause started 7 s late | Only the first and the last read counted | All pauses during the upload count | `TestPauseDuringAnHTTPUploadCountsTowardsItsTimeout` |
 
-The third undoes a part of the fix (`TestKnownIssueSlewDelaysTheExpirationOfAnIdleClientsShortWrite`). An idle client cannot know of a slew without a round trip, so it must either fail every such write or risk a late one.
-Pings during the idle time would avoid both, and were not tried.
+The third undid a part of the fix: such a write could start late by 2% of the idle time.
+
+## Pings during the idle time
+
+**Fix.** From its first write on, a Go client pings its nearest connected node when the notice of its cluster time runs low, and the others in turn if that does not renew it. It opens no connection for that. Gateways and clients that only read send nothing.
+Every write without a recent sample now waits for one. A model also found two errors of arithmetic: half a round trip was subtracted twice after `write_expired`, and an expiration omitted the last sample's own backward correction.
+
+**Measured** on real processes, with a client 150 ms away and a first version that rotated over all connected nodes. After a minute of slew, a put with a timeout of 280 ms that was held for 700 ms took effect before, and is now refused.
+One put every 5 s with that timeout: 24 of 24 succeeded, in a median of 156 ms. So did a put right after each of six outages of 2 to 14 s.
+
+**Cost.** One ping per idle writer every 2 s, so 5,000 a second for 10,000 clients, which was not measured. After a pause of the client, or as the first write on a long-idle connection, a write with a timeout below two round trips can fail.
+
+**Still open.** The slew since the last ping is unknown, and a distant node bounds the time only to half a round trip (`TestKnownIssueSlewBetweenTwoPingsDelaysAWritesExpiration`: 84 ms late, against 1,114 ms before). Subtracting both would refuse timely writes with short timeouts.
+
+**Tests.** `TestIdleClientsWriteWithAShortTimeoutTakesOneRoundTrip`, `TestSlewDoesNotDelayTheExpirationOfAPausedClientsShortWrite`, `TestOnlyAGoClientThatHasWrittenPingsWhileIdle` and `TestExpiredWriteSetsTheClockEstimateToTheLeaseholdersTime`, which all failed before.
