@@ -47,6 +47,26 @@ func decodeWitnessMessage(decoder *wire.Decoder) *witnessMessage {
 	return m
 }
 
+// omitUnusedKeys keeps reports small, since requests are repeated while the answers are queued on a slow link.
+// A check reads no span. Only the end of applied has a use: it reveals a missed split to a requester that has a replica.
+func (m *witnessMessage) omitUnusedKeys(requesterGeneration meta.Generation) {
+	if m.applied != nil {
+		var span meta.Span
+		if requesterGeneration != 0 {
+			span.End = m.applied.Span.End
+		}
+		m.applied = copyWithSpan(*m.applied, span)
+	}
+	for index, descriptor := range m.logged {
+		m.logged[index] = copyWithSpan(*descriptor, meta.Span{})
+	}
+}
+
+func copyWithSpan(descriptor meta.Descriptor, span meta.Span) *meta.Descriptor {
+	descriptor.Span = span
+	return &descriptor
+}
+
 func (wc *witnessChecks) requestReport(r *localReplica, to meta.Replica) {
 	wc.outboxes.sendToReplica(r, to, &envelope{kind: envelopeWitnessRequest, witness: &witnessMessage{
 		startEpoch: wc.health.startEpoch, generation: r.check.GetGeneration(), report: witness.Report{Applied: r.group.GetAppliedPosition()},
@@ -80,6 +100,7 @@ func (wc *witnessChecks) answerWitnessRequest(requester meta.Replica, r *localRe
 		if r.state.Descriptor.Generation > e.witness.generation {
 			answer.applied = r.state.Descriptor
 		}
+		answer.omitUnusedKeys(e.witness.generation)
 		if r.state.Descriptor.HasRemoved(requester.ID) {
 			wc.outboxes.sendRemovalNotice(r, requester)
 		}
