@@ -17,7 +17,7 @@ type Follower struct {
 	Applied meta.LogIndex
 	// WaitingSince is when the follower last advanced, fell behind or was sent a heartbeat.
 	WaitingSince hlc.Instant
-	// CatchUpIndex is the leader's applied index at the end of the last snapshot transfer to the follower, or zero.
+	// CatchUpIndex is the leader's applied index at the delivery of the last snapshot to the follower, or zero.
 	CatchUpIndex meta.LogIndex
 	// WithheldIndex is an entry that the follower was not sent because its disk was full, or zero.
 	WithheldIndex meta.LogIndex

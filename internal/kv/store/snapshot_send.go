@@ -141,7 +141,7 @@ func (ss *snapshotSource) FinishRequest(request snapshot.Request, isDelivered bo
 	ss.recordFatalError(err)
 	delete(ss.secondCopies, request)
 	if r := ss.findReplica(request); r != nil && r.leader != nil {
-		if follower := r.findFollower(request.Target.ID); follower != nil {
+		if follower := r.findFollower(request.Target.ID); follower != nil && isDelivered {
 			follower.CatchUpIndex = r.state.AppliedIndex
 		}
 		if isDelivered {
