@@ -125,7 +125,7 @@ func (l *leader) checkAdmission(request JoinRequest) error {
 		return node.membership != meta.MembershipRemoved && (node.isDead || node.report.load.IsDiskLow || node.identity.Address == request.Address)
 	})
 	if rangeCount := l.state.counts.GetRedundancyCounts().SoleVoterCount; len(nodes) == 2 && rangeCount > 0 && !cannotCopy {
-		return meta.NewError(meta.CodeUnavailable, "nodes %d and %d have yet to copy %d ranges, before which a third node would stop their writes",
+		return meta.NewError(meta.CodeConditionFailed, "nodes %d and %d have yet to copy %d ranges, before which a third node would stop their writes; start either if it is down",
 			nodes[0].id, nodes[1].id, rangeCount)
 	}
 	return nil

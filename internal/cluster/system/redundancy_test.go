@@ -75,6 +75,15 @@ func TestGroupIsNotRedundantUntilAVoterKnowsItsPromotion(t *testing.T) {
 	c.waitUntil("the group is redundant", time.Minute, func() bool { return first.process.agent.GetRedundancy() >= meta.RedundancyOfSystemGroup })
 }
 
+// A joining node shows the reason in /readyz only for CodeConditionFailed. Otherwise it suggests init.
+func TestPostponedThirdNodeGetsTheReason(t *testing.T) {
+	c := startTestCluster(t, 1, 1, nil)
+	c.joinNode("us-west", "second:7400").killProcess()
+	third := JoinRequest{StoreID: StoreID{0xff}, Region: "eu-west", Address: "third:7400"}
+	_, err := callLeader(c, func(m *Member, done func(JoinResult, error)) { m.Join(third, done) })
+	requireCode(t, err, meta.CodeConditionFailed)
+}
+
 func TestThirdNodeIsNotPostponedWhileANodeIsDead(t *testing.T) {
 	c := startTestCluster(t, 1, 1, func(config *Config) { config.DeadNodeTimeout = 5 * time.Second })
 	c.joinNode("us-west", "dead:7400").killProcess()
