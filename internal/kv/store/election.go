@@ -67,7 +67,7 @@ func (el *elector) seekLeader(r *localReplica) {
 func (el *elector) recordAttempt(r *localReplica) (wakeAt hlc.Instant) {
 	wakeAt, needsLookUp := r.search.RecordAttempt(el.now, el.random)
 	if needsLookUp {
-		el.deps.Cluster.LookUpRange(r.getRangeID())
+		el.deps.Cluster.LookUpNewerRange(r.getRangeID(), r.listedGeneration)
 	}
 	return wakeAt
 }

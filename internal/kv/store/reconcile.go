@@ -78,7 +78,7 @@ func (rc *reconciler) awaitCommit(r *localReplica) {
 	leader := r.leader
 	if rc.now >= leader.lookUpAt {
 		if leader.lookUpAt != 0 {
-			rc.deps.Cluster.LookUpRange(r.getRangeID())
+			rc.deps.Cluster.LookUpNewerRange(r.getRangeID(), r.listedGeneration)
 		}
 		leader.lookUpAt = rc.now.Add(election.MaxBackoff)
 	}

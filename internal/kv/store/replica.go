@@ -92,8 +92,10 @@ type localReplica struct {
 	splitOffRanges map[string]splitOffRange
 	// splitOffSearch is nil unless a snapshot or a removal has waited for it.
 	splitOffSearch *splitOffSearch
-	savedRequests  localstate.SavedRequests
-	sampler        *loadSampler
+	// listedGeneration is that of the last directory entry that did not remove the replica, or zero. Periodic lookups fetch only newer ones.
+	listedGeneration meta.Generation
+	savedRequests    localstate.SavedRequests
+	sampler          *loadSampler
 }
 
 func (r *localReplica) getRangeID() meta.RangeID { return r.state.Descriptor.RangeID }

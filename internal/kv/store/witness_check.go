@@ -196,7 +196,7 @@ func (wc *witnessChecks) requestReports(r *localReplica, witnesses []meta.Replic
 		if wc.needsDirectoryEntry(r.check) {
 			wc.deps.Cluster.LookUpNewerRange(r.getRangeID(), r.state.Descriptor.Generation)
 		} else if nextAt.Sub(wc.now) == election.MaxBackoff && wc.health.canLead() {
-			wc.deps.Cluster.LookUpRange(r.getRangeID()) // The range may have replaced every voter that this replica knows.
+			wc.deps.Cluster.LookUpNewerRange(r.getRangeID(), r.listedGeneration) // The range may have replaced every voter that this replica knows.
 		}
 	}
 	wc.scheduler.scheduleWake(r, nextAt)
@@ -207,7 +207,7 @@ func (wc *witnessChecks) needsDirectoryEntry(c *witnessCheck) bool {
 	return c.isRecovered && !c.hasPassed && !c.hasDirectoryEntry && c.HasOtherCandidate(wc.deps.Cluster.GetNode)
 }
 
-// HandleUnchangedRange takes a range whose entry in the directory is no newer than the replica's descriptor.
+// HandleUnchangedRange takes a range whose entry in the directory is no newer than the replica's descriptor, or than an entry that it has handled.
 func (s *Store) HandleUnchangedRange(rangeID meta.RangeID) {
 	if r := s.replicas.GetReplica(rangeID); r != nil {
 		s.checks.handleListedDescriptor(r, r.state.Descriptor)
