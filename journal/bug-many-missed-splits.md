@@ -13,10 +13,3 @@ Its early witness reports had a fixed bound too, of 16,384 ranges.
 **Cost.** A node can keep one span per replica, and searches them linearly whenever a snapshot creates a replica.
 
 **Tests.** `TestNoRightHalfOfManyMissedSplitsAwaitsWitnesses` and `TestEarlyReportsOfManyMissedSplitsAreKept`.
-
-## Long keys on a slow link (open)
-
-An independent tester (a model) restarted a node that had missed 500 splits, on a link of 1 MB/s. With keys of 20 bytes it had all 1,000 snapshots after 44 s, and with keys of 4,000 bytes at most 3 after 60 s.
-Witness reports and offers carry descriptors outside every window, and timers repeat them. That is the probable cause; the traffic was not measured.
-
-**Failed attempt.** With only one early witness request per range and node, it had one snapshot after 60 s.
