@@ -10,9 +10,7 @@ import (
 type CollectionReport struct {
 	// HighestThreshold is the highest collection threshold that a replica has had in the node's process.
 	HighestThreshold hlc.Timestamp
-	// RetentionStart is the highest threshold that the node could set without a hold. A heartbeat lowers it to what the holds have permitted.
-	RetentionStart hlc.Timestamp
-	Retention      time.Duration
+	Retention        time.Duration
 }
 
 // NewPartialHoldError refuses a hold of timestamp, which is below the oldest one that every replica keeps.

@@ -73,8 +73,8 @@ type Agent struct {
 	lastOutcome heartbeatOutcome
 	// epochEnds has at most one request per node. They leave with the next heartbeat, and the store repeats them.
 	epochEnds []epochEndRequest
-	// permittedThreshold is the highest collection threshold that any node can have set by the views so far.
-	permittedThreshold hlc.Timestamp
+	// collectionSummary is from the last answer to a heartbeat that has applied.
+	collectionSummary collectionSummary
 
 	redundancy      redundancyReport
 	redundancyLevel atomic.Uint32 // a copy for other goroutines
@@ -203,7 +203,7 @@ func (a *Agent) sendHeartbeat(now hlc.Instant) {
 	}
 	for _, to := range []meta.NodeID{a.route.leader, a.route.relay} {
 		a.sendRequest(to, &request{
-			isHeartbeat: true, heartbeat: a.heartbeat, hints: a.hints, epochEnds: a.epochEnds, collection: a.createCollectionReport(),
+			isHeartbeat: true, heartbeat: a.heartbeat, hints: a.hints, epochEnds: a.epochEnds, collection: a.createCollectionStatus(now),
 			sentAt: now, clocks: clocks, redundancy: a.redundancy, isDiskOld: a.disk == diskOld, diskOrigin: origin, audit: a.auditAnswer,
 		})
 	}
@@ -258,6 +258,7 @@ func (a *Agent) handleOutcome(r *reply) {
 		a.time.handleAnswer(r)
 		a.holder.Acknowledge(r.record)
 		a.answerAudit(r.audit)
+		a.collectionSummary = r.collection
 		if epoch := a.GetLiveness().Epoch; epoch != 0 {
 			a.disk, a.keptEpoch = diskAccepted, max(a.keptEpoch, epoch) // A repeat of a refused heartbeat applies once the disk is kept.
 		}
@@ -282,9 +283,6 @@ func (a *Agent) updateView(update viewUpdate) {
 	view, isApplied := previous.applyUpdate(update)
 	if !isApplied {
 		return
-	}
-	if view.HistoryHold != previous.HistoryHold {
-		a.recordPermittedThreshold()
 	}
 	a.view.Store(view)
 	if a.dependencies.OnViewChange != nil {

@@ -394,6 +394,9 @@ func (c setHoldCommand) applyTo(s *state) error {
 	if s.getHistoryHold() != previousLowest {
 		s.viewVersion++
 	}
+	if s.getHistoryHold() < previousLowest {
+		s.holdLoweredVersion = s.viewVersion
+	}
 	return nil
 }
 

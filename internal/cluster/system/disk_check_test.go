@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/storage/raftlog/memlog"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
@@ -49,7 +50,7 @@ func (c *testCluster) commitWithout(lagging ...*testNode) (requireKept func()) {
 	c.t.Helper()
 	c.isolateNodes(lagging...)
 	_, err := callLeader(c, func(m *Member, done func(bool, error)) {
-		m.SetHistoryHold(HoldID{1}, 7, time.Hour, func(err error) { done(true, err) })
+		m.SetPartialHistoryHold(HoldID{1}, 7, time.Hour, func(_ hlc.Timestamp, err error) { done(true, err) })
 	})
 	testkit.RequireNoError(c.t, err)
 	return func() {

@@ -2,6 +2,7 @@ package system
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -16,26 +17,43 @@ type holdPublication struct {
 	timestamp hlc.Timestamp
 	version   ViewVersion
 	appliedAt hlc.Instant
+	// expiration is the highest of any node at appliedAt. The answer that acknowledges a higher one carries such a view.
+	expiration hlc.Timestamp
+}
+
+// createHoldPublication describes the lowest hold of the applied state.
+func (l *leader) createHoldPublication() holdPublication {
+	publication := holdPublication{timestamp: l.state.getHistoryHold(), version: l.state.viewVersion, appliedAt: l.Time.ReadMonotonic()}
+	for _, node := range l.state.nodes {
+		publication.expiration = max(publication.expiration, node.liveness.Expiration, node.liveness.EndedExpiration)
+	}
+	return publication
 }
 
 // recordLowestHold runs after each change of a hold.
 func (l *leader) recordLowestHold() {
 	previous := l.lowestHold.timestamp
 	if l.lowestHold.timestamp = l.state.getHistoryHold(); l.lowestHold.timestamp < previous {
-		l.lowestHold.version, l.lowestHold.appliedAt = l.state.viewVersion, l.Time.ReadMonotonic()
+		l.lowestHold = l.createHoldPublication()
 	}
+	l.collection.maxThreshold = max(l.collection.maxThreshold, l.lowestHold.timestamp)
 }
 
 func (l *leader) isWithinMinRetention(timestamp hlc.Timestamp) bool {
 	return l.timekeeper.IsRunning() && hlc.ReadTime(l.Clock).Sub(timestamp) <= l.config.MinRetention
 }
 
-// waitForHoldPublication calls done once every live node has confirmed publication, or needs a later heartbeat, whose answer carries it.
-func (l *leader) waitForHoldPublication(publication holdPublication, timestamp hlc.Timestamp, done func(oldest hlc.Timestamp, err error)) {
-	mayBeMissed := l.Time.ReadMonotonic().Sub(publication.appliedAt) < l.config.LivenessTTL && slices.ContainsFunc(l.state.nodes, func(node *nodeState) bool {
+// isHoldPublished reports whether every live node has confirmed publication, or needs a later heartbeat, whose answer carries it.
+func (l *leader) isHoldPublished(publication holdPublication) bool {
+	return l.Time.ReadMonotonic().Sub(publication.appliedAt) >= l.config.LivenessTTL || !slices.ContainsFunc(l.state.nodes, func(node *nodeState) bool {
 		return node.liveness.IsLive && l.getSession(node.id).confirmedVersion < publication.version
 	})
-	if !mayBeMissed {
+}
+
+// waitForHoldPublication calls done once isHoldPublished holds.
+func (l *leader) waitForHoldPublication(publication holdPublication, timestamp hlc.Timestamp, done func(oldest hlc.Timestamp, err error)) {
+	if l.isHoldPublished(publication) {
+		l.updateCollectionSummary()
 		done(max(timestamp, l.findHighestThreshold(publication)), nil)
 		return
 	}
@@ -52,19 +70,50 @@ func (l *leader) waitForHoldPublication(publication holdPublication, timestamp h
 // findHighestThreshold bounds the collection thresholds that nodes have set without knowing publication.
 // One that has not confirmed it may have collected whatever has left the retention period, until its liveness expired.
 func (l *leader) findHighestThreshold(publication holdPublication) hlc.Timestamp {
-	var highest, unconfirmedUntil hlc.Timestamp
+	var highest, retentionStart, unconfirmedUntil hlc.Timestamp
 	for _, node := range l.state.nodes {
-		if node.membership != meta.MembershipRemoved && l.getSession(node.id).confirmedVersion < publication.version {
+		session := l.getSession(node.id)
+		highest = max(highest, session.collection.HighestThreshold)
+		if session.confirmedVersion >= publication.version {
+			retentionStart = max(retentionStart, session.collection.retentionStart)
+		} else if node.membership != meta.MembershipRemoved {
 			unconfirmedUntil = max(unconfirmedUntil, node.liveness.Expiration, node.liveness.EndedExpiration)
 		}
 	}
-	for _, session := range l.sessions {
-		report := session.collection
-		// RetentionStart is the lower of the two after a forward step of the cluster time.
-		unconfirmedThreshold := min(report.RetentionStart, unconfirmedUntil.Add(-report.Retention-l.config.LivenessTTL))
-		highest = max(highest, report.HighestThreshold, unconfirmedThreshold)
+	unconfirmedThreshold := min(unconfirmedUntil, publication.expiration).Add(-l.collection.shortestRetention - l.config.LivenessTTL)
+	if retentionStart != 0 {
+		// It is the lower of the two after a forward step of the cluster time.
+		unconfirmedThreshold = min(unconfirmedThreshold, retentionStart)
 	}
-	return highest
+	return max(highest, min(unconfirmedThreshold, l.collection.maxThreshold))
+}
+
+// updateCollectionSummary combines the nodes' reports with the summaries that they return, which may be those of a former leader.
+func (l *leader) updateCollectionSummary() {
+	summary := &l.collection
+	summary.version, summary.shortestRetention = l.state.viewVersion, 0
+	var inheritedRetention time.Duration
+	lacksReport := false
+	for _, node := range l.state.nodes {
+		if node.membership == meta.MembershipRemoved {
+			continue
+		}
+		status := l.getSession(node.id).collection
+		lacksReport = lacksReport || status.Retention == 0
+		summary.shortestRetention = chooseShorterRetention(summary.shortestRetention, status.Retention)
+		inheritedRetention = chooseShorterRetention(inheritedRetention, status.summary.shortestRetention)
+		// No view after such a summary has had a hold above the present one.
+		if status.summary.version != 0 && status.summary.version >= l.state.holdLoweredVersion {
+			summary.maxThreshold = min(summary.maxThreshold, status.summary.maxThreshold)
+		}
+	}
+	if lacksReport {
+		summary.shortestRetention = chooseShorterRetention(summary.shortestRetention, inheritedRetention)
+	}
+	summary.maxThreshold = max(summary.maxThreshold, l.lowestHold.timestamp)
+	if l.isHoldPublished(l.lowestHold) {
+		summary.maxThreshold = max(l.findHighestThreshold(l.lowestHold), l.lowestHold.timestamp)
+	}
 }
 
 // setCompleteHold releases a new hold that is partial. It refuses no renewal, since a new leader lacks the reports of stopped nodes.

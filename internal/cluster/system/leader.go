@@ -21,6 +21,7 @@ type leader struct {
 	nextExpiry    hlc.Instant
 	holdRenewedAt map[HoldID]hlc.Instant
 	lowestHold    holdPublication
+	collection    collectionSummary
 	// commitStalledAt is the last instant at which isCommitStalled held, or zero.
 	commitStalledAt hlc.Instant
 	// contiguousAt is the last tick at which the directory had no gap, or startedAt.
@@ -46,7 +47,7 @@ type session struct {
 	// confirmedVersion is the view version in the last heartbeat of the registered process.
 	confirmedVersion ViewVersion
 	// collection is from the same heartbeat.
-	collection meta.CollectionReport
+	collection collectionStatus
 	// renewedAt is no earlier than the sending of the heartbeat in the node's record.
 	renewedAt hlc.Instant
 	// directHeartbeat and relayedHeartbeat wait for the next tick, or are nil. Only the newest of each route is
@@ -68,7 +69,8 @@ func newLeader(r *replica, term meta.Term) *leader {
 	l := &leader{replica: r, term: term, startedAt: now, contiguousAt: now, holdRenewedAt: make(map[HoldID]hlc.Instant), pushedView: r.state.getView()}
 	l.controller = controller{leader: l, nextRun: now.Add(r.config.LivenessTTL)}
 	l.timekeeper = newTimekeeper(r, term)
-	l.lowestHold = holdPublication{timestamp: r.state.getHistoryHold(), version: r.state.viewVersion, appliedAt: now}
+	l.lowestHold = l.createHoldPublication()
+	l.collection.maxThreshold = hlc.MaxTimestamp
 	l.startGrowth(now)
 	l.proposeOverrides()
 	l.Logger.Info("leading the system group", "term", term)
@@ -103,6 +105,7 @@ func (l *leader) handleTick(now hlc.Instant) {
 	l.proposeOverrides()
 	l.checkNodes(now)
 	l.expireHolds(now)
+	l.updateCollectionSummary()
 	for _, session := range l.sessions {
 		l.enqueueHeartbeats(session)
 	}

@@ -99,6 +99,7 @@ func (l *leader) answerHeartbeat(received *receivedHeartbeat, outcome heartbeatO
 	answer := reply{destination: node.id, outcome: outcome, incarnation: received.command.heartbeat.Incarnation, record: node.liveness}
 	if outcome == outcomeApplied {
 		answer.audit = l.takeAuditBatch(node.id)
+		answer.collection = l.collection
 		now := l.Time.ReadMonotonic()
 		answer.time = hlc.Sample{Reading: l.timekeeper.GetReading(now), SentAt: received.sentAt, Held: now.Sub(received.receivedAt)}
 		answer.time.Pause = l.timekeeper.GetPause(node.id, now)

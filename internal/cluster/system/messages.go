@@ -28,7 +28,7 @@ type request struct {
 	// redundancy is the last report that the agent has received.
 	redundancy redundancyReport
 	// collection is as of the sending, like viewVersion.
-	collection meta.CollectionReport
+	collection collectionStatus
 	audit      auditBatch
 
 	batch directoryBatch
@@ -102,6 +102,8 @@ type reply struct {
 	// tenure is that of liveness.Timekeeper.
 	tenure time.Duration
 	audit  auditBatch
+	// collection is zero unless the heartbeat has applied.
+	collection collectionSummary
 
 	batchID      batchID
 	firstRangeID meta.RangeID // of a new block, or zero
@@ -124,8 +126,7 @@ func (r *request) encodeRequest() []byte {
 		buffer = r.hints.appendTo(buffer)
 		buffer = r.diskOrigin.appendTo(buffer)
 		buffer = r.redundancy.appendTo(buffer)
-		buffer = wire.AppendInt(wire.AppendInt(buffer, r.collection.HighestThreshold), r.collection.RetentionStart)
-		buffer = wire.AppendInt(buffer, r.collection.Retention)
+		buffer = r.collection.appendTo(buffer)
 		buffer = r.audit.appendTo(buffer)
 		return appendList(buffer, r.epochEnds, epochEndRequest.appendTo)
 	}
@@ -153,8 +154,7 @@ func decodeRequest(payload []byte) (*request, error) {
 		r.hints = decodePlacementHints(decoder)
 		r.diskOrigin = decodeDiskOrigin(decoder)
 		r.redundancy = decodeRedundancyReport(decoder)
-		r.collection = meta.CollectionReport{HighestThreshold: wire.ReadInt[hlc.Timestamp](decoder), RetentionStart: wire.ReadInt[hlc.Timestamp](decoder)}
-		r.collection.Retention = wire.ReadInt[time.Duration](decoder)
+		r.collection = decodeCollectionStatus(decoder)
 		r.audit = decodeAuditBatch(decoder)
 		r.epochEnds = decodeList(decoder, decodeEpochEndRequest)
 		if r.heartbeat.nodeID != r.origin {
@@ -182,6 +182,7 @@ func (r *reply) encodeReply() []byte {
 	buffer = wire.AppendInt(wire.AppendInt(meta.AppendReading(buffer, r.time.Reading), r.time.SentAt), r.time.Held)
 	buffer = wire.AppendInt(buffer, r.tenure)
 	buffer = r.audit.appendTo(buffer)
+	buffer = r.collection.appendTo(buffer)
 	buffer = wire.AppendInt(buffer, r.batchID)
 	buffer = wire.AppendInt(buffer, r.firstRangeID)
 	buffer = appendList(buffer, r.entries, meta.RangeInfo.AppendTo)
@@ -204,6 +205,7 @@ func decodeReply(payload []byte) (*reply, error) {
 		time:         hlc.Sample{Reading: meta.DecodeReading(decoder), SentAt: wire.ReadInt[hlc.Instant](decoder), Held: wire.ReadInt[time.Duration](decoder)},
 		tenure:       wire.ReadInt[time.Duration](decoder),
 		audit:        decodeAuditBatch(decoder),
+		collection:   decodeCollectionSummary(decoder),
 		batchID:      wire.ReadInt[batchID](decoder),
 		firstRangeID: wire.ReadInt[meta.RangeID](decoder),
 		entries:      decodeList(decoder, meta.DecodeRangeInfo),

@@ -33,6 +33,8 @@ type state struct {
 	nextRangeID meta.RangeID
 	preferences []placement.LeasePreference // ascending by prefix; replaced, never modified
 	holds       []historyHold
+	// holdLoweredVersion is a viewVersion since which the lowest hold has not decreased. Snapshots omit it.
+	holdLoweredVersion ViewVersion
 	// initialRanges is emptied once no node needs it.
 	initialRanges initialRanges
 

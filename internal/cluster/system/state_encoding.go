@@ -33,6 +33,7 @@ func decodeCore(decoder *wire.Decoder) *state {
 	s.nodes = decodeList(decoder, decodeNodeState)
 	s.preferences = decodeList(decoder, decodePreference)
 	s.holds = decodeList(decoder, decodeHistoryHold)
+	s.holdLoweredVersion = s.viewVersion
 	for i, node := range s.nodes {
 		node.id = meta.NodeID(i + 1)
 	}

@@ -62,9 +62,7 @@ func (mg *merger) getCollectableThreshold() hlc.Timestamp {
 
 // GetCollectionReport returns the report for a heartbeat.
 func (s *Store) GetCollectionReport() meta.CollectionReport {
-	return meta.CollectionReport{
-		HighestThreshold: s.highestThreshold, RetentionStart: s.deps.Cluster.GetAgedTimestamp(s.config.Retention), Retention: s.config.Retention,
-	}
+	return meta.CollectionReport{HighestThreshold: s.highestThreshold, Retention: s.config.Retention}
 }
 
 // getHistoryHold returns the lowest timestamp that can be held. That is zero while the node may have missed a hold.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -154,12 +155,11 @@ func TestLossOfTheSystemLeaderRefusesNoHoldFromWithinItsRetention(t *testing.T) 
 	})
 }
 
-// The two new nodes have run for less than one retention period, so their reports bound no collection.
-func TestKnownIssueNewNodesConfirmAHoldThatACutOffNodeHasCollected(t *testing.T) {
+// The two new nodes have run for less than one retention period, so they could collect nothing themselves.
+func TestNewNodesRefuseAHoldThatACutOffNodeHasCollected(t *testing.T) {
 	t.Parallel()
 	p := newParameters(1)
 	p.node.Store.Retention = time.Minute
-	var violation error
 	runScenario(t, p, func(s *scenario) {
 		collector := s.holder
 		s.writeFor(p.node.Store.Retention)
@@ -170,10 +170,138 @@ func TestKnownIssueNewNodesConfirmAHoldThatACutOffNodeHasCollected(t *testing.T)
 		s.isolateMachine(collector, allChannels, 20*time.Second)
 		s.holder = s.machines[1]
 		s.runFor(8 * time.Second)
-		isHeld := s.tryHold(system.HoldID{1}, timestamp)
-		if s.runFor(15 * time.Second); isHeld && collector.getReplicaStatus(0).CollectionThreshold > timestamp {
+		oracle.Require(!s.tryHold(system.HoldID{1}, timestamp), "a replica has collected the timestamp of a confirmed hold")
+		oracle.Require(s.tryHold(system.HoldID{2}, s.readClusterTime().Add(-p.node.Store.Retention)), "a timestamp within the retention is refused")
+	})
+}
+
+// restartOtherMachines restarts all machines but excluded, interval apart.
+func (s *scenario) restartOtherMachines(excluded *machine, interval time.Duration) {
+	for _, m := range s.machines {
+		if m != excluded {
+			m.restartAfter(time.Second)
+			s.runFor(interval)
+		}
+	}
+}
+
+// collectWithShorterRetention raises the retention of all nodes but the follower, and isolates that once it has collected the returned timestamp.
+func (s *scenario) collectWithShorterRetention() hlc.Timestamp {
+	s.parameters.node.Store.Retention = 10 * time.Minute
+	s.restartOtherMachines(s.follower, 6*time.Second)
+	s.writeFor(3 * time.Second)
+	timestamp := s.readClusterTime()
+	for deadline := s.now + time.Minute; s.follower.getReplicaStatus(0).CollectionThreshold <= timestamp; s.runFor(200 * time.Millisecond) {
+		oracle.Require(s.now < deadline, "the follower has not collected timestamp %d", timestamp)
+		s.startPut(s.getLeaseholder(0), 0)
+	}
+	s.isolateMachine(s.follower, allChannels, time.Minute)
+	s.runFor(8 * time.Second)
+	return timestamp
+}
+
+func TestHoldCountsTheShorterRetentionOfACutOffNode(t *testing.T) {
+	t.Parallel()
+	p := newParameters(6)
+	p.node.Store.Retention = 5 * time.Second
+	runScenario(t, p, func(s *scenario) {
+		timestamp := s.collectWithShorterRetention()
+		oracle.Require(!s.tryHold(system.HoldID{1}, timestamp), "a timestamp that a cut-off node has collected is held")
+		s.restartOtherMachines(s.follower, 8*time.Second)
+		oracle.Require(!s.tryHold(system.HoldID{2}, timestamp), "after a rolling restart, a timestamp that a cut-off node has collected is held")
+	})
+}
+
+// No node stores the retention of another.
+func TestKnownIssueRestartedNodesForgetTheShorterRetentionOfACutOffNode(t *testing.T) {
+	t.Parallel()
+	p := newParameters(8)
+	p.node.Store.Retention = 5 * time.Second
+	var violation error
+	runScenario(t, p, func(s *scenario) {
+		// The restarted nodes would wait for a member of the system group as their witness.
+		members := s.holder.process.node.GetView().ListMembers()
+		replicas := []*machine{s.holder, s.follower, s.otherFollower}
+		index := slices.IndexFunc(replicas, func(m *machine) bool { return !slices.Contains(members, m.disk.nodeID) })
+		if index < 0 {
+			return
+		}
+		s.follower, s.holder = replicas[index], replicas[(index+1)%len(replicas)]
+		timestamp := s.collectWithShorterRetention()
+		s.restartOtherMachines(s.follower, 0)
+		if s.runFor(15 * time.Second); s.tryHold(system.HoldID{1}, timestamp) {
 			violation = errors.New("a replica has collected the timestamp of a confirmed hold")
 		}
 	})
 	testkit.RequireKnownIssue(t, violation)
+}
+
+func TestRollingRestartRefusesNoHoldOfAHeldTimestamp(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newShortRetentionParameters(), func(s *scenario) {
+		timestamp := s.readClusterTime()
+		oracle.Require(s.tryHold(system.HoldID{1}, timestamp), "the present is refused")
+		s.writeFor(20 * time.Second)
+		s.restartOtherMachines(nil, 6*time.Second)
+		s.holder = s.findSystemFollower()
+		s.findSystemLeader().machine.restartAfter(lastingFaultDuration)
+		s.runFor(5 * time.Second)
+		oracle.Require(s.tryHold(system.HoldID{2}, timestamp), "a further hold of a held timestamp is refused")
+	})
+}
+
+// A difference of timestamps overstates the age of a timestamp from before the step.
+func TestClockStepAndStoppedNodeRefuseNoHoldWithinTheRetention(t *testing.T) {
+	t.Parallel()
+	p := newParameters(3)
+	p.node.Store.Retention, p.node.System.ClockStepDelay = 30*time.Second, 5*time.Second
+	runScenario(t, p, func(s *scenario) {
+		s.writeFor(5 * time.Second)
+		timestamp := s.readClusterTime()
+		s.stepAllClocks(time.Hour)
+		s.writeFor(15 * time.Second)
+		s.requireClusterOffset(time.Hour)
+		s.holder = s.findSystemFollower()
+		s.findSystemLeader().machine.restartAfter(lastingFaultDuration)
+		s.runFor(5 * time.Second)
+		oracle.Require(s.tryHold(system.HoldID{1}, timestamp), "a timestamp within the retention is refused")
+	})
+}
+
+// The leader keeps the last heartbeat of the first stopped node, whose summary dates from before the release.
+func TestReleasedHoldBoundsNoCollection(t *testing.T) {
+	t.Parallel()
+	p := newParameters(6)
+	p.node.Store.Retention = 5 * time.Second
+	runScenario(t, p, func(s *scenario) {
+		timestamp := s.readClusterTime()
+		oracle.Require(s.tryHold(system.HoldID{1}, timestamp), "the present is refused")
+		s.runFor(20 * time.Second)
+		leader := s.findSystemLeader()
+		others := slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool {
+			return slices.Contains([]*machine{leader.machine, s.holder, s.follower, s.otherFollower}, m)
+		})
+		others[0].restartAfter(lastingFaultDuration)
+		leader.node.Member.SetHistoryHold(system.HoldID{1}, 0, 0, func(err error) { oracle.Require(err == nil, "the release fails with %v", err) })
+		s.runFor(5 * time.Second)
+		others[1].restartAfter(lastingFaultDuration)
+		s.holder = leader.machine
+		oracle.Require(!s.tryHold(system.HoldID{2}, timestamp), "a timestamp that a stopped node may have collected is held")
+	})
+}
+
+// The node's heartbeats extend its liveness during the wait for it, in which the timestamp leaves the retention.
+func TestNodeThatGetsNoAnswersRefusesNoHoldFromWithinTheRetention(t *testing.T) {
+	t.Parallel()
+	p := newShortRetentionParameters()
+	p.node.Store.Retention = 10 * time.Second
+	runScenario(t, p, func(s *scenario) {
+		s.runFor(30 * time.Second)
+		destination := s.findSystemFollower()
+		for _, source := range s.machines {
+			s.cutOneWay(source, destination, systemChannels, 10*time.Second)
+		}
+		timestamp := s.readClusterTime().Add(-p.node.Store.Retention + 500*time.Millisecond)
+		oracle.Require(s.tryHold(system.HoldID{1}, timestamp), "a timestamp within the retention is refused")
+	})
 }
