@@ -59,11 +59,31 @@ A node that has not confirmed the hold counts as having collected all that had l
 
 An export sets a *partial* hold instead, which is not refused, because its ranges may be idle: `TestCollectionInOneRangeRefusesAHoldButNoExportOfAnother`. The refusal of snapshots above now serves only that hold.
 
-**Cost.** About 24 bytes per heartbeat, and version 5 of the protocol between nodes. A program can no longer hold a timestamp beyond the retention that only some ranges or replicas have, or while a node is down.
+**Cost.** About 40 bytes per heartbeat and 17 per answer, and version 5 of the protocol between nodes. A program can no longer hold a timestamp beyond the retention that only some ranges or replicas have, or while a node is down.
 The first case's script required every hold to succeed. Adapted to accept a refusal if a replica has collected the timestamp, it lost 0 of 32 held timestamps in three runs, and 4 of 17 at 697212c.
 
-**Regression.** An independent tester (a model) found that a second hold of a held timestamp was refused after the system leader's death, since the reports are not replicated.
-Each node now also bounds what the holds in its views have ever permitted. A node that has restarted or lost its liveness during the hold cannot, so that refusal remains after this second fault.
+## What a stopped node may have collected
 
-**Limit.** The bound for a stopped node comes from the running ones. It is too low if that node has a shorter `--retention`, or if all of them are younger than one retention period.
-An independent reviewer (a model) reproduced the second case in the simulation: `TestKnownIssueNewNodesConfirmAHoldThatACutOffNodeHasCollected`. No fix was tried.
+The first bound for a stopped node was what the running ones could have collected by their own uptime, retention and views. That was wrong in both directions.
+
+| Case | Found by | Test |
+|---|---|---|
+| A hold was confirmed although a cut-off node had collected it, because the others were younger than one retention period | An independent reviewer (a model) | `TestNewNodesRefuseAHoldThatACutOffNodeHasCollected` |
+| The same, because that node had a shorter `--retention`, which a new leader did not know | A review of the code | `TestHoldCountsTheShorterRetentionOfACutOffNode` |
+| A further hold of a held timestamp was refused after the system leader's death | An independent tester (a model) | `TestLossOfTheSystemLeaderRefusesNoRenewal` |
+| The same during a rolling restart. The first fix had each node record what its views had permitted, which a restart lost | An independent tester (a model) | `TestRollingRestartRefusesNoHoldOfAHeldTimestamp` |
+
+**Fix.** The leader takes the lowest of three upper bounds:
+
+- The node's last expiration before the hold, less the TTL and the shortest retention of any node.
+- The start of that retention period in elapsed time, which is lower after a step of the cluster time. A younger process reports its own start instead of zero.
+- The bound at an earlier view version, if the lowest hold has not decreased since: `TestReleasedHoldBoundsNoCollection`.
+
+Each answer to a heartbeat carries the last bound and the shortest retention, and the next heartbeat returns them. So they survive elections and rolling restarts without a change of the data directory.
+
+**Cost.** Three passes over the nodes per tick of the leader.
+While a node is down, a timestamp from before a forward step can be refused within the retention: in its last 3 s, or if a node has restarted since the step.
+
+**Open.** The shortest retention is lost when all other nodes restart at once: `TestKnownIssueRestartedNodesForgetTheShorterRetentionOfACutOffNode`.
+Assuming the minimum of 5 s would refuse holds within the retention in every cluster. Storing it needs a new version of the data directory, which was not tried.
+By the code, the second bound is also too low if the monotonic clocks of all running nodes have stopped within the retention period, and that of the stopped node has not.
