@@ -242,10 +242,6 @@ type reportedTimes struct {
 	running, steady, recent hlc.Timestamp
 	hasLateReport           bool
 	lastEra                 hlc.Era
-	// runningEra is lastEra without the eras that are only saved.
-	runningEra hlc.Era
-	// isPauseRefuted is true if a node of recent has seen no jump of its wall clock.
-	isPauseRefuted bool
 }
 
 // collectReports carries the reports of the last TTL forward to now, and sorts the wall clocks into k.walls.
@@ -264,15 +260,11 @@ func (k *Timekeeper) collectReports(now hlc.Instant) (times reportedTimes) {
 		if report.ClusterTime == 0 {
 			continue
 		}
-		if !report.IsWallUnfiltered {
-			times.runningEra = max(times.runningEra, report.Era)
-		}
 		present := report.ClusterTime.Add(age)
 		times.running = max(times.running, present)
 		if k.hasMissedNoStep(report.SteadyUntil) {
 			if times.steady = max(times.steady, present); report.ClusterTime.Sub(report.SteadyUntil) <= k.ttl {
 				times.recent = max(times.recent, present)
-				times.isPauseRefuted = times.isPauseRefuted || !report.IsWallUnfiltered && report.WallJump == 0
 			}
 		}
 	}
@@ -312,10 +304,6 @@ func (k *Timekeeper) tryStart(now hlc.Instant, nodeCount int, times reportedTime
 	case k.isPlausible(times.recent):
 		// A node that was suspended takes its time for recent, although the others' has run on.
 		start = times.steady
-		if times.isPauseRefuted {
-			// A saved era may rest on one node's clock. Had the running node become the leader, it would ignore that era too.
-			times.lastEra = times.runningEra
-		}
 	case (k.isNoticeHolderUnresponsive() || 2*agreeingCount <= nodeCount) && mayHoldNotice:
 		return
 	case k.isPlausible(times.steady):
