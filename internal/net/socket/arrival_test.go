@@ -98,3 +98,13 @@ func TestPauseSparesOnlyASocketThatGotNoInputDuringIt(t *testing.T) {
 		t.Error("the closed socket is still watched")
 	}
 }
+
+func TestPauseSparesASocketThatHasNeverHadInput(t *testing.T) {
+	_, accepted := dialLoopback(t)
+	conn := NewImpaired(accepted, nil)
+	defer conn.Close()
+	conn.drain.isEmpty.Store(true)
+	if exemptIdleConns(1); conn.drain.emptyCheckCount.Load() != 1 {
+		t.Error("the empty socket is not exempt")
+	}
+}

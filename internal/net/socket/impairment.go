@@ -28,6 +28,7 @@ type Impairment interface {
 // NewImpaired is New for a connection that is subject to impairment, unless that is nil.
 func NewImpaired(conn *net.TCPConn, impairment Impairment) *Conn {
 	s := New(conn)
+	s.watchPauses()
 	if impairment != nil {
 		s.impaired = &impairedOutput{Impairment: impairment, socket: s}
 		s.impaired.changed.L = &s.impaired.mutex

@@ -42,8 +42,10 @@ type processPause struct {
 
 var processPauses pauseLog
 
-// watchedConns has as its keys the open sockets that GetPauseDelay has seen.
+// watchedConns has as its keys the open sockets of NewImpaired, and those that GetPauseDelay has seen.
 var watchedConns sync.Map
+
+func (s *Conn) watchPauses() { s.watchOnce.Do(func() { watchedConns.Store(s, nil) }) }
 
 // StartPauseDetection enables GetPauseDelay for the rest of the process's life.
 var StartPauseDetection = sync.OnceFunc(func() {
@@ -122,7 +124,7 @@ func GetPauseDelay(conn net.Conn) time.Duration {
 	if s == nil {
 		return 0
 	}
-	s.watchOnce.Do(func() { watchedConns.Store(s, nil) })
+	s.watchPauses()
 	delay := processPauses.sumPauses(s.drain.emptyCheckCount.Load(), time.Now())
 	if delay > 0 {
 		if statistics := getStatistics(s); statistics.isAgeKnown {
