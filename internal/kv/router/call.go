@@ -228,6 +228,7 @@ func (c *call) handleReply(frame dataprotocol.Frame) {
 		c.operation.failCall(requestErr)
 		return
 	} else if requestErr != nil && frame.Kind != dataprotocol.KindError {
+		c.client.requestTimeFromPeer(c.client.time.ReadMonotonic())
 		c.handleError(requestErr)
 		return
 	}
@@ -262,7 +263,8 @@ func (c *call) handleError(requestErr *Error) {
 	case meta.CodeWriteExpired:
 		// Like that of a pong, the sample includes the reply's delay, which estimateClock subtracts.
 		clock := requestErr.Timestamp.Add(time.Duration(c.target.roundTrip.Load()) / 2)
-		c.target.clock.Store(&clockSample{clock: clock, takenAt: c.client.time.ReadMonotonic()})
+		now := c.client.time.ReadMonotonic()
+		c.target.clock.Store(&clockSample{clock: clock, takenAt: now, era: c.client.getReading(now).Era})
 	case meta.CodeOverloaded:
 		c.round.isLeaseholderOverloaded = c.round.isLeaseholderOverloaded || c.target.id == c.entry.Leaseholder
 		if c.isRedirectedWrite(requestErr) || c.isAwaitingFollower() && isRemote(c.target) {

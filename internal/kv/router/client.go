@@ -72,6 +72,8 @@ type Client struct {
 	clock *hlc.ClusterClock
 	// clockRefresh starts refreshClock at the first write.
 	clockRefresh sync.Once
+	// timeRequestedAt is the hlc.Instant of the last ping of requestTimeFromPeer.
+	timeRequestedAt atomic.Int64
 	// upperBound follows the dataprotocol.Pong.UpperBound with the longest notice. It is nil before the first.
 	upperBound atomic.Pointer[hlc.ClusterClock]
 	// lastCommit covers the acknowledged writes. Later writes commit above it.

@@ -52,3 +52,25 @@ func (c *Client) findLowestRankedConnection(getRank func(*node) int64) (best *co
 	}
 	return best
 }
+
+// requestTimeFromPeer pings one other node per pingInterval if a gateway has no time at all, as after a reboot without a majority.
+// A read of its own replica would ask no other node.
+func (c *Client) requestTimeFromPeer(now hlc.Instant) {
+	requestedAt := c.timeRequestedAt.Load()
+	if c.gateway == nil || now.Sub(hlc.Instant(requestedAt)) < pingInterval || c.getReading(now).Quality != hlc.QualityUnknown ||
+		!c.timeRequestedAt.CompareAndSwap(requestedAt, int64(now)) {
+		return
+	}
+	var peer *node
+	for _, member := range *c.nodes.byID.Load() { // The order is random.
+		if member.isInProcess {
+			continue
+		}
+		if peer = member; member.outage.Load() == nil {
+			break
+		}
+	}
+	if peer != nil {
+		peer.getConnection().requestPing()
+	}
+}

@@ -180,3 +180,19 @@ func setClockAccuracies(cluster *fakecluster.Cluster, accuracy hlc.Reading) {
 		cluster.GetNode(nodeID + 1).SetClockAccuracy(accuracy)
 	}
 }
+
+func TestGatewayWithoutTheTimeAsksAnotherNodeForALocalRead(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{})
+	cluster.Load("a", "1")
+	cluster.GetNode(3).SetClockQuality(hlc.QualityUnknown, 0)
+	options := router.ReadOptions{MaxStaleness: time.Hour, Route: router.RouteLocal}
+	for ctx := newContext(t); ; {
+		_, err := cluster.GetNode(3).GetGateway().Get(ctx, []byte("a"), options)
+		if err == nil {
+			return
+		}
+		if ctx.Err() != nil {
+			t.Fatal(err)
+		}
+	}
+}

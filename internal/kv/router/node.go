@@ -40,6 +40,7 @@ type clockSample struct {
 	takenAt hlc.Instant
 	// isWallClock is true if the node did not have the cluster time.
 	isWallClock bool
+	era         hlc.Era
 }
 
 func (s *clockSample) getClockAt(now hlc.Instant) Timestamp { return s.clock.Add(now.Sub(s.takenAt)) }
@@ -129,7 +130,7 @@ func (n *node) recordPong(pong dataprotocol.Pong, sentAt, now hlc.Instant) {
 	if previous := n.clock.Load(); previous != nil {
 		estimate = max(estimate, min(previous.getClockAt(now), clock.Add(now.Sub(sentAt)-roundTrip/2)))
 	}
-	n.clock.Store(&clockSample{clock: estimate, takenAt: now, isWallClock: pong.Reading.Quality != hlc.QualitySynchronized})
+	n.clock.Store(&clockSample{clock: estimate, takenAt: now, isWallClock: pong.Reading.Quality != hlc.QualitySynchronized, era: pong.Reading.Era})
 	n.client.clock.Synchronize(hlc.Sample{Reading: pong.Reading, SentAt: sentAt}, now)
 	n.client.recordUpperBound(hlc.Sample{Reading: pong.UpperBound, SentAt: sentAt}, now)
 }

@@ -67,3 +67,18 @@ func TestExpiredWriteSetsTheClockEstimateToTheLeaseholdersTime(t *testing.T) {
 		t.Errorf("the estimate is %v from the time in the refusal, expected 0s", clock.Sub(refusedAt))
 	}
 }
+
+// All nodes were paused with their monotonic clocks. The client's own clock does not follow them back at once.
+func TestWriteExpiresByTheTimeOfALeaseholderThatWasPaused(t *testing.T) {
+	const pause = 2 * time.Second
+	f := newIdleClient()
+	f.recordPastPong(1, 1500*time.Millisecond, time.Hour, hlc.QualitySynchronized)
+	sentAt := f.time.ReadMonotonic().Add(-1200 * time.Millisecond)
+	reading := f.getReading(sentAt)
+	reading.Time, reading.Notice = reading.Time.Add(-pause), 3*time.Second
+	f.nodes.findNode(1).recordPong(dataprotocol.Pong{Reading: reading}, sentAt, sentAt)
+	w := f.newWriteToFirstNode(5 * time.Second)
+	if excess := w.chooseExpiration().Sub(Timestamp(w.deadline).Add(time.Hour - pause)); excess > 0 {
+		t.Errorf("the write may be proposed until %v after its timeout", excess)
+	}
+}

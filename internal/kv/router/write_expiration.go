@@ -35,7 +35,11 @@ func (n *node) estimateClock(now hlc.Instant) (clock Timestamp, age time.Duratio
 	if sample.isWallClock || age > writePingInterval {
 		// A reading from before the sample includes all of a backward correction, also of its own.
 		if reading := n.client.getReading(now.Add(-age - 1)); reading.CanMeasure(0) || sample.isWallClock && reading.CanMeasure(maxTimeout) {
-			return reading.Time.Add(age), max(age-reading.Notice, 0)
+			if clock = reading.Time.Add(age); sample.era == reading.Era {
+				// No step has followed the sample. The client's time is slow to follow nodes that were paused.
+				clock = min(clock, sample.getClockAt(now).Add(age/driftDivisor))
+			}
+			return clock, max(age-reading.Notice, 0)
 		}
 	}
 	// The whole round trip may have preceded the node's reading.
