@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"net/http"
 	"strconv"
 
@@ -23,7 +24,7 @@ func (h *handler) serveGet(w http.ResponseWriter, r *http.Request) error {
 		return budget.ErrExhausted
 	}
 	result, err := h.gateway.GetMany(q.newContext(r), keys, options)
-	if err != nil {
+	if err = cmp.Or(err, h.recheckTimeOfDay(q, options)); err != nil {
 		return err
 	}
 	return h.writeReadResult(w, &result, q.encoding)
@@ -36,7 +37,7 @@ func (h *handler) serveScan(w http.ResponseWriter, r *http.Request) error {
 		return q.err
 	}
 	page, err := h.gateway.ScanPage(q.newContext(r), request, options)
-	if err != nil {
+	if err = cmp.Or(err, h.recheckTimeOfDay(q, options)); err != nil {
 		return err
 	}
 	return h.writeReadResult(w, &page, q.encoding)
@@ -44,10 +45,22 @@ func (h *handler) serveScan(w http.ResponseWriter, r *http.Request) error {
 
 func (h *handler) getReadOptions(q *query) router.ReadOptions {
 	options := q.getReadOptions()
-	if options.Timestamp != 0 && hlc.IsTimeOfDay(q.getText("timestamp")) || options.MinTimestamp != 0 && hlc.IsTimeOfDay(q.getText("min_timestamp")) {
+	if q.hasTimeOfDay(&options) {
 		q.recordError(h.gateway.CheckTimeOfDay(&options))
 	}
 	return options
+}
+
+func (q *query) hasTimeOfDay(options *router.ReadOptions) bool {
+	return options.Timestamp != 0 && hlc.IsTimeOfDay(q.getText("timestamp")) || options.MinTimestamp != 0 && hlc.IsTimeOfDay(q.getText("min_timestamp"))
+}
+
+// recheckTimeOfDay follows a read, during which a node that has just restarted may have learned the cluster time.
+func (h *handler) recheckTimeOfDay(q *query, options router.ReadOptions) error {
+	if !q.hasTimeOfDay(&options) {
+		return nil
+	}
+	return h.gateway.CheckTimeOfDay(&options)
 }
 
 func (h *handler) writeReadResult(w http.ResponseWriter, result *router.ReadResult, encoding Encoding) error {

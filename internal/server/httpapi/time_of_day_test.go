@@ -1,0 +1,23 @@
+package httpapi
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+// A node that has just restarted learns the cluster time while its first reads wait.
+func TestTimeOfDayIsCheckedAgainAfterTheRead(t *testing.T) {
+	for _, target := range []string{"/v1/get?key=a", "/v1/scan?start=a"} {
+		api := startAPI(t)
+		node := api.cluster.GetNode(3)
+		node.InterceptReads(func() *meta.Error {
+			node.SetClockAccuracy(hlc.Reading{Quality: hlc.QualitySynchronized, Era: 1, Notice: time.Second, TimeOfDayFloor: hlc.NewSystemSource().ReadWall()})
+			return nil
+		})
+		api.callEndpoint(target+"&route=local&timestamp=2020-01-01T00:00:00Z", "", http.StatusConflict)
+	}
+}
