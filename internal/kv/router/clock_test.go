@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
 	"github.com/tidemark-db/tidemark/internal/testing/fakecluster"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 const shortStaleness = 100 * time.Millisecond
@@ -195,4 +196,17 @@ func TestGatewayWithoutTheTimeAsksAnotherNodeForALocalRead(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+}
+
+// Node 3 has rebooted. The processes of the others have restarted, and measure their downtime on the boot clock.
+func TestKnownIssueRebootedGatewayIgnoresTheEstimateOfARestartedNode(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{})
+	cluster.GetNode(1).SetClockQuality(hlc.QualityEstimated, 0)
+	cluster.GetNode(2).SetClockQuality(hlc.QualityEstimated, 0)
+	cluster.GetNode(3).SetClockQuality(hlc.QualityUnknown, 0)
+	options := router.ReadOptions{MaxStaleness: time.Hour}
+	_, err := cluster.GetNode(2).GetGateway().Get(newContext(t), []byte("a"), options)
+	expectEqual(t, "error through the restarted node", err, nil)
+	_, err = cluster.GetNode(3).GetGateway().Get(router.WithTimeout(t.Context(), time.Second), []byte("a"), options)
+	testkit.RequireKnownIssue(t, err)
 }
