@@ -45,6 +45,36 @@ func (k *Timekeeper) checkOwnWall(present hlc.Timestamp) {
 	k.pauses.ownLead = lead
 }
 
+// LimitNotice returns the notice for the answer to a heartbeat of nodeID. Like GetPause, it spares a node whose wall clock confirms the cluster time.
+func (k *Timekeeper) LimitNotice(nodeID meta.NodeID, reading hlc.Reading, now hlc.Instant) time.Duration {
+	if k.isConfirmedByWall(nodeID, reading.Time, now) || !k.mayCatchUp(reading.Time, now) {
+		return reading.Notice
+	}
+	return min(reading.Notice, time.Nanosecond) // A node that was paused too takes only a positive notice.
+}
+
+func (k *Timekeeper) isConfirmedByWall(nodeID meta.NodeID, present hlc.Timestamp, now hlc.Instant) bool {
+	report, isKnown := k.reports[nodeID]
+	return isKnown && report.getWallLead(present, now).Abs() <= hlc.MaxSampleError
+}
+
+// mayCatchUp reports whether the time may be about to step, without a notice, to that of a node that ran during the leader's pause.
+// That lasts from a jump of the leader's wall clock until each node has reported the leader's time again, or for a TTL.
+func (k *Timekeeper) mayCatchUp(present hlc.Timestamp, now hlc.Instant) bool {
+	k.checkOwnWall(present)
+	jumpTime := k.pauses.ownJump.Floor
+	if jumpTime == 0 || present.Sub(jumpTime) > k.ttl {
+		return false
+	}
+	for _, report := range k.reports {
+		lead := report.ClusterTime.Add(now.Sub(report.receivedAt)).Sub(present)
+		if report.ClusterTime != 0 && (report.ClusterTime <= jumpTime || lead > k.maxOffset) {
+			return true
+		}
+	}
+	return false
+}
+
 // updatePause confirms a pause if most wall clocks have jumped, or are ahead of the cluster time or of their filters. It keeps it until half of them agree with that time.
 // For a report that may be from before the jump of the leader's wall clock, that jump counts.
 func (k *Timekeeper) updatePause(now hlc.Instant, nodeCount int) {
@@ -117,7 +147,7 @@ func findQuorumValue[Value ~int64](reports map[meta.NodeID]receivedReport, quoru
 func (k *Timekeeper) GetPause(nodeID meta.NodeID, now hlc.Instant) hlc.Pause {
 	present := k.clock.GetReading(now).Time
 	k.checkOwnWall(present)
-	if report, isKnown := k.reports[nodeID]; isKnown && report.getWallLead(present, now).Abs() <= hlc.MaxSampleError {
+	if k.isConfirmedByWall(nodeID, present, now) {
 		return hlc.Pause{}
 	}
 	return k.pauses.pause

@@ -102,6 +102,7 @@ func (l *leader) answerHeartbeat(received *receivedHeartbeat, outcome heartbeatO
 		answer.collection = l.collection
 		now := l.Time.ReadMonotonic()
 		answer.time = hlc.Sample{Reading: l.timekeeper.GetReading(now), SentAt: received.sentAt, Held: now.Sub(received.receivedAt)}
+		answer.time.Notice = l.timekeeper.LimitNotice(node.id, answer.time.Reading, now)
 		answer.time.Pause = l.timekeeper.GetPause(node.id, now)
 	}
 	l.sendReply(received.from, &answer, received.viewVersion)
