@@ -4,6 +4,8 @@
 
 **Cause.** A node saves an era with a floor as soon as its own clock jumps, in case all machines were paused. A leader that has the time ignores saved eras, but one that was starting it took the highest of all.
 
-**Fix.** A starting leader also ignores them if it continues the time of a recently synchronized node whose wall clock has not jumped. It has no cost.
+**Failed attempt.** A starting leader also ignored them if it continued the time of a node whose wall clock had not jumped. The tester's script failed in 2 of 2 runs before, and in 0 of 6 after.
+Another tester (a model) then showed wrong answers: after a real pause of all machines, one slow clock that ended at the cluster time discarded the floors that a majority had saved. The change was undone, because a refusal is the smaller harm.
+Waiting for a majority of running nodes would delay the start of the time, and was not tried.
 
-**Test.** `TestSavedStalenessFloorNeedsTheJumpOfANodeThatKeptRunning`, which failed before. The tester's script failed in 2 of 2 runs before, and in 0 of 6 after.
+**Test.** `TestKnownIssueOneClockAndACrashSetAStalenessFloor`.

@@ -77,3 +77,12 @@ One put every 5 s with that timeout: 24 of 24 succeeded, in a median of 156 ms. 
 **Still open.** The slew since the last ping is unknown, and a distant node bounds the time only to half a round trip (`TestKnownIssueSlewBetweenTwoPingsDelaysAWritesExpiration`: 84 ms late, against 1,114 ms before). Subtracting both would refuse timely writes with short timeouts.
 
 **Tests.** `TestIdleClientsWriteWithAShortTimeoutTakesOneRoundTrip`, `TestSlewDoesNotDelayTheExpirationOfAPausedClientsShortWrite`, `TestOnlyAGoClientThatHasWrittenPingsWhileIdle` and `TestExpiredWriteSetsTheClockEstimateToTheLeaseholdersTime`, which all failed before.
+
+## Later defects
+
+Another independent tester (a model) found these on real processes. Both tests failed before, and its scripts pass.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| After all machines were paused for 2.2 s, a write started 2 s late | The client's time, which follows a pause only after 3.5 s, replaced the leaseholder's sample | A sample of the same era, plus 4% of its age, caps that time | `TestWriteExpiresByTheTimeOfALeaseholderThatWasPaused` |
+| Just after a pause, the first put of an older connection was refused | A socket was checked only after its first input | It is checked from its creation | `TestPauseSparesASocketThatHasNeverHadInput` |
