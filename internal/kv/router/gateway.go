@@ -78,6 +78,19 @@ func (c *Client) CheckTimeOfDay(options *ReadOptions) error {
 	return nil
 }
 
+// WaitForNodeClock returns once a gateway's node has the cluster time, or has stopped waiting for it and relies on an estimate.
+// Until then, CheckTimeOfDay cannot see that all machines have slept.
+func (c *Client) WaitForNodeClock(ctx context.Context) error {
+	now := c.time.ReadMonotonic()
+	for deadline := c.getDeadline(ctx, now); c.gateway != nil && c.gateway.Clock.GetReading(now).Quality == hlc.QualityUnknown; now = c.time.ReadMonotonic() {
+		if now >= deadline || ctx.Err() != nil {
+			return meta.NewError(meta.CodeUnavailable, "node %d cannot check an RFC 3339 time, because it does not have the cluster time", c.gateway.NodeID)
+		}
+		time.Sleep(maxCheckInterval)
+	}
+	return nil
+}
+
 // getEarlierCommitBound returns a timestamp at or above the commits that a gateway has acknowledged before its restart, or zero.
 // It runs on an established connection, which has supplied the cluster time if the leaseholder has it.
 func (c *Client) getEarlierCommitBound() Timestamp {

@@ -16,7 +16,7 @@ var jsonContentTypes = []string{jsonContentType}
 
 func (h *handler) serveGet(w http.ResponseWriter, r *http.Request) error {
 	q := parseQuery(r, getParameters)
-	keys, options := q.getKeys(), h.getReadOptions(q)
+	keys, options := q.getKeys(), h.getReadOptions(q, r)
 	if q.err != nil {
 		return q.err
 	}
@@ -32,7 +32,7 @@ func (h *handler) serveGet(w http.ResponseWriter, r *http.Request) error {
 
 func (h *handler) serveScan(w http.ResponseWriter, r *http.Request) error {
 	q := parseQuery(r, scanParameters)
-	request, options := q.getScanRequest(), h.getReadOptions(q)
+	request, options := q.getScanRequest(), h.getReadOptions(q, r)
 	if q.err != nil {
 		return q.err
 	}
@@ -43,10 +43,12 @@ func (h *handler) serveScan(w http.ResponseWriter, r *http.Request) error {
 	return h.writeReadResult(w, &page, q.encoding)
 }
 
-func (h *handler) getReadOptions(q *query) router.ReadOptions {
+func (h *handler) getReadOptions(q *query, r *http.Request) router.ReadOptions {
 	options := q.getReadOptions()
 	if q.hasTimeOfDay(&options) {
-		q.recordError(h.gateway.CheckTimeOfDay(&options))
+		if q.recordError(h.gateway.CheckTimeOfDay(&options)); q.err == nil {
+			q.recordError(h.gateway.WaitForNodeClock(q.newContext(r)))
+		}
 	}
 	return options
 }

@@ -21,3 +21,13 @@ func TestTimeOfDayIsCheckedAgainAfterTheRead(t *testing.T) {
 		api.callEndpoint(target+"&route=local&timestamp=2020-01-01T00:00:00Z", "", http.StatusConflict)
 	}
 }
+
+func TestReadAtATimeOfDayWaitsForTheNodesClock(t *testing.T) {
+	const target = "/v1/get?key=a&route=local&timestamp=2020-01-01T00:00:00Z"
+	api := startAPI(t)
+	node := api.cluster.GetNode(3)
+	node.SetClockQuality(hlc.QualityUnknown, 0)
+	api.callEndpoint(target+"&timeout=100ms", "", http.StatusServiceUnavailable)
+	time.AfterFunc(50*time.Millisecond, func() { node.SetClockQuality(hlc.QualityEstimated, 0) })
+	api.callEndpoint(target+"&timeout=1m", "", http.StatusOK)
+}
