@@ -38,11 +38,18 @@ type testNode struct {
 var allocatedPortCount atomic.Int32
 
 // allocateAddress returns a free port below those of local clusters, and below the ephemeral range, from which
-// any other process could take the port of a node while it restarts.
-func allocateAddress() string {
+// any other process could take the port of a node while it restarts. The UDP port of the same number reserves it against
+// other processes that run these tests.
+func allocateAddress(t *testing.T) string {
+	t.Helper()
 	const firstPort, portCount, portsPerProcess = 2000, 5000, 200
 	for {
 		address := fmt.Sprint("127.0.0.1:", firstPort+(os.Getpid()*portsPerProcess+int(allocatedPortCount.Add(1)))%portCount)
+		reservation, err := net.ListenPacket("udp", address)
+		if err != nil {
+			continue
+		}
+		t.Cleanup(func() { _ = reservation.Close() })
 		if listener, err := net.Listen("tcp", address); err == nil && listener.Close() == nil {
 			return address
 		}
@@ -52,7 +59,7 @@ func allocateAddress() string {
 func newTestNode(t *testing.T, options ...func(*Config)) *testNode {
 	t.Helper()
 	config := NewConfig()
-	config.DataDirectory, config.ListenAddress, config.HTTPAddress = t.TempDir(), allocateAddress(), allocateAddress()
+	config.DataDirectory, config.ListenAddress, config.HTTPAddress = t.TempDir(), allocateAddress(t), allocateAddress(t)
 	config.HasFaultInjection = true
 	config.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
 	for _, option := range options {

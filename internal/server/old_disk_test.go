@@ -131,7 +131,7 @@ func requireBothHistories(restored *testNode, others ...*testNode) {
 	}
 	restored.config.JoinAddresses = nil
 	restored.startNode().requireDivergence()
-	restored.config.ListenAddress, restored.config.HTTPAddress = allocateAddress(), allocateAddress()
+	restored.config.ListenAddress, restored.config.HTTPAddress = allocateAddress(restored.t), allocateAddress(restored.t)
 	restored.startNode().waitForLocalValue("a", "diverged")
 }
 
