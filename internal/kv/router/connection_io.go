@@ -274,7 +274,7 @@ func (c *connection) matchReplies(reader *dataprotocol.FrameReader, replies []re
 	c.trackDownloadLocked(reader, now)
 	if c.isDraining && c.countInFlightLocked() == 0 {
 		// Setting failure under the same lock keeps a late send from being taken for an ambiguous one.
-		c.failure = meta.NewError(meta.CodeUnavailable, "node %d has shut down", c.node.id)
+		c.failure = meta.NewError(meta.CodeUnavailable, "the connection to node %d has been drained and closed", c.node.id)
 		c.endLifetime()
 	}
 	return replies, nil

@@ -1,0 +1,24 @@
+package router
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+// A call can choose a connection just before its replacement.
+func TestReplacedConnectionDoesNotReportAShutdown(t *testing.T) {
+	target := &node{client: newClient(Config{}, hlc.NewSystemSource()), id: 1}
+	target.location.Store(&location{})
+	conn := newConnection(target)
+	conn.startDraining()
+	_, err := conn.matchReplies(dataprotocol.NewFrameReader(strings.NewReader(""), dataprotocol.MaxReplyFrameBytes), nil)
+	testkit.RequireNoError(t, err)
+	const expected = "the connection to node 1 has been drained and closed"
+	if failure := conn.sendRequest(slot{kind: kindShortRead}); failure == nil || failure.Message != expected {
+		t.Errorf("the error is %v, expected %q", failure, expected)
+	}
+}
