@@ -1,0 +1,99 @@
+package router_test
+
+import (
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/kv/router"
+	"github.com/tidemark-db/tidemark/internal/testing/fakecluster"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+// sharedLinkTimePerByte is that of 100 kbit/s.
+const sharedLinkTimePerByte = 80 * time.Microsecond
+
+// sharedLink serves one burst at a time. Other connections starve meanwhile, as they do in TCP's retransmission backoff.
+type sharedLink struct {
+	mutex     sync.Mutex
+	busyUntil time.Time
+}
+
+// scheduleBurst returns the delay until the burst starts.
+func (l *sharedLink) scheduleBurst(byteCount int) time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	delay := max(time.Until(l.busyUntil), 0)
+	l.busyUntil = time.Now().Add(delay + time.Duration(byteCount)*sharedLinkTimePerByte)
+	return delay
+}
+
+type sharedLinkConn struct {
+	net.Conn
+	link      *sharedLink
+	burst     []byte
+	closed    chan struct{}
+	closeOnce sync.Once
+}
+
+func (c *sharedLinkConn) Close() error {
+	c.closeOnce.Do(func() { close(c.closed) })
+	return c.Conn.Close()
+}
+
+// sleepUnlessClosed ends at Close, because virtual time stops while the closer holds a contended mutex.
+func (c *sharedLinkConn) sleepUnlessClosed(duration time.Duration) {
+	select {
+	case <-time.After(duration):
+	case <-c.closed:
+	}
+}
+
+func (c *sharedLinkConn) Read(buffer []byte) (int, error) {
+	const burstBytes, packetBytes = 64 << 10, 1400
+	if len(c.burst) == 0 {
+		burst := make([]byte, burstBytes)
+		size, err := c.Conn.Read(burst)
+		if err != nil {
+			return 0, err
+		}
+		c.burst = burst[:size]
+		c.sleepUnlessClosed(c.link.scheduleBurst(size))
+	}
+	size := copy(buffer, c.burst[:min(len(c.burst), packetBytes)])
+	c.burst = c.burst[size:]
+	c.sleepUnlessClosed(time.Duration(size) * sharedLinkTimePerByte)
+	return size, nil
+}
+
+func TestKnownIssueHedgesOnASlowLinkMakeNodesSeemUnreachable(t *testing.T) {
+	link := &sharedLink{}
+	config := fakecluster.Config{WrapDialed: func(conn net.Conn) net.Conn {
+		return &sharedLinkConn{Conn: conn, link: link, closed: make(chan struct{})}
+	}}
+	runInVirtualTime(t, config, func(t *testing.T, cluster *fakecluster.Cluster) {
+		t.Helper()
+		cluster.Load("a", string(make([]byte, 100_000)))
+		repeatGet := func(options router.ReadOptions) (err error) {
+			time.Sleep(link.scheduleBurst(0) + time.Minute)
+			db := dialNode(t, cluster, 1)
+			defer db.Close()
+			for count := 0; count < 20 && err == nil; count++ {
+				time.Sleep(3 * time.Second)
+				_, err = db.Get(router.WithTimeout(t.Context(), time.Minute), []byte("a"), options)
+			}
+			return err
+		}
+		testkit.RequireNoError(t, repeatGet(strong))
+		// Retry delays are random, and about one client in 40 sees no failure.
+		var violation error
+		for count := 0; count < 20 && violation == nil; count++ {
+			if err := repeatGet(stale); err != nil && strings.Contains(err.Error(), "is unreachable") {
+				violation = err
+			}
+		}
+		testkit.RequireKnownIssue(t, violation)
+	})
+}
