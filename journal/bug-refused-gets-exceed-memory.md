@@ -8,7 +8,26 @@
 | One part in flight kept the rows of all others alive, without a charge | A failure drops them. No test covers this |
 | Rows waited for their turn at the encoder without a charge | They are charged first (`TestRowsAreChargedBeforeTheyWaitForEncoding`) |
 
-**Result.** Strong gets peak at 321 MiB, and 3 s gets at 617, in one run each. The documented limit is 384. The rest was not profiled.
-Only 75 and 32 gets succeeded in those runs of 12 s: unlike scans, gets have no limit that refuses them early.
+**Result.** Peak RSS in MiB, and successful gets in 12 s, from one run each on a shared machine:
+
+| `--memory` (limit), connections, mode | 6969da2 | With the fixes | With the rejected attempt too |
+|---|---|---|---|
+| 256 MiB (384), 900, 3 s | 652; 33 | 185; 401 | 171; 874 |
+| 256 MiB, 900, strong | 367; 73 | 298; 76 | 268; 77 |
+| 256 MiB, 1,200, 3 s | | 276; 107 | 360; 114 |
+| 256 MiB, 1,500, 3 s | | 302; 426 | 217; 311 |
+| 2 GiB (2,560), 5,000 with rows of 50 kB, 3 s | | 1,241 | 982; 358 |
+
+An earlier run of the first row with the fixes reached 617 MiB. That did not recur, and its cause is unknown.
+Nothing shows that these causes explain the [excess with stalled clients](client-limits.md).
 
 **Cost.** One more lock for each part above 768 bytes, and for each large reply.
+
+**Open.** Unlike scans, gets have no limit that refuses them early. Most fail, and some have no answer after 15 s.
+A successful read also releases its charge just before its reply takes one, so a caller that is descheduled in between holds rows that no budget counts.
+
+**Rejected attempt.** Keeping that charge with the caller lowered the peak in only four of five runs. In the last row, 4,391 gets ended in a transport error (median 15 s) instead of 63.
+It also failed the router's tests that expect all memory to be released after a read.
+
+**A misleading error.** In this overload, gets failed with "node N has shut down". A connection that was replaced after a silence reported the same as one whose node stops.
+It now says that it was drained (`TestReplacedConnectionDoesNotReportAShutdown`).
