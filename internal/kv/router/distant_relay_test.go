@@ -4,12 +4,12 @@ import (
 	"context"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/retry"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
@@ -43,7 +43,7 @@ func newRelayedNode(t *testing.T, dialDuration time.Duration, getRoundTrip func(
 }
 
 func TestGatewayConnectsThroughARelayThatExceedsTheDialTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.RunInBubble(t, func(t *testing.T) {
 		target := newRelayedNode(t, 2*dialTimeout, func(int) time.Duration { return time.Second })
 		for deadline := time.Now().Add(10 * time.Second); !target.getConnection().isEstablished.Load(); time.Sleep(pingInterval) {
 			if time.Now().After(deadline) {
@@ -54,7 +54,7 @@ func TestGatewayConnectsThroughARelayThatExceedsTheDialTimeout(t *testing.T) {
 }
 
 func TestRelayedConnectionIsJudgedByItsOwnRoundTrip(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.RunInBubble(t, func(t *testing.T) {
 		const relayedRoundTrip = 1200 * time.Millisecond
 		roundTrips := []time.Duration{relayedRoundTrip, time.Millisecond}
 		conn := newRelayedNode(t, 0, func(pongCount int) time.Duration { return roundTrips[min(pongCount, 1)] }).getConnection()

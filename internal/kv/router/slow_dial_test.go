@@ -5,15 +5,15 @@ import (
 	"io"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
 func TestSlowDialOfAGatewayLeavesTimeForTheHello(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.RunInBubble(t, func(t *testing.T) {
 		local, remote := net.Pipe()
 		var dialedAt time.Time
 		gateway := NewGateway(GatewayConfig{NodeID: 1, Time: hlc.NewSystemSource(), Dial: func(context.Context, NodeID, string) (net.Conn, error) {

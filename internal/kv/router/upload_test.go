@@ -96,7 +96,6 @@ func TestSlowUploadDoesNotDelayTheFailoverOfLargeWrites(t *testing.T) {
 
 // A proxy or a lossy link delivers an upload in bursts. Each gap is just below the permitted silence of 500 ms and 1 µs per byte.
 func TestLargeWriteSucceedsWithLongGapsBetweenReads(t *testing.T) {
-	t.Parallel()
 	for valueBytes, gap := range map[int]time.Duration{256 << 10: 700 * time.Millisecond, 1 << 20: 1500 * time.Millisecond} {
 		t.Run(gap.String(), func(t *testing.T) {
 			runInVirtualTime(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster) {

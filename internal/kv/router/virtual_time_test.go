@@ -3,18 +3,17 @@ package router_test
 import (
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/kv/router"
 	"github.com/tidemark-db/tidemark/internal/testing/fakecluster"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 // runInVirtualTime runs a test on a clock that advances only while all goroutines wait, so that no shortage of CPU time causes a timeout.
 func runInVirtualTime(t *testing.T, config fakecluster.Config, test func(*testing.T, *fakecluster.Cluster)) {
 	t.Helper()
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	testkit.RunInBubble(t, func(t *testing.T) {
 		// Goroutines that sleep must end before the bubble does.
 		t.Cleanup(func() { time.Sleep(testTimeout) })
 		config.IsInMemory = true
@@ -33,7 +32,6 @@ var connectors = map[string]func(*testing.T, *fakecluster.Cluster, router.NodeID
 // runWithBothConnectorsInVirtualTime combines runWithBothConnectors and runInVirtualTime.
 func runWithBothConnectorsInVirtualTime(t *testing.T, config fakecluster.Config, test func(*testing.T, *fakecluster.Cluster, func() *router.Client)) {
 	t.Helper()
-	t.Parallel()
 	for name, connect := range connectors {
 		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, config, func(t *testing.T, cluster *fakecluster.Cluster) {

@@ -12,7 +12,6 @@ import (
 )
 
 func TestGetRepeatsOnlyThePartsThatLackedMemory(t *testing.T) {
-	t.Parallel()
 	const keyCount, rangeCount = 160, 16
 	nearestOnly := router.ReadOptions{Staleness: stale.Staleness, Route: router.RouteNearestOnly}
 	for name, test := range map[string]struct {
