@@ -17,7 +17,7 @@ func TestKnownIssueVerySlowDiskOfALeaseholderDelaysWrites(t *testing.T) {
 	p := newManyRangeParameters(3)
 	p.regionLatency = 73 * time.Millisecond
 	var violation error
-	for syncLatency := 1490 * time.Millisecond; violation == nil && syncLatency > time.Second; syncLatency -= 50 * time.Millisecond {
+	for syncLatency := 1390 * time.Millisecond; violation == nil && syncLatency > time.Second; syncLatency -= 50 * time.Millisecond {
 		runScenario(t, p, func(s *scenario) {
 			s.holder.slowDisk = slowDisk{until: s.now + degradationDuration, syncLatency: syncLatency}
 			violation = errors.Join(violation, s.checkWritesResume())
