@@ -12,5 +12,6 @@ It exited with status 7 once they resumed, but node 4 no longer waited. In the s
 **Cost.** A witness that has restarted and gets no epoch, because its disk stalls or it reaches no system member, counts as absent.
 
 **What remains.** A node with an epoch of a separate cluster of copies would still answer a node of the other half that connects to it. That takes a shared address, and was not reproduced.
+An independent reviewer (a model) ran both clusters of four nodes in one test process, with the live copy of node 2 at the original's address. Node 4 still waited after 16 s, in both runs. Why was not examined.
 
 **Test.** `TestNodeAnswersAsAWitnessOnlyOnAnAcceptedDisk`, with a mutation.

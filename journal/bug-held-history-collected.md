@@ -83,7 +83,9 @@ Each answer to a heartbeat carries the last bound and the shortest retention, an
 
 **Cost.** Three passes over the nodes per tick of the leader.
 While a node is down, a timestamp from before a forward step can be refused within the retention: in its last 3 s, or if a node has restarted since the step.
+`TestKnownIssueClockStepAndRestartRefuseAHoldWithinTheRetention` shows the second case. The first has no test.
 
 **Open.** The shortest retention is lost when all other nodes restart at once: `TestKnownIssueRestartedNodesForgetTheShorterRetentionOfACutOffNode`.
 Assuming the minimum of 5 s would refuse holds within the retention in every cluster. Storing it needs a new version of the data directory, which was not tried.
-By the code, the second bound is also too low if the monotonic clocks of all running nodes have stopped within the retention period, and that of the stopped node has not.
+The second bound is also too low if the monotonic clocks of all running nodes have stopped within the retention period, and that of the stopped node has not.
+An independent reviewer (a model) showed that in the simulation, with two nodes that are suspended in turn: `TestKnownIssueSuspendedNodesConfirmAHoldThatACutOffNodeHasCollected`. No fix was attempted.

@@ -10,4 +10,11 @@ Ignoring such pings would not suffice, since reads wait behind an upload too.
 
 **Cost.** If the leaseholder really is degraded, but by less than that (10 s per MB), the first large write to each of its former ranges waits for its redirect, or times out there.
 
+**Open.** A third independent tester (a model) found that the constant fails on both sides. A measured upload time, or a detour without the value, would need none. Neither was tried.
+
+| Case | Failed puts | Test |
+|---|---|---|
+| 130 kB at 400 kbit/s, healthy nodes | 8 of 15; none with the first version, and 9 at 6969da2 | `TestKnownIssueVerySlowUploadsGoToAFollowerFirst`, with the workload of the first version's test |
+| 250 kB through a gateway, with a delay and a timeout of 2 s | 23 of 269; none at 6969da2, so this is a regression | `TestKnownIssueVeryLargeWriteWaitsForASlowFormerLeaseholder` |
+
 **Tests.** `TestSlowUploadsGoOnlyToTheLeaseholder` and `TestLargeWriteAvoidsANodeWhoseDelayExceedsItsUploadTime`. On real nodes, no put failed in three runs of either case.

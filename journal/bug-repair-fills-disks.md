@@ -48,6 +48,9 @@ That first applied to all clusters, a regression that an independent tester (a m
 In a recovered cluster that remains (`TestKnownIssueRestartedScarceDiskLacksARightHalfAfterARecovery`), since full disks are worse. A fix would store the dropped spans, in a new format.
 Tests: `TestRestartAfterARecoveryDoesNotFillTheSurvivingDisks`, `TestSplitAfterARecoveryDoesNotFillTheSurvivingDisks` and `TestScarceDiskTakesTheRightHalfOfAMissedSplit`.
 
+**Open.** Limiting that to recovered clusters brought the first defect back for a cluster that grows to three nodes. An independent tester (a model) found that a third node fell from 383 to about 220 MiB of free space after splits, with the low mark at 256. Puts continued.
+`TestKnownIssueSplitDuringGrowthFillsAScarceDisk` and `TestKnownIssueRestartDuringGrowthFillsAScarceDisk` show it. Passing the flag to a right half was not tried: by the code, it would bring the missing replicas back in grown clusters.
+
 ## Tests
 
 `TestDiskMonitorHasHysteresis`, `TestLearnerLeavesTheFreeSpaceThatPutsNeed`, `TestReliefGivesEveryRangeAMajorityWithSpaceFirst`,

@@ -6,7 +6,9 @@
 
 **Fix.** After a jump of its wall clock, the leader promises no notice until each node has reported its time again, or for 3 s. A node whose wall clock agrees with the cluster time still gets one.
 Without that exception, a step of the leader's clock alone prolonged its refusals (`TestStepOfTheSystemLeadersClockIsNoPauseOfAllMachines`).
-By the code, a pause below 3 s is not covered if the running node's first report arrives over 3 s after it. That has not been shown.
+
+**Open**, and not attempted. A pause below 3 s is not covered if the running node's first report arrives over 3 s after it.
+An independent reviewer (a model) showed that in the simulation, with pauses of 1.5 to 2.5 s: `TestKnownIssueLateReportBreaksTheNoticeOfAResumedLeader`.
 
 **Cost.** Meanwhile, a node whose clock disagrees can refuse a staleness that is shorter than the interval between heartbeats.
 

@@ -67,10 +67,30 @@ func TestIdleClientsWriteFailsOverFromAnUnresponsiveLeaseholder(t *testing.T) {
 	expectEqual(t, "error", err, nil)
 }
 
+// Unlike an idle client, a paused one has sent no pings, so its write first waits for a clock sample.
+func TestPausedClientsWriteFailsOverFromAnUnresponsiveLeaseholder(t *testing.T) {
+	runInVirtualTime(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster) {
+		t.Helper()
+		const timeout = 15 * time.Second
+		db := dialNode(t, cluster, 3)
+		db.DisableClockRefresh()
+		putKey(t, db, "connect", "")
+		time.Sleep(timeout + 4*time.Second)
+		cluster.GetNode(1).SetPaused(true)
+		cluster.MoveLease("", 2)
+		_, err := db.Put(router.WithTimeout(t.Context(), timeout), []byte("a"), nil, router.WriteOptions{})
+		expectEqual(t, "error", err, nil)
+	})
+}
+
 func TestIdleClientsWriteWithAShortTimeoutTakesOneRoundTrip(t *testing.T) {
 	const roundTrip, slewPerPing = 150 * time.Millisecond, 2 * time.Second / 50
-	if excess := measureExpirationExcess(t, roundTrip); excess > slewPerPing+roundTrip/2 {
+	excess := measureExpirationExcess(t, roundTrip)
+	if excess > slewPerPing+roundTrip/2 {
 		t.Errorf("the write may be proposed until %v after its timeout", excess)
+	}
+	if lifetime := getShortTimeout(roundTrip) + excess; lifetime < roundTrip {
+		t.Errorf("the lifetime of the write is %v, expected at least %v", lifetime, roundTrip)
 	}
 }
 
@@ -82,12 +102,15 @@ func TestKnownIssueSlewBetweenTwoPingsDelaysAWritesExpiration(t *testing.T) {
 	testkit.RequireKnownIssue(t, violation)
 }
 
+// getShortTimeout returns a timeout that has room for one round trip, but not for two.
+func getShortTimeout(roundTrip time.Duration) time.Duration { return 2*roundTrip - 20*time.Millisecond }
+
 // measureExpirationExcess returns the expiration minus the deadline of a write that must succeed within two round trips.
 // Before it, the client is idle for a minute, of which a slew takes 2% from the cluster time.
 func measureExpirationExcess(t *testing.T, roundTrip time.Duration) (excess time.Duration) {
 	t.Helper()
 	const idleDuration = time.Minute
-	timeout := 2*roundTrip - 20*time.Millisecond
+	timeout := getShortTimeout(roundTrip)
 	config := fakecluster.Config{RoundTrips: socket.RoundTrips{{RegionA: "us-east", RegionB: "eu-west", Duration: roundTrip}}}
 	runInVirtualTime(t, config, func(t *testing.T, cluster *fakecluster.Cluster) {
 		t.Helper()

@@ -1,0 +1,56 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/storage/datadir"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+// A sleep of all machines advances the wall and boot clocks, but not the cluster time. Here a clock step and an older anchor stand for it.
+func TestKnownIssueRestartedNodeTrustsATimeOfDayAfterASleep(t *testing.T) {
+	t.Parallel()
+	skipWithoutBootClock(t)
+	const sleep = time.Hour
+	setClock := func(config *Config) { config.ClockOffset = -sleep }
+	nodes := startNodes(t, 3, setClock)
+	replica, gateway := nodes[0], newTestNode(t, setClock)
+	testkit.RequireNoError(t, replica.requestInit(3))
+	waitUntilReady(nodes...)
+	gateway.config.Region, gateway.config.JoinAddresses = nodes[1].config.Region, []string{replica.config.ListenAddress}
+	waitUntilReady(gateway.startNode())
+	gateway.putValue("a", "in transit")
+	waitForTimeAnchors(t, gateway)
+	stopNodes(gateway)
+
+	gateway.advanceBootClock(sleep)
+	gateway.config.ClockOffset = 0
+	for _, n := range nodes {
+		n.waitForHTTP("/v1/faults", `{"clock_offset":"1h"}`, "clock_offset")
+	}
+	replica.putValue("a", "delivered")
+	readTime := time.Now().Add(time.Second - sleep)
+	replica.waitForHTTP(fmt.Sprint("/v1/get?key=a&route=local&timestamp=", readTime.UnixNano()), "", "delivered")
+	// Without a majority, the gateway gets no cluster time.
+	stopNodes(nodes[1:]...)
+	gateway.startNode().waitForHTTP(fmt.Sprint("/v1/get?key=a&timestamp=", readTime.UnixNano()), "", "delivered")
+	var violation error
+	if _, reply := gateway.callHTTP("/v1/get?key=a&timeout=1m&timestamp="+readTime.UTC().Format(time.RFC3339Nano), ""); strings.Contains(reply, "delivered") {
+		violation = fmt.Errorf("the read at %v returns a write that started an hour later: %s", readTime.UTC(), reply)
+	}
+	testkit.RequireKnownIssue(t, violation)
+}
+
+// advanceBootClock makes the next process of a stopped node measure a downtime that is longer by duration.
+func (n *testNode) advanceBootClock(duration time.Duration) {
+	n.t.Helper()
+	directory, err := datadir.Open(n.config.DataDirectory, n.config.Region)
+	testkit.RequireNoError(n.t, err)
+	anchor, err := directory.ReadTimeAnchor()
+	anchor.SinceBoot -= duration
+	testkit.RequireNoError(n.t, errors.Join(err, directory.WriteTimeAnchor(anchor), directory.Close()))
+}

@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/cluster/system"
+	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+// A restarted process measures no elapsed time from before its start, so only the difference of timestamps bounds the stopped node's collection.
+func TestKnownIssueClockStepAndRestartRefuseAHoldWithinTheRetention(t *testing.T) {
+	t.Parallel()
+	p := newParameters(3)
+	p.node.Store.Retention, p.node.System.ClockStepDelay = 10*time.Minute, 5*time.Second
+	var violation error
+	runScenario(t, p, func(s *scenario) {
+		s.writeFor(5 * time.Second)
+		timestamp := s.readClusterTime()
+		s.stepAllClocks(time.Hour)
+		s.writeFor(15 * time.Second)
+		s.requireClusterOffset(time.Hour)
+		s.holder = s.findSystemFollower()
+		s.holder.restartAfter(time.Second)
+		s.runFor(10 * time.Second)
+		s.findSystemLeader().machine.restartAfter(lastingFaultDuration)
+		if s.runFor(5 * time.Second); !s.tryHold(system.HoldID{1}, timestamp) {
+			violation = errors.New("a timestamp within the retention is refused")
+		}
+	})
+	testkit.RequireKnownIssue(t, violation)
+}
+
+// The monotonic clocks of the other nodes omit their suspension, so they understate the age of the timestamp.
+func TestKnownIssueSuspendedNodesConfirmAHoldThatACutOffNodeHasCollected(t *testing.T) {
+	t.Parallel()
+	const suspension, period = 10 * time.Second, 13 * time.Second
+	p := newParameters(3)
+	p.node.Store.Retention = 20 * time.Second
+	var violation error
+	runScenario(t, p, func(s *scenario) {
+		if violation != nil {
+			return
+		}
+		collector := s.holder
+		getThreshold := func() hlc.Timestamp { return collector.getReplicaStatus(0).CollectionThreshold }
+		s.runFor(p.node.Store.Retention)
+		start, next, other := s.readClusterTime(), s.follower, s.otherFollower
+		for suspendAt, deadline := s.now, s.now+2*time.Minute; getThreshold() <= start; {
+			oracle.Require(s.now < deadline, "%v has not collected timestamp %d", collector, start)
+			if s.now >= suspendAt {
+				s.suspendMachine(next, suspension)
+				next, other, suspendAt = other, next, s.now+period
+			}
+			s.startPut(collector, 0)
+			s.waitUntil(500*time.Millisecond, func() bool { return getThreshold() > start })
+		}
+		timestamp := getThreshold() - 1
+		// The collector is cut off before a heartbeat reports its threshold.
+		s.isolateMachine(collector, allChannels, lastingFaultDuration)
+		s.holder = next
+		s.runFor(max(other.pausedUntil-s.now, 0) + 5*time.Second)
+		if s.tryHold(system.HoldID{1}, timestamp) {
+			violation = errors.New("a replica has collected the timestamp of a confirmed hold")
+		}
+	})
+	testkit.RequireKnownIssue(t, violation)
+}
