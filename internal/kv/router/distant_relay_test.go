@@ -44,6 +44,7 @@ func newRelayedNode(t *testing.T, dialDuration time.Duration, getRoundTrip func(
 
 func TestGatewayConnectsThroughARelayThatExceedsTheDialTimeout(t *testing.T) {
 	testkit.RunInBubble(t, func(t *testing.T) {
+		t.Helper()
 		target := newRelayedNode(t, 2*dialTimeout, func(int) time.Duration { return time.Second })
 		for deadline := time.Now().Add(10 * time.Second); !target.getConnection().isEstablished.Load(); time.Sleep(pingInterval) {
 			if time.Now().After(deadline) {
@@ -55,6 +56,7 @@ func TestGatewayConnectsThroughARelayThatExceedsTheDialTimeout(t *testing.T) {
 
 func TestRelayedConnectionIsJudgedByItsOwnRoundTrip(t *testing.T) {
 	testkit.RunInBubble(t, func(t *testing.T) {
+		t.Helper()
 		const relayedRoundTrip = 1200 * time.Millisecond
 		roundTrips := []time.Duration{relayedRoundTrip, time.Millisecond}
 		conn := newRelayedNode(t, 0, func(pongCount int) time.Duration { return roundTrips[min(pongCount, 1)] }).getConnection()

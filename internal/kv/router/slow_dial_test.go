@@ -14,6 +14,7 @@ import (
 
 func TestSlowDialOfAGatewayLeavesTimeForTheHello(t *testing.T) {
 	testkit.RunInBubble(t, func(t *testing.T) {
+		t.Helper()
 		local, remote := net.Pipe()
 		var dialedAt time.Time
 		gateway := NewGateway(GatewayConfig{NodeID: 1, Time: hlc.NewSystemSource(), Dial: func(context.Context, NodeID, string) (net.Conn, error) {

@@ -14,6 +14,7 @@ import (
 func runInVirtualTime(t *testing.T, config fakecluster.Config, test func(*testing.T, *fakecluster.Cluster)) {
 	t.Helper()
 	testkit.RunInBubble(t, func(t *testing.T) {
+		t.Helper()
 		// Goroutines that sleep must end before the bubble does.
 		t.Cleanup(func() { time.Sleep(testTimeout) })
 		config.IsInMemory = true
