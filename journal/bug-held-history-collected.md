@@ -76,7 +76,7 @@ The first bound for a stopped node was what the running ones could have collecte
 **Fix.** The leader takes the lowest of three upper bounds:
 
 - The node's last expiration before the hold, less the TTL and the shortest retention of any node.
-- The start of that retention period in elapsed time, which is lower after a step of the cluster time. A younger process reports its own start instead of zero.
+- The start of that retention period in elapsed time, if the cluster time was corrected after the first bound. It is lower after a step. A younger process reports its own start instead of zero.
 - The bound at an earlier view version, if the lowest hold has not decreased since: `TestReleasedHoldBoundsNoCollection`.
 
 Each answer to a heartbeat carries the last bound and the shortest retention, and the next heartbeat returns them. So they survive elections and rolling restarts without a change of the data directory.
@@ -85,7 +85,28 @@ Each answer to a heartbeat carries the last bound and the shortest retention, an
 While a node is down, a timestamp from before a forward step can be refused within the retention: in its last 3 s, or if a node has restarted since the step.
 `TestKnownIssueClockStepAndRestartRefuseAHoldWithinTheRetention` shows the second case. The first has no test.
 
+## Suspended nodes
+
+An independent reviewer (a model) suspended two nodes in turn in the simulation, and cut the third off just after it had collected. A hold of the collected timestamp was confirmed.
+
+**Cause.** The second bound comes from the monotonic clocks of the running nodes, which omit a suspension. It always applied, although only a step needs it.
+
+**Fix.** It applies only if the time-of-day floor, which marks the last correction of the cluster time, is above the first bound. No format or message changes.
+`TestSuspendedNodesRefuseAHoldThatACutOffNodeHasCollected` is the reviewer's scenario, with a mutation.
+
+**Open.** With a correction in the same retention period, the hold is still confirmed: `TestKnownIssueClockStepAndSuspensionsConfirmACollectedHold`.
+By the code, a pause of most machines at once causes such a correction itself, and the floor also rises while most wall clocks are behind the cluster time.
+
+I tried removing the second bound. That ends this case too, but after a step and with a node down it refuses holds within the retention: `TestClockStepAndStoppedNodeRefuseNoHoldWithinTheRetention` failed.
+A node cannot tell its suspension from a step of its wall clock, so no measurement by the other nodes decides both cases.
+
+## A forgotten retention
+
 **Open.** The shortest retention is lost when all other nodes restart at once: `TestKnownIssueRestartedNodesForgetTheShorterRetentionOfACutOffNode`.
-Assuming the minimum of 5 s would refuse holds within the retention in every cluster. Storing it needs a new version of the data directory, which was not tried.
-The second bound is also too low if the monotonic clocks of all running nodes have stopped within the retention period, and that of the stopped node has not.
-An independent reviewer (a model) showed that in the simulation, with two nodes that are suspended in turn: `TestKnownIssueSuspendedNodesConfirmAHoldThatACutOffNodeHasCollected`. No fix was attempted.
+
+I tried assuming the minimum of 5 s when a node has not reported and no heartbeat returns a summary. The wrong confirmation no longer showed.
+But a cluster with a retention of 10 minutes on all nodes, restarted with one node down, then refused a timestamp that was 40 s old. `TestRestartWithAStoppedNodeRefusesNoHoldWithinTheRetention` guards against that.
+The restarted nodes have no record of the stopped node's retention, so they cannot tell the two cases apart.
+
+A fix needs each node's retention in the system group's replicated state, committed before the node collects. That is a new version of the data directory.
+Committing an upper bound of the node's threshold instead would also end the case of suspended nodes, since the leader would estimate nothing. Neither was tried.

@@ -81,8 +81,9 @@ func (l *leader) findHighestThreshold(publication holdPublication) hlc.Timestamp
 		}
 	}
 	unconfirmedThreshold := min(unconfirmedUntil, publication.expiration).Add(-l.collection.shortestRetention - l.config.LivenessTTL)
-	if retentionStart != 0 {
-		// It is the lower of the two after a forward step of the cluster time.
+	// A difference of timestamps overstates an age only across a forward step, which raises the time-of-day floor.
+	// Otherwise it is the safer measure, because retentionStart omits any suspension of the nodes that report it.
+	if retentionStart != 0 && unconfirmedThreshold < l.Clock.GetSharedTimeOfDayFloor() {
 		unconfirmedThreshold = min(unconfirmedThreshold, retentionStart)
 	}
 	return max(highest, min(unconfirmedThreshold, l.collection.maxThreshold))

@@ -34,12 +34,16 @@ func TestKnownIssueClockStepAndRestartRefuseAHoldWithinTheRetention(t *testing.T
 	testkit.RequireKnownIssue(t, violation)
 }
 
+// checkHoldAfterSuspensions returns an error if a collected timestamp is held. A nonzero step of all wall clocks follows that timestamp.
 // The monotonic clocks of the other nodes omit their suspension, so they understate the age of the timestamp.
-func TestKnownIssueSuspendedNodesConfirmAHoldThatACutOffNodeHasCollected(t *testing.T) {
-	t.Parallel()
+func checkHoldAfterSuspensions(t *testing.T, step time.Duration) error {
+	t.Helper()
 	const suspension, period = 10 * time.Second, 13 * time.Second
 	p := newParameters(3)
 	p.node.Store.Retention = 20 * time.Second
+	if step != 0 {
+		p.node.Store.Retention, p.node.System.ClockStepDelay = 2*time.Minute, 5*time.Second
+	}
 	var violation error
 	runScenario(t, p, func(s *scenario) {
 		if violation != nil {
@@ -49,7 +53,13 @@ func TestKnownIssueSuspendedNodesConfirmAHoldThatACutOffNodeHasCollected(t *test
 		getThreshold := func() hlc.Timestamp { return collector.getReplicaStatus(0).CollectionThreshold }
 		s.runFor(p.node.Store.Retention)
 		start, next, other := s.readClusterTime(), s.follower, s.otherFollower
-		for suspendAt, deadline := s.now, s.now+2*time.Minute; getThreshold() <= start; {
+		if step != 0 {
+			s.runFor(p.node.Store.Retention / 2)
+			s.stepAllClocks(step)
+			s.writeFor(10 * time.Second)
+			s.requireClusterOffset(step)
+		}
+		for suspendAt, deadline := s.now, s.now+6*p.node.Store.Retention; getThreshold() <= start; {
 			oracle.Require(s.now < deadline, "%v has not collected timestamp %d", collector, start)
 			if s.now >= suspendAt {
 				s.suspendMachine(next, suspension)
@@ -67,5 +77,18 @@ func TestKnownIssueSuspendedNodesConfirmAHoldThatACutOffNodeHasCollected(t *test
 			violation = errors.New("a replica has collected the timestamp of a confirmed hold")
 		}
 	})
-	testkit.RequireKnownIssue(t, violation)
+	return violation
+}
+
+func TestSuspendedNodesRefuseAHoldThatACutOffNodeHasCollected(t *testing.T) {
+	t.Parallel()
+	if err := checkHoldAfterSuspensions(t, 0); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Across a step of the cluster time, only monotonic clocks measure the age of a timestamp.
+func TestKnownIssueClockStepAndSuspensionsConfirmACollectedHold(t *testing.T) {
+	t.Parallel()
+	testkit.RequireKnownIssue(t, checkHoldAfterSuspensions(t, time.Hour))
 }

@@ -305,3 +305,22 @@ func TestNodeThatGetsNoAnswersRefusesNoHoldFromWithinTheRetention(t *testing.T) 
 		oracle.Require(s.tryHold(system.HoldID{1}, timestamp), "a timestamp within the retention is refused")
 	})
 }
+
+// No running node knows the retention of the stopped one.
+func TestRestartWithAStoppedNodeRefusesNoHoldWithinTheRetention(t *testing.T) {
+	t.Parallel()
+	p := newParameters(8)
+	p.node.Store.Retention = 10 * time.Minute
+	runScenario(t, p, func(s *scenario) {
+		timestamp := s.readClusterTime()
+		s.writeFor(15 * time.Second)
+		members := s.holder.process.node.GetView().ListMembers()
+		s.holder = s.machinesByNode[members[0]]
+		stopped := s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return !slices.Contains(members, m.disk.nodeID) })]
+		stopped.restartAfter(lastingFaultDuration)
+		s.runFor(8 * time.Second)
+		s.restartOtherMachines(stopped, 0)
+		s.runFor(15 * time.Second)
+		oracle.Require(s.tryHold(system.HoldID{1}, timestamp), "a timestamp within the retention is refused")
+	})
+}

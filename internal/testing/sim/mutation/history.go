@@ -97,6 +97,8 @@ var historyMutations = []Mutation{
 		newEdit("cluster/system/hold_publication.go", "oldest == hold.timestamp", "true")),
 	newMutation("A hold ignores what a stopped node has collected", inPackage("testing/sim", "TestHoldCountsTheCollectionOfAStoppedNode"),
 		newEdit("cluster/system/hold_publication.go", "min(unconfirmedThreshold, l.collection.maxThreshold)", "min(unconfirmedThreshold, 0)")),
+	newMutation("Suspended nodes bound the collection of a stopped node", inPackage("testing/sim", "TestSuspendedNodesRefuseAHoldThatACutOffNodeHasCollected"),
+		newEdit("cluster/system/hold_publication.go", " && unconfirmedThreshold < l.Clock.GetSharedTimeOfDayFloor()", "")),
 	newMutation("A new leader forgets the retention of a stopped node", inPackage("testing/sim", "TestHoldCountsTheShorterRetentionOfACutOffNode"),
 		newEdit("cluster/system/hold_publication.go", "if lacksReport {", "if lacksReport && false {")),
 	newMutation("A released hold still bounds the collection of a stopped node", inPackage("testing/sim", "TestReleasedHoldBoundsNoCollection"),
