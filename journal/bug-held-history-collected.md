@@ -100,6 +100,14 @@ By the code, a pause of most machines at once causes such a correction itself, a
 I tried removing the second bound. That ends this case too, but after a step and with a node down it refuses holds within the retention: `TestClockStepAndStoppedNodeRefuseNoHoldWithinTheRetention` failed.
 A node cannot tell its suspension from a step of its wall clock, so no measurement by the other nodes decides both cases.
 
+## No known retention
+
+An independent tester (a model) restarted seven nodes, one of them 8 s late. Holds well within the retention failed with `history_collected`, a regression of 3113d70b.
+
+**Cause.** No process registers while the cluster time waits for the late node. The leader had no report, and computed the first bound with a retention of zero.
+
+**Fix.** The answer waits for the first report: `TestRestartWithALateNodeRefusesNoHoldWithinTheRetention`, with a mutation.
+
 ## A forgotten retention
 
 **Open.** The shortest retention is lost when all other nodes restart at once: `TestKnownIssueRestartedNodesForgetTheShorterRetentionOfACutOffNode`.

@@ -50,9 +50,9 @@ func (l *leader) isHoldPublished(publication holdPublication) bool {
 	})
 }
 
-// waitForHoldPublication calls done once isHoldPublished holds.
+// waitForHoldPublication calls done once isHoldPublished holds and a node has reported its retention.
 func (l *leader) waitForHoldPublication(publication holdPublication, timestamp hlc.Timestamp, done func(oldest hlc.Timestamp, err error)) {
-	if l.isHoldPublished(publication) {
+	if l.isHoldPublished(publication) && l.collection.shortestRetention != 0 {
 		l.updateCollectionSummary()
 		done(max(timestamp, l.findHighestThreshold(publication)), nil)
 		return

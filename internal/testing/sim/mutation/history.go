@@ -99,6 +99,8 @@ var historyMutations = []Mutation{
 		newEdit("cluster/system/hold_publication.go", "min(unconfirmedThreshold, l.collection.maxThreshold)", "min(unconfirmedThreshold, 0)")),
 	newMutation("Suspended nodes bound the collection of a stopped node", inPackage("testing/sim", "TestSuspendedNodesRefuseAHoldThatACutOffNodeHasCollected"),
 		newEdit("cluster/system/hold_publication.go", " && unconfirmedThreshold < l.Clock.GetSharedTimeOfDayFloor()", "")),
+	newMutation("A hold is judged before any retention is known", inPackage("testing/sim", "TestRestartWithALateNodeRefusesNoHoldWithinTheRetention"),
+		newEdit("cluster/system/hold_publication.go", " && l.collection.shortestRetention != 0", "")),
 	newMutation("A new leader forgets the retention of a stopped node", inPackage("testing/sim", "TestHoldCountsTheShorterRetentionOfACutOffNode"),
 		newEdit("cluster/system/hold_publication.go", "if lacksReport {", "if lacksReport && false {")),
 	newMutation("A released hold still bounds the collection of a stopped node", inPackage("testing/sim", "TestReleasedHoldBoundsNoCollection"),
