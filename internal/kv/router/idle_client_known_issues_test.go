@@ -1,0 +1,51 @@
+package router_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/kv/router"
+	"github.com/tidemark-db/tidemark/internal/net/socket"
+	"github.com/tidemark-db/tidemark/internal/testing/fakecluster"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+// putAfterIdlePeriod returns the error of a distant client's put, 12 s after prepare, whose timeout has room for one round trip.
+func putAfterIdlePeriod(t *testing.T, prepare func(*testing.T, *fakecluster.Cluster, *router.Client)) (err error) {
+	t.Helper()
+	const roundTrip = 150 * time.Millisecond
+	config := fakecluster.Config{RoundTrips: socket.RoundTrips{{RegionA: "us-east", RegionB: "eu-west", Duration: roundTrip}}}
+	runInVirtualTime(t, config, func(t *testing.T, cluster *fakecluster.Cluster) {
+		t.Helper()
+		// No replica is near the client.
+		cluster.MoveReplicas("", 1)
+		db := dialNode(t, cluster, 3)
+		prepare(t, cluster, db)
+		time.Sleep(12 * time.Second)
+		_, err = db.Put(router.WithTimeout(t.Context(), getShortTimeout(roundTrip)), []byte("a"), nil, router.WriteOptions{})
+	})
+	return err
+}
+
+func TestKnownIssueFirstWriteOfAnIdleClientTakesTwoRoundTrips(t *testing.T) {
+	testkit.RequireKnownIssue(t, putAfterIdlePeriod(t, func(t *testing.T, _ *fakecluster.Cluster, db *router.Client) {
+		t.Helper()
+		getKey(t, db, "a", strong)
+	}))
+}
+
+func TestKnownIssueIdlePingsCloseConnectionsInAStall(t *testing.T) {
+	testkit.RequireKnownIssue(t, putAfterIdlePeriod(t, func(t *testing.T, cluster *fakecluster.Cluster, db *router.Client) {
+		t.Helper()
+		putKey(t, db, "a", "1")
+		setPaused := func(isPaused bool) {
+			for nodeID := router.NodeID(1); nodeID <= 3; nodeID++ {
+				cluster.GetNode(nodeID).SetPaused(isPaused)
+			}
+		}
+		time.Sleep(12 * time.Second)
+		setPaused(true)
+		time.Sleep(10 * time.Second)
+		setPaused(false)
+	}))
+}
