@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
+	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 )
 
 // While the cluster time waits for the late node, no process registers, so the leader knows no retention.
@@ -23,16 +24,19 @@ func TestRestartWithALateNodeRefusesNoHoldWithinTheRetention(t *testing.T) {
 		late := s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return !slices.Contains(members, m.disk.nodeID) })]
 		late.restartAfter(lastingFaultDuration)
 		s.restartOtherMachines(late, 0)
+		isConfirmed := false
 		for index := range byte(50) {
 			s.runFor(200 * time.Millisecond)
 			for _, running := range s.listProcesses() {
 				running.node.Member.SetHistoryHold(system.HoldID{1, index}, timestamp, time.Hour, func(err error) {
+					isConfirmed = isConfirmed || err == nil
 					if errors.Is(err, &meta.Error{Code: meta.CodeHistoryCollected}) {
 						violation = err
 					}
 				})
 			}
 		}
+		oracle.Require(isConfirmed, "no hold is confirmed")
 	})
 	if violation != nil {
 		t.Fatal(violation)
