@@ -4,17 +4,24 @@
 
 **Cause.** A ping waits behind the upload, so the leaseholder seemed degraded. The next write then asked another replica for the lease, with its whole value.
 
-**Fix.** A write takes the detour only if the node's delay exceeds its own upload time at 800 kbit/s.
-The first version exempted all writes from 16 KiB. Another independent tester (a model) found that puts of 20 kB then waited for a node with 2 s of delay.
-Ignoring such pings would not suffice, since reads wait behind an upload too.
+**Fix.** A write of 16 KiB or more takes the detour only within 3 s of a slow ping that the client's own transfers do not explain.
+They explain a ping during which a node sent `KindProgress` or a download had lasted 100 ms, and any delay up to 200 ms, since shorter transfers are not observed.
+The latency estimate, which reads use too, is unchanged.
 
-**Cost.** If the leaseholder really is degraded, but by less than that (10 s per MB), the first large write to each of its former ranges waits for its redirect, or times out there.
+**Earlier versions.** Two further independent testers (models) found their regressions. The first exempted all writes from 16 KiB, so puts of 20 kB waited for a node with 2 s of delay.
+The second (c27e6723) assumed an upload at 800 kbit/s, which failed on both sides. Failed puts on real nodes, in one run of each earlier build and three of this one:
 
-**Open.** A third independent tester (a model) found that the constant fails on both sides. A measured upload time, or a detour without the value, would need none. Neither was tried.
+| Case | 6969da2 | Second version | Now |
+|---|---|---|---|
+| 15 of 1 MB at 3 Mbit/s | 5 | 0 | 0 |
+| 15 of 130 kB at 400 kbit/s | 7 | 7 | 0 |
+| 538 of 20 kB, with a delay of 2 s | 0 | 0 | 0 |
+| 538 of 250 kB, with a delay and a timeout of 2 s | 5 | 33 | 0, 0 and 1 |
 
-| Case | Failed puts | Test |
-|---|---|---|
-| 130 kB at 400 kbit/s, healthy nodes | 8 of 15; none with the first version, and 9 at 6969da2 | `TestKnownIssueVerySlowUploadsGoToAFollowerFirst`, with the workload of the first version's test |
-| 250 kB through a gateway, with a delay and a timeout of 2 s | 23 of 269; none at 6969da2, so this is a regression | `TestKnownIssueVeryLargeWriteWaitsForASlowFormerLeaseholder` |
+The remaining failure was not traced. The latency estimate expires after 3 s without a sample, as at 6969da2, which may explain it.
 
-**Tests.** `TestSlowUploadsGoOnlyToTheLeaseholder` and `TestLargeWriteAvoidsANodeWhoseDelayExceedsItsUploadTime`. On real nodes, no put failed in three runs of either case.
+**Cost.** The first large write to each former range of a degraded node waits for its redirect, or times out there, if the delay is at most 200 ms, or if slow transfers overlap all of its pings.
+That includes a node whose own bandwidth is low: at 100 kB/s, 11 of 478 puts of 20 kB took 0.4 to 2.7 s, against 1 of 488 with the second version (one run each; none failed).
+Writes below 16 KiB can cross a slow link twice, as at 6969da2.
+
+**Tests.** `TestSlowUploadsGoOnlyToTheLeaseholder`, `TestLargeWriteAvoidsANodeWhoseDelayExceedsItsUploadTime`, and the three in `slow_upload_test.go`.

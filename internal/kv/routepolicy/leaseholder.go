@@ -15,6 +15,16 @@ func (n *Node) IsDegraded(roundTrip time.Duration, now hlc.Instant) bool {
 	return time.Duration(n.latency.Load()) > roundTrip+minDegradedDelay && now.Sub(hlc.Instant(n.updatedAt.Load())) < sampleLifetime
 }
 
+// RecordUnexplainedDelay takes a slow ping that did not wait behind a transfer of the client.
+func (n *Node) RecordUnexplainedDelay(now hlc.Instant) {
+	n.delayedUntil.Store(int64(now.Add(sampleLifetime)))
+}
+
+// HasUnexplainedDelay reports whether RecordUnexplainedDelay was called within sampleLifetime of the last latency sample, or later.
+func (n *Node) HasUnexplainedDelay() bool {
+	return n.updatedAt.Load() < n.delayedUntil.Load()
+}
+
 // CanFinishWrite reports whether a degraded node could answer a write within timeout. Its delay applies to the replication too.
 func (n *Node) CanFinishWrite(timeout time.Duration) bool {
 	return timeout >= 2*time.Duration(n.latency.Load())

@@ -46,6 +46,8 @@ type linkState struct {
 	// progressAt is when a part of a large reply last arrived, and busyUntil until when one that uses most of the link
 	// explains the silence of other connections. Both are values of hlc.Instant, or zero.
 	progressAt, busyUntil atomic.Int64
+	// slowTransferAt is the hlc.Instant of the last progress of an upload or download that had lasted pingInterval, or zero.
+	slowTransferAt atomic.Int64
 	// Only the monitor uses these. nextTrialAt is zero until a read has waited for a download.
 	nextTrialAt, rateLoweredAt hlc.Instant
 }
@@ -53,6 +55,12 @@ type linkState struct {
 func (l *linkState) getRate() int64 { return cmp.Or(l.rate.Load(), assumedLinkRate) }
 
 func (l *linkState) isBusy(now hlc.Instant) bool { return now < hlc.Instant(l.busyUntil.Load()) }
+
+// canExplainDelay reports whether a ping may have waited for delay behind the client's own transfers.
+// One in each direction can be too short to set slowTransferAt.
+func (l *linkState) canExplainDelay(sentAt hlc.Instant, delay time.Duration) bool {
+	return delay <= 2*pingInterval || hlc.Instant(l.slowTransferAt.Load()) > sentAt
+}
 
 // extendDeadline returns the present deadline of a read of WithProgressTimeout.
 func (l *linkState) extendDeadline(deadline hlc.Instant) hlc.Instant {
@@ -109,6 +117,9 @@ func (c *connection) trackDownloadLocked(reader *dataprotocol.FrameReader, now h
 	current.callID, current.frameBytes, current.missingBytes, current.receivedAt = callID, frameBytes, missingBytes, now
 	link, duration := &c.node.client.monitor.link, now.Sub(current.startedAt)
 	link.progressAt.Store(int64(now))
+	if duration >= pingInterval {
+		link.slowTransferAt.Store(int64(now))
+	}
 	if duration >= routepolicy.MinHedgeDelay && !c.isNodeLimitingLocked() {
 		link.busyUntil.Store(max(link.busyUntil.Load(), int64(now.Add(current.getTolerance()))))
 	}

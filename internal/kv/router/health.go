@@ -144,7 +144,11 @@ func (c *connection) handlePongLocked(frame dataprotocol.Frame, now hlc.Instant)
 	state.meter.RecordReply(state.ping, now)
 	state.tunnelRoundTrip = min(state.tunnelRoundTrip, now.Sub(state.ping.SentAt))
 	c.node.recordPong(pong, state.ping.SentAt, now)
-	c.node.policy.RecordPingDelay(now.Sub(state.ping.SentAt)-c.node.getRoundTrip(), state.isPingBehindReads, now)
+	delay := now.Sub(state.ping.SentAt) - c.node.getRoundTrip()
+	c.node.policy.RecordPingDelay(delay, state.isPingBehindReads, now)
+	if !c.node.client.monitor.link.canExplainDelay(state.ping.SentAt, delay) {
+		c.node.policy.RecordUnexplainedDelay(now)
+	}
 	if !c.isDraining {
 		c.node.markUp(now)
 	}

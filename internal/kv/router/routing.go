@@ -15,8 +15,6 @@ const (
 	probeTimeout = 500 * time.Millisecond
 	// quorumTimeout is how long most of a range's replicas must have been down before its calls fail early.
 	quorumTimeout = 1500 * time.Millisecond
-	// slowUploadTimePerByte is that of a link of 800 kbit/s.
-	slowUploadTimePerByte = 10 * time.Microsecond
 )
 
 // round records the replicas that a call has asked since its last pause.
@@ -55,8 +53,8 @@ func (c *call) chooseTarget(now hlc.Instant) *node {
 		// Near its deadline, a write that may have taken effect can learn its result only from a successor.
 		isTooLate := c.isAmbiguous && !leaseholder.policy.CanFinishWrite(c.deadline.Sub(now))
 		// A detour uploads the write twice, and on a slow link the previous upload alone makes a healthy leaseholder seem degraded.
-		uploadTime := time.Duration(len(c.operation.(*writeCall).storage)) * slowUploadTimePerByte
-		mayTakeDetour := c.round.triedCount == 0 && leaseholder.policy.IsDegraded(leaseholder.getRoundTrip()+uploadTime, now)
+		isSmall := len(c.operation.(*writeCall).storage) < minLargeFrameBytes
+		mayTakeDetour := c.round.triedCount == 0 && (isSmall || leaseholder.policy.HasUnexplainedDelay())
 		if successor := c.findSuccessor(now); mayTakeDetour && successor != nil || c.round.triedCount > 0 && isTooLate {
 			leaseholder.startProbe(now)
 			return successor

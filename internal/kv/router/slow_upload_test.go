@@ -1,18 +1,17 @@
 package router_test
 
 import (
-	"fmt"
 	"net"
 	"testing"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/kv/router"
 	"github.com/tidemark-db/tidemark/internal/testing/fakecluster"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
-// This is TestSlowUploadsGoOnlyToTheLeaseholder at 80 kbit/s, a tenth of the rate that slowUploadTimePerByte assumes.
-func TestKnownIssueVerySlowUploadsGoToAFollowerFirst(t *testing.T) {
-	var violation error
+// This is TestSlowUploadsGoOnlyToTheLeaseholder at 80 kbit/s.
+func TestVerySlowUploadsGoOnlyToTheLeaseholder(t *testing.T) {
 	runInVirtualTime(t, fakecluster.Config{WrapAccepted: func(conn net.Conn) net.Conn { return slowConn{conn} }}, func(t *testing.T, cluster *fakecluster.Cluster) {
 		t.Helper()
 		db, value := dialNode(t, cluster, 1), string(make([]byte, 32<<10))
@@ -20,16 +19,12 @@ func TestKnownIssueVerySlowUploadsGoToAFollowerFirst(t *testing.T) {
 			putKey(t, db, "a", value)
 			time.Sleep(50 * time.Millisecond)
 		}
-		if byteCount := cluster.GetNode(2).CountReceivedBytes() + cluster.GetNode(3).CountReceivedBytes(); byteCount >= len(value) {
-			violation = fmt.Errorf("the followers have received %d bytes, expected less than one value of %d", byteCount, len(value))
-		}
+		expectAtMost(t, "bytes received by followers", cluster.GetNode(2).CountReceivedBytes()+cluster.GetNode(3).CountReceivedBytes(), len(value)-1)
 	})
-	testkit.RequireKnownIssue(t, violation)
 }
 
-// This is TestLargeWriteAvoidsANodeWhoseDelayExceedsItsUploadTime with a value whose assumed upload time exceeds the delay.
-func TestKnownIssueVeryLargeWriteWaitsForASlowFormerLeaseholder(t *testing.T) {
-	var violation error
+// This is TestLargeWriteAvoidsANodeWhoseDelayExceedsItsUploadTime with a value of 250 kB.
+func TestVeryLargeWriteAvoidsASlowFormerLeaseholder(t *testing.T) {
 	runInVirtualTime(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster) {
 		t.Helper()
 		db := dialNode(t, cluster, 3)
@@ -42,11 +37,25 @@ func TestKnownIssueVeryLargeWriteWaitsForASlowFormerLeaseholder(t *testing.T) {
 		cluster.MoveLease("", 2)
 		start := time.Now()
 		putKey(t, db, "a", string(make([]byte, 250_000)))
-		if duration := time.Since(start); duration > 50*time.Millisecond {
-			violation = fmt.Errorf("the write takes %v, expected at most 50ms", duration)
-		}
+		expectAtMost(t, "duration of the write", time.Since(start), 50*time.Millisecond)
 		cluster.GetNode(1).SetUploadTimePerByte(0)
 		time.Sleep(time.Minute) // The throttled read must end before the bubble does.
 	})
-	testkit.RequireKnownIssue(t, violation)
+}
+
+// The pongs wait behind the reply to the get.
+func TestLargeWriteAfterASlowDownloadGoesOnlyToTheLeaseholder(t *testing.T) {
+	runInVirtualTime(t, fakecluster.Config{WrapDialed: func(conn net.Conn) net.Conn { return slowConn{conn} }}, func(t *testing.T, cluster *fakecluster.Cluster) {
+		t.Helper()
+		value := string(make([]byte, 32<<10))
+		cluster.Load("a", value)
+		db := dialNode(t, cluster, 1)
+		for range 5 {
+			testkit.RequireNoError(t, getError(db.Get(t.Context(), []byte("a"), router.ReadOptions{})))
+			time.Sleep(50 * time.Millisecond)
+			putKey(t, db, "a", value)
+			time.Sleep(time.Second)
+		}
+		expectAtMost(t, "bytes received by followers", cluster.GetNode(2).CountReceivedBytes()+cluster.GetNode(3).CountReceivedBytes(), len(value)-1)
+	})
 }
