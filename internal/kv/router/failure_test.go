@@ -218,7 +218,7 @@ func TestGatewayWithoutLivenessDoesNotWaitForTheDeadline(t *testing.T) {
 func TestGatewayFindsAReplicaThatItsNodeHasGained(t *testing.T) {
 	cluster := startCluster(t, fakecluster.Config{Regions: slices.Repeat(fakecluster.ThreeRegions, 2)})
 	cluster.MoveReplicas("", 1, 2, 3)
-	gateway := cluster.GetNode(6).GetGateway()
+	gateway := disableHedging(cluster.GetNode(6).GetGateway())
 	expectEqual(t, "node before the repair", getKey(t, gateway, "a", stale).ServedBy.NodeID, 3)
 	cluster.GetNode(3).Kill()
 	cluster.MoveReplicas("", 1, 2, 6)
