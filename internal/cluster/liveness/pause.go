@@ -21,6 +21,8 @@ type pauseDetector struct {
 	ownLead time.Duration
 	// ownJump is the last jump of ownLead that did not end at the cluster time.
 	ownJump hlc.Pause
+	// lateReportDeadline is the last instant at which a node whose report has expired can report a time that is both recent and ahead.
+	lateReportDeadline hlc.Instant
 }
 
 // newPauseDetector continues from the previous leader's last answer, which covers the wall clock's lead unless that has jumped since.
@@ -59,12 +61,15 @@ func (k *Timekeeper) isConfirmedByWall(nodeID meta.NodeID, present hlc.Timestamp
 }
 
 // mayCatchUp reports whether the time may be about to step, without a notice, to that of a node that ran during the leader's pause.
-// That lasts from a jump of the leader's wall clock until each node has reported the leader's time again, or for a TTL.
+// That lasts from a jump of the leader's wall clock until each node has reported the leader's time again, or for the two TTLs of reportedTimes.recent.
 func (k *Timekeeper) mayCatchUp(present hlc.Timestamp, now hlc.Instant) bool {
 	k.checkOwnWall(present)
 	jumpTime := k.pauses.ownJump.Floor
-	if jumpTime == 0 || present.Sub(jumpTime) > k.ttl {
+	if jumpTime == 0 || present.Sub(jumpTime) > 2*k.ttl {
 		return false
+	}
+	if now < k.pauses.lateReportDeadline {
+		return true
 	}
 	for _, report := range k.reports {
 		lead := report.ClusterTime.Add(now.Sub(report.receivedAt)).Sub(present)

@@ -250,6 +250,7 @@ func (k *Timekeeper) collectReports(now hlc.Instant) (times reportedTimes) {
 	for nodeID, report := range k.reports {
 		age := now.Sub(report.receivedAt)
 		if age > k.ttl {
+			k.pauses.lateReportDeadline = max(k.pauses.lateReportDeadline, report.receivedAt.Add(2*k.ttl))
 			delete(k.reports, nodeID)
 			continue
 		}

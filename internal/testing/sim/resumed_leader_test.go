@@ -1,12 +1,8 @@
 package sim
 
 import (
-	"strings"
 	"testing"
 	"time"
-
-	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
-	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 // The other voters are down during the leader's pause, so it stays the leader. It answers one of them,
@@ -16,22 +12,10 @@ func TestResumedLeaderPromisesNoNoticeBeforeItCatchesUp(t *testing.T) {
 	runScenario(t, newParameters(4), func(s *scenario) { s.resumeLeaderBeforeReport(4*time.Second, 600*time.Millisecond) })
 }
 
-// The leader promises a notice again one TTL after its pause, but still steps to the time of a node that was synchronized within two.
-func TestKnownIssueLateReportBreaksTheNoticeOfAResumedLeader(t *testing.T) {
+// The running node's last report expires after one TTL, but the leader steps to the time of a node that was synchronized within two.
+func TestLateReportKeepsTheNoticeOfAResumedLeader(t *testing.T) {
 	t.Parallel()
-	var violation error
-	runScenario(t, newParameters(4), func(s *scenario) {
-		defer func() {
-			failure := recover()
-			if err, isViolation := failure.(oracle.ViolationError); isViolation && strings.Contains(err.Error(), "would read with a staleness") {
-				violation = err
-			} else if failure != nil {
-				panic(failure)
-			}
-		}()
-		s.resumeLeaderBeforeReport(2*time.Second, 3200*time.Millisecond)
-	})
-	testkit.RequireKnownIssue(t, violation)
+	runScenario(t, newParameters(4), func(s *scenario) { s.resumeLeaderBeforeReport(2*time.Second, 3200*time.Millisecond) })
 }
 
 // resumeLeaderBeforeReport suspends the system leader for pause. The only node that keeps running reaches it reportDelay after that.

@@ -121,6 +121,8 @@ var clockMutations = []Mutation{
 		newEdit("cluster/liveness/timekeeper.go", "needsFloor || ", "")),
 	newMutation("A restart without a reboot counts as an unknown downtime", inPackage("server", "TestRestartWithoutARebootHasAKnownDowntime"),
 		newEdit("cluster/system/agent_time.go", ", ResumedTime: f.clock.GetResumedTime(now)", "")),
+	newMutation("A resumed leader forgets a node whose report has expired", inPackage("testing/sim", "TestLateReportKeepsTheNoticeOfAResumedLeader"),
+		newEdit("cluster/liveness/pause.go", "if now < k.pauses.lateReportDeadline {", "if false {")),
 	newMutation("A pause of all machines passes for a step of their wall clocks", inPackage("testing/sim", "TestPauseOfAllMachinesHidesNoWrite"),
 		newEdit("cluster/liveness/pause.go", "return k.pauses.pause", "return hlc.Pause{}")),
 	newMutation("An exact staleness reaches across a pause of all machines", inPackage("kv/router", "TestNoReadWithAStalenessIgnoresASuspectedPause"),
