@@ -9,10 +9,12 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/storage/datadir"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+	"github.com/tidemark-db/tidemark/internal/tools/rpcclient"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
 // A sleep of all machines advances the wall and boot clocks, but not the cluster time. Here a clock step and an older anchor stand for it.
-func TestKnownIssueRestartedNodeTrustsATimeOfDayAfterASleep(t *testing.T) {
+func TestRestartedNodeRefusesATimeOfDayAfterASleep(t *testing.T) {
 	t.Parallel()
 	skipWithoutBootClock(t)
 	const sleep = time.Hour
@@ -38,11 +40,19 @@ func TestKnownIssueRestartedNodeTrustsATimeOfDayAfterASleep(t *testing.T) {
 	// Without a majority, the gateway gets no cluster time.
 	stopNodes(nodes[1:]...)
 	gateway.startNode().waitForHTTP(fmt.Sprint("/v1/get?key=a&timestamp=", readTime.UnixNano()), "", "delivered")
-	var violation error
-	if _, reply := gateway.callHTTP("/v1/get?key=a&timeout=1m&timestamp="+readTime.UTC().Format(time.RFC3339Nano), ""); strings.Contains(reply, "delivered") {
-		violation = fmt.Errorf("the read at %v returns a write that started an hour later: %s", readTime.UTC(), reply)
+	// From here on, the gateway relies on its estimate of the time.
+	gateway.waitForHTTP("/v1/get?key=a&max_staleness=2h", "", "delivered")
+	if _, reply := gateway.callHTTP("/v1/get?key=a&timeout=3s&timestamp="+readTime.UTC().Format(time.RFC3339Nano), ""); !strings.Contains(reply, "cannot check an RFC 3339 time") {
+		t.Errorf("the read at %v returns %s, expected a refusal", readTime.UTC(), reply)
 	}
-	testkit.RequireKnownIssue(t, violation)
+	node, err := rpcclient.New(rpcclient.Config{Address: gateway.config.ListenAddress})
+	testkit.RequireNoError(t, err)
+	defer node.Close()
+	response, err := node.Directory.GetTopology(t.Context(), &tidemarkv1.GetTopologyRequest{})
+	testkit.RequireNoError(t, err)
+	if !response.GetTopology().GetIsClockEstimated() {
+		t.Error("is_clock_estimated is false, expected true")
+	}
 }
 
 // advanceBootClock makes the next process of a stopped node measure a downtime that is longer by duration.

@@ -37,6 +37,11 @@ func CheckTimeOfDay(nodeID NodeID, excessOffset time.Duration) error {
 		"use a staleness, or a timestamp from a reply in Unix nanoseconds", nodeID, excessOffset.Round(time.Millisecond))
 }
 
+// NewUncheckedTimeOfDayError refuses a read at an RFC 3339 time on a node that has not had the cluster time since its start.
+func NewUncheckedTimeOfDayError(nodeID NodeID) error {
+	return NewError(CodeUnavailable, "node %d cannot check an RFC 3339 time, because it does not have the cluster time; retry, or use Unix nanoseconds", nodeID)
+}
+
 // CheckPastTimeOfDay refuses an exact read at an RFC 3339 time below floor, which is hlc.Reading.TimeOfDayFloor. A bound is raised to floor instead.
 func CheckPastTimeOfDay(timestamp, floor hlc.Timestamp) error {
 	if timestamp >= floor {

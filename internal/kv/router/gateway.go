@@ -78,13 +78,13 @@ func (c *Client) CheckTimeOfDay(options *ReadOptions) error {
 	return nil
 }
 
-// WaitForNodeClock returns once a gateway's node has the cluster time, or has stopped waiting for it and relies on an estimate.
+// WaitForNodeClock returns once a gateway's node has the cluster time, and fails at the deadline.
 // Until then, CheckTimeOfDay cannot see that all machines have slept.
 func (c *Client) WaitForNodeClock(ctx context.Context) error {
 	now := c.time.ReadMonotonic()
-	for deadline := c.getDeadline(ctx, now); c.gateway != nil && c.gateway.Clock.GetReading(now).Quality == hlc.QualityUnknown; now = c.time.ReadMonotonic() {
+	for deadline := c.getDeadline(ctx, now); c.gateway != nil && c.gateway.Clock.GetReading(now).Era == 0; now = c.time.ReadMonotonic() {
 		if now >= deadline || ctx.Err() != nil {
-			return meta.NewError(meta.CodeUnavailable, "node %d cannot check an RFC 3339 time, because it does not have the cluster time", c.gateway.NodeID)
+			return meta.NewUncheckedTimeOfDayError(c.gateway.NodeID)
 		}
 		time.Sleep(maxCheckInterval)
 	}

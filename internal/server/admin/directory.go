@@ -35,10 +35,12 @@ func (s *Service) GetTopology(context.Context, *tidemarkv1.GetTopologyRequest) (
 		Clock:               int64(hlc.ReadTime(s.config.Node.Clock)),
 		SimulatedRoundTrips: apiconvert.EncodeRoundTrips(s.config.RoundTrips),
 	}
+	clock := s.config.Node.Clock
+	// This precedes the offset and the floor, so that neither is from before the first sample if it is false.
+	topology.IsClockEstimated = clock.GetReading(clock.ReadMonotonic()).Era == 0
 	if offset := s.config.GetExcessClockOffset(); offset != 0 {
 		topology.ExcessClockOffset = durationpb.New(offset)
 	}
-	clock := s.config.Node.Clock
 	topology.AgeClock, topology.AgeFloor = int64(clock.ReadAgeClock()), int64(clock.GetLastEra().GetStalenessFloor())
 	reading := clock.GetReading(clock.ReadMonotonic())
 	topology.TimeOfDayFloor = int64(reading.TimeOfDayFloor)

@@ -26,8 +26,10 @@ func TestReadAtATimeOfDayWaitsForTheNodesClock(t *testing.T) {
 	const target = "/v1/get?key=a&route=local&timestamp=2020-01-01T00:00:00Z"
 	api := startAPI(t)
 	node := api.cluster.GetNode(3)
-	node.SetClockQuality(hlc.QualityUnknown, 0)
-	api.callEndpoint(target+"&timeout=100ms", "", http.StatusServiceUnavailable)
-	time.AfterFunc(50*time.Millisecond, func() { node.SetClockQuality(hlc.QualityEstimated, 0) })
+	for _, quality := range []hlc.Quality{hlc.QualityUnknown, hlc.QualityEstimated, hlc.QualitySynchronized} {
+		node.SetClockAccuracy(hlc.Reading{Quality: quality}) // Without an era, a synchronized time is only a lower bound.
+		api.callEndpoint(target+"&timeout=100ms", "", http.StatusServiceUnavailable)
+	}
+	time.AfterFunc(50*time.Millisecond, func() { node.SetClockQuality(hlc.QualitySynchronized, time.Second) })
 	api.callEndpoint(target+"&timeout=1m", "", http.StatusOK)
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/dustin/go-humanize"
@@ -88,23 +89,35 @@ func (t *timestampValue) Set(text string) (err error) {
 
 // checkTimeOfDay refuses a read at an RFC 3339 time while the wall clock of node is off the cluster time.
 // If that time precedes a correction of the cluster time, it raises a bound, and refuses any other.
-func (t *timestampValue) checkTimeOfDay(ctx context.Context, node *rpcclient.Client, isBound bool) error {
+// It waits up to timeout for node to get the cluster time.
+func (t *timestampValue) checkTimeOfDay(ctx context.Context, node *rpcclient.Client, isBound bool, timeout time.Duration) error {
+	const pollInterval = 50 * time.Millisecond
 	if !t.isTimeOfDay {
 		return nil
 	}
-	response, err := node.Directory.GetTopology(ctx, &tidemarkv1.GetTopologyRequest{})
-	if err != nil {
-		return err
+	for startedAt := time.Now(); ; time.Sleep(pollInterval) {
+		response, err := node.Directory.GetTopology(ctx, &tidemarkv1.GetTopologyRequest{})
+		if err != nil {
+			return err
+		}
+		topology := response.GetTopology()
+		if !topology.GetIsClockEstimated() || time.Since(startedAt) >= timeout {
+			if isBound {
+				t.timestamp = max(t.timestamp, hlc.Timestamp(topology.GetTimeOfDayFloor()))
+			}
+			return checkClockOffset(topology, t.timestamp)
+		}
 	}
-	if isBound {
-		t.timestamp = max(t.timestamp, hlc.Timestamp(response.GetTopology().GetTimeOfDayFloor()))
-	}
-	return checkClockOffset(response.GetTopology(), t.timestamp)
 }
 
 func checkClockOffset(topology *tidemarkv1.Topology, timestamp hlc.Timestamp) error {
-	return cmp.Or(meta.CheckTimeOfDay(meta.NodeID(topology.GetNodeId()), topology.GetExcessClockOffset().AsDuration()),
+	nodeID := meta.NodeID(topology.GetNodeId())
+	err := cmp.Or(meta.CheckTimeOfDay(nodeID, topology.GetExcessClockOffset().AsDuration()),
 		meta.CheckPastTimeOfDay(timestamp, hlc.Timestamp(topology.GetTimeOfDayFloor())))
+	if err == nil && topology.GetIsClockEstimated() {
+		return meta.NewUncheckedTimeOfDayError(nodeID)
+	}
+	return err
 }
 
 func (t *timestampValue) String() string { return t.timestamp.String() }

@@ -43,7 +43,12 @@ func (f *readFlags) registerFlags(command *cobra.Command) {
 }
 
 func (f *readFlags) buildOptions(command *cobra.Command, node *rpcclient.Client) (*tidemarkv1.ReadOptions, error) {
-	if err := cmp.Or(f.timestamp.checkTimeOfDay(command.Context(), node, false), f.minTimestamp.checkTimeOfDay(command.Context(), node, true)); err != nil {
+	timeout, err := command.Flags().GetDuration("timeout")
+	if err != nil {
+		return nil, err
+	}
+	ctx := command.Context()
+	if err := cmp.Or(f.timestamp.checkTimeOfDay(ctx, node, false, timeout), f.minTimestamp.checkTimeOfDay(ctx, node, true, timeout)); err != nil {
 		return nil, err
 	}
 	options := &tidemarkv1.ReadOptions{Route: tidemarkv1.Route(tidemarkv1.Route_value["ROUTE_"+strings.ToUpper(string(f.route))])}
@@ -59,6 +64,12 @@ func (f *readFlags) buildOptions(command *cobra.Command, node *rpcclient.Client)
 		options.Time = &tidemarkv1.ReadOptions_MinTimestamp{MinTimestamp: int64(f.minTimestamp.timestamp)}
 	}
 	return options, nil
+}
+
+// recheckTimeOfDay follows a read, because node may have restarted since buildOptions.
+func (f *readFlags) recheckTimeOfDay(command *cobra.Command, node *rpcclient.Client) error {
+	_, err := f.buildOptions(command, node)
+	return err
 }
 
 func newGetCommand() *cobra.Command {
@@ -94,6 +105,9 @@ func newGetCommand() *cobra.Command {
 		printer := newReadPrinter(command, flags.outputFlags)
 		response, err := node.Get(command.Context(), request)
 		if err != nil {
+			return err
+		}
+		if err := flags.recheckTimeOfDay(command, node); err != nil {
 			return err
 		}
 		if *isRaw {
@@ -172,6 +186,9 @@ func runScan(command *cobra.Command, node *rpcclient.Client, flags *scanFlags) e
 			request.Limit = uint32(min(flags.rowLimit-rowCount, meta.MaxRequestKeys))
 		}
 		response, err := node.Scan(command.Context(), request)
+		if err == nil && request.GetCursor() == "" {
+			err = flags.recheckTimeOfDay(command, node)
+		}
 		if err != nil {
 			return err
 		}

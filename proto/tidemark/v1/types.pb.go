@@ -487,8 +487,10 @@ type Topology struct {
 	// A timestamp below pause_floor may be older by pause_duration, because all nodes may have been paused there.
 	PauseFloor    int64                `protobuf:"varint,11,opt,name=pause_floor,json=pauseFloor,proto3" json:"pause_floor,omitempty"`
 	PauseDuration *durationpb.Duration `protobuf:"bytes,12,opt,name=pause_duration,json=pauseDuration,proto3" json:"pause_duration,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// True until that node first has the cluster time. Until then, excess_clock_offset and time_of_day_floor can miss a sleep of all machines.
+	IsClockEstimated bool `protobuf:"varint,13,opt,name=is_clock_estimated,json=isClockEstimated,proto3" json:"is_clock_estimated,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -605,6 +607,13 @@ func (x *Topology) GetPauseDuration() *durationpb.Duration {
 	return nil
 }
 
+func (x *Topology) GetIsClockEstimated() bool {
+	if x != nil {
+		return x.IsClockEstimated
+	}
+	return false
+}
+
 var File_tidemark_v1_types_proto protoreflect.FileDescriptor
 
 const file_tidemark_v1_types_proto_rawDesc = "" +
@@ -644,7 +653,7 @@ const file_tidemark_v1_types_proto_rawDesc = "" +
 	"\tRoundTrip\x12!\n" +
 	"\ffirst_region\x18\x01 \x01(\tR\vfirstRegion\x12#\n" +
 	"\rsecond_region\x18\x02 \x01(\tR\fsecondRegion\x125\n" +
-	"\bduration\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bduration\"\x80\x04\n" +
+	"\bduration\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bduration\"\xae\x04\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -662,7 +671,8 @@ const file_tidemark_v1_types_proto_rawDesc = "" +
 	" \x01(\x03R\bageFloor\x12\x1f\n" +
 	"\vpause_floor\x18\v \x01(\x03R\n" +
 	"pauseFloor\x12@\n" +
-	"\x0epause_duration\x18\f \x01(\v2\x19.google.protobuf.DurationR\rpauseDuration*\x90\x01\n" +
+	"\x0epause_duration\x18\f \x01(\v2\x19.google.protobuf.DurationR\rpauseDuration\x12,\n" +
+	"\x12is_clock_estimated\x18\r \x01(\bR\x10isClockEstimated*\x90\x01\n" +
 	"\n" +
 	"Membership\x12\x1a\n" +
 	"\x16MEMBERSHIP_UNSPECIFIED\x10\x00\x12\x15\n" +
