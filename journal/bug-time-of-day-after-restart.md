@@ -4,11 +4,13 @@
 
 **Cause.** The node checked its wall clock before it had the cluster time, against a boot clock that had counted the sleep. The read then waited, and was served on a cluster time that was 8 s behind.
 
-**Fix.** An HTTP get or scan waits until the node has the cluster time or relies on its estimate, and repeats the check after the read. The tester's script then passed 12 of 12 runs. With the second check alone, 1 of 6 failed.
+**Fix.** A get or scan, over HTTP or on the command line, waits until the node has the cluster time, and repeats the check after the read. The command line learns that from the new field `Topology.is_clock_estimated`.
 
-**Open**, and not attempted. An independent reviewer (a model) showed two cases. A node that has no cluster time after 2 s relies on its estimate, and returns the later data (`TestKnownIssueRestartedNodeTrustsATimeOfDayAfterASleep`).
-The command line checks only before its read (`TestKnownIssueCommandChecksATimeOfDayOnlyBeforeTheRead`, against a fake node).
+**Attempts that failed.** With the second check alone, 1 of 6 runs of the tester's script failed. A wait that ended after 2 s, when the node relies on its estimate, passed 12 of 12.
+An independent reviewer (a model) then showed that a node without a majority still returned the later data, and that the command line checked only before its read.
 
-**Cost.** Such a read waits for up to 2 s after a restart, on top of its timeout. On a rebooted node without a majority it fails with `unavailable`.
+**Cost.** Such a read waits for up to one more timeout after a restart. On a restarted node without a majority it then fails with `unavailable`, also with correct clocks, and an export fails at once. Unix nanoseconds still work.
+By the code, that also applies to a node whose heartbeats have all been too slow for an accurate sample. The command line makes one more call.
 
-**Tests.** `TestTimeOfDayIsCheckedAgainAfterTheRead` and `TestReadAtATimeOfDayWaitsForTheNodesClock`, which failed before.
+**Tests.** `TestTimeOfDayIsCheckedAgainAfterTheRead`, `TestReadAtATimeOfDayWaitsForTheNodesClock`, `TestRestartedNodeRefusesATimeOfDayAfterASleep`,
+`TestCommandChecksATimeOfDayAgainAfterTheRead` and `TestCommandAtATimeOfDayWaitsForTheClusterTime`, which failed before.
