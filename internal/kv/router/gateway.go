@@ -78,17 +78,18 @@ func (c *Client) CheckTimeOfDay(options *ReadOptions) error {
 	return nil
 }
 
-// WaitForNodeClock returns once a gateway's node has the cluster time, and fails at the deadline.
+// WaitForNodeClock returns the rest of the timeout once a gateway's node has the cluster time. It fails at the deadline, or at once with RouteLocal.
 // Until then, CheckTimeOfDay cannot see that all machines have slept.
-func (c *Client) WaitForNodeClock(ctx context.Context) error {
+func (c *Client) WaitForNodeClock(ctx context.Context, route Route) (time.Duration, error) {
 	now := c.time.ReadMonotonic()
-	for deadline := c.getDeadline(ctx, now); c.gateway != nil && c.gateway.Clock.GetReading(now).Era == 0; now = c.time.ReadMonotonic() {
-		if now >= deadline || ctx.Err() != nil {
-			return meta.NewUncheckedTimeOfDayError(c.gateway.NodeID)
+	deadline := c.getDeadline(ctx, now)
+	for ; c.gateway != nil && c.gateway.Clock.GetReading(now).Era == 0; now = c.time.ReadMonotonic() {
+		if route == RouteLocal || now >= deadline || ctx.Err() != nil {
+			return 0, meta.NewUncheckedTimeOfDayError(c.gateway.NodeID)
 		}
 		time.Sleep(maxCheckInterval)
 	}
-	return nil
+	return max(deadline.Sub(now), 1), nil
 }
 
 // getEarlierCommitBound returns a timestamp at or above the commits that a gateway has acknowledged before its restart, or zero.

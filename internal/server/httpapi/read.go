@@ -45,10 +45,13 @@ func (h *handler) serveScan(w http.ResponseWriter, r *http.Request) error {
 
 func (h *handler) getReadOptions(q *query, r *http.Request) router.ReadOptions {
 	options := q.getReadOptions()
-	if q.hasTimeOfDay(&options) {
-		if q.recordError(h.gateway.CheckTimeOfDay(&options)); q.err == nil {
-			q.recordError(h.gateway.WaitForNodeClock(q.newContext(r)))
-		}
+	if !q.hasTimeOfDay(&options) {
+		return options
+	}
+	// A refusal needs no wait. Only the second check raises a bound, because the wait can change the floor.
+	if q.recordError(h.gateway.CheckTimeOfDay(new(options))); q.err == nil {
+		q.timeout, q.err = h.gateway.WaitForNodeClock(q.newContext(r), options.Route)
+		q.recordError(h.gateway.CheckTimeOfDay(&options))
 	}
 	return options
 }
@@ -57,7 +60,7 @@ func (q *query) hasTimeOfDay(options *router.ReadOptions) bool {
 	return options.Timestamp != 0 && hlc.IsTimeOfDay(q.getText("timestamp")) || options.MinTimestamp != 0 && hlc.IsTimeOfDay(q.getText("min_timestamp"))
 }
 
-// recheckTimeOfDay follows a read, during which a node that has just restarted may have learned the cluster time.
+// recheckTimeOfDay follows a read, during which the node may have learned of a correction of the cluster time.
 func (h *handler) recheckTimeOfDay(q *query, options router.ReadOptions) error {
 	if !q.hasTimeOfDay(&options) {
 		return nil

@@ -1,7 +1,9 @@
 package httpapi
 
 import (
+	"context"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -23,13 +25,40 @@ func TestTimeOfDayIsCheckedAgainAfterTheRead(t *testing.T) {
 }
 
 func TestReadAtATimeOfDayWaitsForTheNodesClock(t *testing.T) {
-	const target = "/v1/get?key=a&route=local&timestamp=2020-01-01T00:00:00Z"
+	const target = "/v1/get?key=a&timestamp=2020-01-01T00:00:00Z"
 	api := startAPI(t)
 	node := api.cluster.GetNode(3)
 	for _, quality := range []hlc.Quality{hlc.QualityUnknown, hlc.QualityEstimated, hlc.QualitySynchronized} {
 		node.SetClockAccuracy(hlc.Reading{Quality: quality}) // Without an era, a synchronized time is only a lower bound.
 		api.callEndpoint(target+"&timeout=100ms", "", http.StatusServiceUnavailable)
+		api.callEndpoint(target+"&route=local&timeout=10m", "", http.StatusServiceUnavailable)
 	}
 	time.AfterFunc(50*time.Millisecond, func() { node.SetClockQuality(hlc.QualitySynchronized, time.Second) })
 	api.callEndpoint(target+"&timeout=1m", "", http.StatusOK)
+}
+
+func TestWaitForTheNodesClockShortensTheTimeoutAndRaisesTheBound(t *testing.T) {
+	api := startAPI(t)
+	node, floor := api.cluster.GetNode(3), hlc.NewSystemSource().ReadWall()
+	node.SetClockQuality(hlc.QualityEstimated, 0)
+	ctx := observedContext{t.Context(), func() {
+		node.SetClockAccuracy(hlc.Reading{Quality: hlc.QualitySynchronized, Era: 1, TimeOfDayFloor: floor})
+	}}
+	request := httptest.NewRequestWithContext(ctx, http.MethodGet, "/v1/get?key=a&timeout=1m&min_timestamp=2020-01-01T00:00:00Z", nil)
+	q := parseQuery(request, getParameters)
+	options := (&handler{gateway: node.GetGateway()}).getReadOptions(q, request)
+	if q.err != nil || q.timeout >= time.Minute || options.MinTimestamp != floor {
+		t.Errorf("the error is %v, the timeout %v and the bound %d, expected nil, less than 1m and %d", q.err, q.timeout, options.MinTimestamp, floor)
+	}
+}
+
+// observedContext calls onCheck whenever a wait polls it.
+type observedContext struct {
+	context.Context
+	onCheck func()
+}
+
+func (c observedContext) Err() error {
+	c.onCheck()
+	return c.Context.Err()
 }

@@ -47,6 +47,9 @@ func (f *readFlags) buildOptions(command *cobra.Command, node *rpcclient.Client)
 	if err != nil {
 		return nil, err
 	}
+	if f.route == client.RouteLocal {
+		timeout = 0
+	}
 	ctx := command.Context()
 	if err := cmp.Or(f.timestamp.checkTimeOfDay(ctx, node, false, timeout), f.minTimestamp.checkTimeOfDay(ctx, node, true, timeout)); err != nil {
 		return nil, err
