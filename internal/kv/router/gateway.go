@@ -78,13 +78,13 @@ func (c *Client) CheckTimeOfDay(options *ReadOptions) error {
 	return nil
 }
 
-// WaitForNodeClock returns the rest of the timeout once a gateway's node has the cluster time. It fails at the deadline, or at once with RouteLocal.
+// WaitForNodeClock returns the rest of the timeout once a gateway's node has the cluster time. It fails at the deadline, or at once with RouteLocal or RouteNearestOnly.
 // Until then, CheckTimeOfDay cannot see that all machines have slept.
 func (c *Client) WaitForNodeClock(ctx context.Context, route Route) (time.Duration, error) {
 	now := c.time.ReadMonotonic()
 	deadline := c.getDeadline(ctx, now)
 	for ; c.gateway != nil && c.gateway.Clock.GetReading(now).Era == 0; now = c.time.ReadMonotonic() {
-		if route == RouteLocal || now >= deadline || ctx.Err() != nil {
+		if route == RouteLocal || route == RouteNearestOnly || now >= deadline || ctx.Err() != nil {
 			return 0, meta.NewUncheckedTimeOfDayError(c.gateway.NodeID)
 		}
 		time.Sleep(maxCheckInterval)

@@ -32,6 +32,7 @@ func TestReadAtATimeOfDayWaitsForTheNodesClock(t *testing.T) {
 		node.SetClockAccuracy(hlc.Reading{Quality: quality}) // Without an era, a synchronized time is only a lower bound.
 		api.callEndpoint(target+"&timeout=100ms", "", http.StatusServiceUnavailable)
 		api.callEndpoint(target+"&route=local&timeout=10m", "", http.StatusServiceUnavailable)
+		api.callEndpoint(target+"&route=nearest_only&timeout=10m", "", http.StatusServiceUnavailable)
 	}
 	time.AfterFunc(50*time.Millisecond, func() { node.SetClockQuality(hlc.QualitySynchronized, time.Second) })
 	api.callEndpoint(target+"&timeout=1m", "", http.StatusOK)

@@ -47,7 +47,7 @@ func (f *readFlags) buildOptions(command *cobra.Command, node *rpcclient.Client)
 	if err != nil {
 		return nil, err
 	}
-	if f.route == client.RouteLocal {
+	if f.route == client.RouteLocal || f.route == client.RouteNearestOnly {
 		timeout = 0
 	}
 	ctx := command.Context()
