@@ -25,3 +25,6 @@ That includes a node whose own bandwidth is low: at 100 kB/s, 11 of 478 puts of 
 Writes below 16 KiB can cross a slow link twice, as at 6969da2.
 
 **Tests.** `TestSlowUploadsGoOnlyToTheLeaseholder`, `TestLargeWriteAvoidsANodeWhoseDelayExceedsItsUploadTime`, and the three in `slow_upload_test.go`.
+
+**Open.** An independent tester (a model) measured that cost at 5c280a2. Beside one upload of 0.3 s each second, 12 and 17 of 269 puts of 20 kB timed out at a former leaseholder with a delay of 2 s, against 1 and 3 at 6969da2.
+`TestKnownIssueShortTransferExplainsALongDelay` shows the rule that causes it, by reading. Subtracting the transfer's duration from the delay has not been tried.
