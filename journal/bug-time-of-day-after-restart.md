@@ -10,7 +10,7 @@
 An independent reviewer (a model) then showed that a node without a majority still returned the later data, and that the command line checked only before its read.
 An independent tester (a model) found that the HTTP wait started the timeout anew, and that route `local` waited too. Another found the same of `nearest_only`, which now fails at once as well.
 
-**Cost.** After a restart, such a read waits within its timeout, or on the command line for up to one more. With route `local` it fails meanwhile. On a restarted node without a majority it then fails with `unavailable`, also with correct clocks, and an export fails at once. Unix nanoseconds still work.
+**Cost.** After a restart, such a read waits within its timeout. With route `local` it fails meanwhile. On a restarted node without a majority it then fails with `unavailable`, also with correct clocks, and an export fails at once. Unix nanoseconds still work.
 By the code, that also applies to a node whose heartbeats have all been too slow for an accurate sample. The command line makes one more call.
 
 **Tests.** `TestTimeOfDayIsCheckedAgainAfterTheRead`, `TestReadAtATimeOfDayWaitsForTheNodesClock`, `TestRestartedNodeRefusesATimeOfDayAfterASleep`,

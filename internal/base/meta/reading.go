@@ -50,3 +50,11 @@ func CheckPastTimeOfDay(timestamp, floor hlc.Timestamp) error {
 	return NewError(CodeTimestampRefused, "an RFC 3339 time before %s does not identify a timestamp, because the cluster time was corrected until then, or a reboot may hide a correction; "+
 		"use a later time, or a timestamp from a reply in Unix nanoseconds", floor.Time().Format(time.RFC3339Nano))
 }
+
+// CheckTimeOfDayBound refuses the answer to a read with an RFC 3339 bound, if floor has risen above readTimestamp since the bound was chosen.
+func CheckTimeOfDayBound(readTimestamp, floor hlc.Timestamp) error {
+	if readTimestamp >= floor {
+		return nil
+	}
+	return NewError(CodeUnavailable, "the cluster time was corrected during the read, so its answer may precede the RFC 3339 min_timestamp; retry")
+}

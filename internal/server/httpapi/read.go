@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/bufferpool"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
 )
 
@@ -24,7 +25,7 @@ func (h *handler) serveGet(w http.ResponseWriter, r *http.Request) error {
 		return budget.ErrExhausted
 	}
 	result, err := h.gateway.GetMany(q.newContext(r), keys, options)
-	if err = cmp.Or(err, h.recheckTimeOfDay(q, options)); err != nil {
+	if err = cmp.Or(err, h.recheckTimeOfDay(q, options, result.ReadTimestamp)); err != nil {
 		return err
 	}
 	return h.writeReadResult(w, &result, q.encoding)
@@ -37,7 +38,10 @@ func (h *handler) serveScan(w http.ResponseWriter, r *http.Request) error {
 		return q.err
 	}
 	page, err := h.gateway.ScanPage(q.newContext(r), request, options)
-	if err = cmp.Or(err, h.recheckTimeOfDay(q, options)); err != nil {
+	if request.Cursor != "" {
+		options.MinTimestamp = 0 // The cursor overrides it.
+	}
+	if err = cmp.Or(err, h.recheckTimeOfDay(q, options, page.ReadTimestamp)); err != nil {
 		return err
 	}
 	return h.writeReadResult(w, &page, q.encoding)
@@ -61,11 +65,14 @@ func (q *query) hasTimeOfDay(options *router.ReadOptions) bool {
 }
 
 // recheckTimeOfDay follows a read, during which the node may have learned of a correction of the cluster time.
-func (h *handler) recheckTimeOfDay(q *query, options router.ReadOptions) error {
+func (h *handler) recheckTimeOfDay(q *query, options router.ReadOptions, readTimestamp hlc.Timestamp) error {
 	if !q.hasTimeOfDay(&options) {
 		return nil
 	}
-	return h.gateway.CheckTimeOfDay(&options)
+	if err := h.gateway.CheckTimeOfDay(&options); err != nil {
+		return err
+	}
+	return meta.CheckTimeOfDayBound(readTimestamp, options.MinTimestamp)
 }
 
 func (h *handler) writeReadResult(w http.ResponseWriter, result *router.ReadResult, encoding Encoding) error {

@@ -24,6 +24,29 @@ func TestTimeOfDayIsCheckedAgainAfterTheRead(t *testing.T) {
 	}
 }
 
+func TestBoundedReadIsRefusedBelowAFloorThatRoseDuringIt(t *testing.T) {
+	for _, target := range []string{"/v1/get?key=a", "/v1/scan?start=a"} {
+		for _, test := range []struct {
+			bound          string
+			floorOffset    time.Duration
+			expectedStatus int
+		}{
+			{"2020-01-01T00:00:00Z", time.Hour, http.StatusServiceUnavailable},
+			{"2020-01-01T00:00:00Z", -time.Hour, http.StatusOK},
+			{"1577836800000000000", time.Hour, http.StatusOK},
+		} {
+			api := startAPI(t)
+			node := api.cluster.GetNode(3)
+			node.InterceptReads(func() *meta.Error {
+				floor := hlc.NewSystemSource().ReadWall().Add(test.floorOffset)
+				node.SetClockAccuracy(hlc.Reading{Quality: hlc.QualitySynchronized, Era: 1, Notice: time.Second, TimeOfDayFloor: floor})
+				return nil
+			})
+			api.callEndpoint(target+"&route=local&min_timestamp="+test.bound, "", test.expectedStatus)
+		}
+	}
+}
+
 func TestReadAtATimeOfDayWaitsForTheNodesClock(t *testing.T) {
 	const target = "/v1/get?key=a&timestamp=2020-01-01T00:00:00Z"
 	api := startAPI(t)

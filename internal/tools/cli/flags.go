@@ -17,6 +17,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/retry"
 	"github.com/tidemark-db/tidemark/internal/tools/rpcclient"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -89,23 +90,31 @@ func (t *timestampValue) Set(text string) (err error) {
 
 // checkTimeOfDay refuses a read at an RFC 3339 time while the wall clock of node is off the cluster time.
 // If that time precedes a correction of the cluster time, it raises a bound, and refuses any other.
-// It waits up to timeout for node to get the cluster time.
-func (t *timestampValue) checkTimeOfDay(ctx context.Context, node *rpcclient.Client, isBound bool, timeout time.Duration) error {
+// If canWait is true, it waits until the deadline of ctx for node to get the cluster time.
+func (t *timestampValue) checkTimeOfDay(ctx context.Context, node *rpcclient.Client, isBound, canWait bool) error {
 	const pollInterval = 50 * time.Millisecond
 	if !t.isTimeOfDay {
 		return nil
 	}
-	for startedAt := time.Now(); ; time.Sleep(pollInterval) {
+	deadline, _ := ctx.Deadline()
+	var refusal error
+	for {
 		response, err := node.Directory.GetTopology(ctx, &tidemarkv1.GetTopologyRequest{})
 		if err != nil {
-			return err
+			if time.Now().Before(deadline) {
+				return err
+			}
+			return cmp.Or(refusal, err)
 		}
 		topology := response.GetTopology()
-		if !topology.GetIsClockEstimated() || time.Since(startedAt) >= timeout {
-			if isBound {
-				t.timestamp = max(t.timestamp, hlc.Timestamp(topology.GetTimeOfDayFloor()))
-			}
-			return checkClockOffset(topology, t.timestamp)
+		timestamp := t.timestamp
+		if isBound {
+			timestamp = max(timestamp, hlc.Timestamp(topology.GetTimeOfDayFloor()))
+		}
+		refusal = checkClockOffset(topology, timestamp)
+		if !topology.GetIsClockEstimated() || !canWait || retry.SleepFor(ctx, pollInterval) != nil {
+			t.timestamp = timestamp
+			return refusal
 		}
 	}
 }

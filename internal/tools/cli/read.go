@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -42,16 +43,19 @@ func (f *readFlags) registerFlags(command *cobra.Command) {
 	f.outputFlags.registerFlags(command)
 }
 
-func (f *readFlags) buildOptions(command *cobra.Command, node *rpcclient.Client) (*tidemarkv1.ReadOptions, error) {
-	timeout, err := command.Flags().GetDuration("timeout")
-	if err != nil {
-		return nil, err
-	}
-	if f.route == client.RouteLocal || f.route == client.RouteNearestOnly {
-		timeout = 0
-	}
-	ctx := command.Context()
-	if err := cmp.Or(f.timestamp.checkTimeOfDay(ctx, node, false, timeout), f.minTimestamp.checkTimeOfDay(ctx, node, true, timeout)); err != nil {
+// newReadContext applies one --timeout to a read and to the checks of its RFC 3339 time.
+func newReadContext(command *cobra.Command) (context.Context, context.CancelFunc) {
+	timeout, _ := command.Flags().GetDuration("timeout") // runWithNode has registered the flag.
+	return context.WithTimeout(command.Context(), timeout)
+}
+
+func (f *readFlags) checkTimeFlags(ctx context.Context, node *rpcclient.Client) error {
+	canWait := f.route != client.RouteLocal && f.route != client.RouteNearestOnly
+	return cmp.Or(f.timestamp.checkTimeOfDay(ctx, node, false, canWait), f.minTimestamp.checkTimeOfDay(ctx, node, true, canWait))
+}
+
+func (f *readFlags) buildOptions(ctx context.Context, command *cobra.Command, node *rpcclient.Client) (*tidemarkv1.ReadOptions, error) {
+	if err := f.checkTimeFlags(ctx, node); err != nil {
 		return nil, err
 	}
 	options := &tidemarkv1.ReadOptions{Route: tidemarkv1.Route(tidemarkv1.Route_value["ROUTE_"+strings.ToUpper(string(f.route))])}
@@ -69,10 +73,12 @@ func (f *readFlags) buildOptions(command *cobra.Command, node *rpcclient.Client)
 	return options, nil
 }
 
-// recheckTimeOfDay follows a read, because node may have restarted since buildOptions.
-func (f *readFlags) recheckTimeOfDay(command *cobra.Command, node *rpcclient.Client) error {
-	_, err := f.buildOptions(command, node)
-	return err
+// recheckTimeOfDay follows a read, because node may have restarted or learned of a correction of the cluster time since buildOptions.
+func (f *readFlags) recheckTimeOfDay(ctx context.Context, node *rpcclient.Client, readTimestamp client.Timestamp) error {
+	if err := f.checkTimeFlags(ctx, node); err != nil || !f.minTimestamp.isTimeOfDay {
+		return err
+	}
+	return meta.CheckTimeOfDayBound(readTimestamp, f.minTimestamp.timestamp)
 }
 
 func newGetCommand() *cobra.Command {
@@ -93,7 +99,9 @@ func newGetCommand() *cobra.Command {
 		if *isRaw && len(arguments) > 1 {
 			return newUsageError("--raw takes one key, got %d", len(arguments))
 		}
-		options, err := flags.buildOptions(command, node)
+		ctx, cancel := newReadContext(command)
+		defer cancel()
+		options, err := flags.buildOptions(ctx, command, node)
 		if err != nil {
 			return err
 		}
@@ -106,11 +114,11 @@ func newGetCommand() *cobra.Command {
 			request.Keys = append(request.Keys, key)
 		}
 		printer := newReadPrinter(command, flags.outputFlags)
-		response, err := node.Get(command.Context(), request)
+		response, err := node.Get(ctx, request)
 		if err != nil {
 			return err
 		}
-		if err := flags.recheckTimeOfDay(command, node); err != nil {
+		if err := flags.recheckTimeOfDay(ctx, node, client.Timestamp(response.GetReadTimestamp())); err != nil {
 			return err
 		}
 		if *isRaw {
@@ -177,20 +185,26 @@ func runScan(command *cobra.Command, node *rpcclient.Client, flags *scanFlags) e
 	if err := errors.Join(prefixErr, startErr, endErr); err != nil {
 		return err
 	}
-	options, err := flags.buildOptions(command, node)
+	if flags.cursor != "" {
+		flags.minTimestamp = timestampValue{} // The cursor overrides it.
+	}
+	ctx, cancel := newReadContext(command)
+	defer cancel()
+	options, err := flags.buildOptions(ctx, command, node)
 	if err != nil {
 		return err
 	}
 	request := &tidemarkv1.ScanRequest{Prefix: prefix, Start: start, End: end, Cursor: flags.cursor, Options: options}
 	printer := newReadPrinter(command, flags.outputFlags)
-	for rowCount := uint(0); ; {
+	// node applies --timeout to each further page.
+	for rowCount, pageCtx := uint(0), ctx; ; pageCtx = command.Context() {
 		request.Limit = meta.MaxRequestKeys
 		if flags.rowLimit > 0 {
 			request.Limit = uint32(min(flags.rowLimit-rowCount, meta.MaxRequestKeys))
 		}
-		response, err := node.Scan(command.Context(), request)
+		response, err := node.Scan(pageCtx, request)
 		if err == nil && request.GetCursor() == "" {
-			err = flags.recheckTimeOfDay(command, node)
+			err = flags.recheckTimeOfDay(ctx, node, client.Timestamp(response.GetReadTimestamp()))
 		}
 		if err != nil {
 			return err

@@ -42,19 +42,25 @@ func (n *restartedNode) Scan(context.Context, *tidemarkv1.ScanRequest) (*tidemar
 	return &tidemarkv1.ScanResponse{Items: []*tidemarkv1.Item{{Key: []byte("a"), Value: []byte("delivered")}}}, nil
 }
 
-// requireTimeOfDayRefusal runs commandLine at an RFC 3339 time on a new restartedNode.
-func requireTimeOfDayRefusal(t *testing.T, commandLine string, estimateCount int64, expectedMessage string) {
+// startMockNode serves node until the test ends, and returns its address.
+func startMockNode(t *testing.T, node *restartedNode, options ...grpc.ServerOption) string {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testkit.RequireNoError(t, err)
-	server, node := grpc.NewServer(), &restartedNode{}
-	node.estimateCount.Store(estimateCount)
+	server := grpc.NewServer(options...)
 	tidemarkv1.RegisterDirectoryServer(server, node)
 	tidemarkv1.RegisterKVServer(server, node)
 	go func() { _ = server.Serve(listener) }()
-	defer server.Stop()
+	t.Cleanup(server.Stop)
+	return listener.Addr().String()
+}
 
-	stdout, stderr, exitCode := runCommandLine(t, commandLine+" --timestamp 2020-01-01T00:00:00Z --host "+listener.Addr().String())
+// requireTimeOfDayRefusal runs commandLine at an RFC 3339 time on a new restartedNode.
+func requireTimeOfDayRefusal(t *testing.T, commandLine string, estimateCount int64, expectedMessage string) {
+	t.Helper()
+	node := &restartedNode{}
+	node.estimateCount.Store(estimateCount)
+	stdout, stderr, exitCode := runCommandLine(t, commandLine+" --timestamp 2020-01-01T00:00:00Z --host "+startMockNode(t, node))
 	if exitCode == exitSuccess || stdout != "" || !strings.Contains(stderr, expectedMessage) {
 		t.Errorf("%q prints %q and %q, expected a refusal with %q", commandLine, stdout, stderr, expectedMessage)
 	}
@@ -68,4 +74,50 @@ func TestCommandChecksATimeOfDayAgainAfterTheRead(t *testing.T) {
 func TestCommandAtATimeOfDayWaitsForTheClusterTime(t *testing.T) {
 	requireTimeOfDayRefusal(t, "get a --timeout 1m", 3, "differs from the cluster time")
 	requireTimeOfDayRefusal(t, "get a --timeout 3s", 1000, "does not have the cluster time")
+}
+
+func TestCommandRefusesABoundedReadBelowAFloorThatRoseDuringIt(t *testing.T) {
+	const readTimestamp = 1_700_000_000_000_000_000
+	for _, commandLine := range []string{"get a", "scan", "scan --cursor c"} {
+		for _, floor := range []int64{readTimestamp, readTimestamp + 1} {
+			node := &restartedNode{}
+			address := startMockNode(t, node, grpc.UnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+				response, err := handle(ctx, request)
+				switch typed := response.(type) {
+				case *tidemarkv1.GetResponse:
+					typed.ReadTimestamp = readTimestamp
+				case *tidemarkv1.ScanResponse:
+					typed.ReadTimestamp = readTimestamp
+				case *tidemarkv1.GetTopologyResponse:
+					if node.hasClusterTime.Load() {
+						typed.Topology = &tidemarkv1.Topology{NodeId: 1, TimeOfDayFloor: floor}
+					}
+				}
+				return response, err
+			}))
+			stdout, stderr, _ := runCommandLine(t, commandLine+" --timeout 1m --min-timestamp 2020-01-01T00:00:00Z --host "+address)
+			if expectsRefusal := floor > readTimestamp && !strings.Contains(commandLine, "--cursor"); (stdout == "") != expectsRefusal || strings.Contains(stderr, "corrected during the read") != expectsRefusal {
+				t.Errorf("%q prints %q and %q with a floor %d ns above the read timestamp", commandLine, stdout, stderr, floor-readTimestamp)
+			}
+		}
+	}
+}
+
+func TestWaitForTheClusterTimeCountsTowardsTheCommandsTimeout(t *testing.T) {
+	// The command sleeps for 50 ms after each estimate.
+	const estimateCount, maxRemaining = 10, time.Minute - 400*time.Millisecond
+	for _, commandLine := range []string{"get a", "scan"} {
+		node := &restartedNode{}
+		node.estimateCount.Store(estimateCount)
+		address := startMockNode(t, node, grpc.UnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+			if deadline, _ := ctx.Deadline(); node.estimateCount.Load() < 0 && time.Until(deadline) > maxRemaining {
+				t.Errorf("%q calls %s with a timeout of %v after its wait, expected at most %v", commandLine, info.FullMethod, time.Until(deadline), maxRemaining)
+			}
+			return handle(ctx, request)
+		}))
+		_, stderr, _ := runCommandLine(t, commandLine+" --timeout 1m --timestamp 2020-01-01T00:00:00Z --host "+address)
+		if !node.hasClusterTime.Load() {
+			t.Errorf("%q sent no read: %s", commandLine, stderr)
+		}
+	}
 }
