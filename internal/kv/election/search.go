@@ -107,7 +107,7 @@ func (s *Search) RecordLeader(leader meta.Replica, now hlc.Instant) {
 // Postpone gives another replica's election or leadership time to take effect.
 func (s *Search) Postpone(now hlc.Instant) { s.RecordLeader(s.Leader, now) }
 
-// SkipDelay follows the request for a vote of a candidate with a shorter log, which cannot win.
+// SkipDelay follows evidence that a candidate or the leaseholder has a shorter log, and so cannot win.
 func (s *Search) SkipDelay() { s.skipsDelay = true }
 
 // Decide is called while no node serves the range. A follower campaigns after the delay of its rank.

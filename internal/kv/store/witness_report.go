@@ -126,6 +126,9 @@ func (wc *witnessChecks) handleWitnessReport(r *localReplica, sender meta.NodeID
 	}
 	wc.addCheckedDescriptors(r, e.witness.applied, e.witness.logged)
 	r.check.AddReport(sender, e.witness.report, &r.group)
+	if sender == r.state.Lease.Holder.NodeID && e.witness.report.Last.IsBefore(r.group.GetLastPosition()) {
+		r.search.SkipDelay() // The holder cannot campaign, and may not know of its lease.
+	}
 	wc.commitReportedChange(r, e)
 	wc.scheduler.requestReconcile(r)
 }

@@ -137,4 +137,6 @@ var oldDiskMutations = []Mutation{
 		newEdit("kv/store/replication.go", "follower.Applied = 0\n", "")),
 	newMutation("A replica that is behind its witness follows a request to campaign", inPackage("kv/store", "TestReplicaBehindItsWitnessIgnoresARequestToCampaign"),
 		newEdit("kv/store/messaging.go", " || r.isBehindWitness()", "")),
+	newMutation("Followers wait for a restarted leaseholder that is behind its witness", inPackage("testing/sim", "TestRestartOfAllNodesDoesNotWaitForAHolderThatLacksItsLease"),
+		newEdit("kv/store/witness_report.go", "r.search.SkipDelay()", "")),
 }
