@@ -19,3 +19,9 @@ The runs vary too much to show or exclude a difference between those commits.
 - **The paused node loses its epoch, or lags by over 3 s.** The pause takes half of either limit, and the node then has only part of a core to catch up. That is an inference.
 
 The scenario's bounds are unchanged.
+Two deterministic tests each show one way to miss them, but not that it is the one that real processes take:
+
+| Test | What it shows |
+|---|---|
+| `TestKnownIssueFirstRefusalsOfAFloodTakeOverASecond` | 4,000 writes meet a node that commits 500 a second. Most get `overloaded` after over a second in the client's queue |
+| `TestKnownIssueBriefPauseEndsTheEpochOfAStarvedNode` | A node that is scheduled only every 800 ms keeps its epoch, but loses it in a pause of 1.5 s. Random delays of up to 600 ms did not suffice |

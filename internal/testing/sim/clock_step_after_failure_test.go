@@ -28,3 +28,28 @@ func TestKnownIssueClockStepAfterAFailureRefusesAStaleness(t *testing.T) {
 	}
 	testkit.RequireKnownIssue(t, violation)
 }
+
+// Until the late node reports, the leader has the same evidence as in the test above, and must refuse.
+func TestLateReportAndOneStoppedWallClockHideNoPauseFromTheLeader(t *testing.T) {
+	t.Parallel()
+	const reportDelay = 2 * time.Second
+	runScenario(t, newParameters(3), func(s *scenario) {
+		leader, late := s.findSystemLeader(), s.findSystemFollower()
+		s.requirePut(s.holder)
+		s.hidesPauses = true
+		for _, m := range s.machines {
+			switch m {
+			case leader.machine:
+				s.suspendMachine(m, time.Minute)
+			case late:
+				s.suspendMachine(m, time.Minute+reportDelay)
+			default:
+				s.suspendWithWallClock(m, time.Minute)
+			}
+		}
+		s.runFor(time.Minute + time.Millisecond)
+		for end := s.now + 2*reportDelay; s.now < end; s.runFor(20 * time.Millisecond) {
+			testkit.RequireNoError(t, leader.checkNoHiddenWrite(30*time.Second))
+		}
+	})
+}
