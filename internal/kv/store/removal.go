@@ -56,6 +56,7 @@ func (lf *lifecycle) destroyReplica(r *localReplica) {
 	r.group.ResetLog(r.state.AppliedIndex, r.state.AppliedTerm)
 	lf.replicas.RemoveReplica(descriptor)
 	lf.peers.unlinkReplica(descriptor)
+	lf.health.scarcity.hasUnlistedDrops = true
 
 	// Readers check the view after reading, so it must go before the data does.
 	lf.views.replaceView(r, nil)

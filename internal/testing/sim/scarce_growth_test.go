@@ -33,12 +33,45 @@ func checkScarceDiskAfterGrowth(t *testing.T, trigger func(s *scenario, scarce *
 	return violation
 }
 
-func TestKnownIssueRestartDuringGrowthFillsAScarceDisk(t *testing.T) {
+func TestRestartOfTheSendersDuringGrowthDoesNotFillAScarceDisk(t *testing.T) {
 	t.Parallel()
-	testkit.RequireKnownIssue(t, checkScarceDiskAfterGrowth(t, func(s *scenario, scarce *machine) { s.restartOtherMachines(scarce, 0) }))
+	testkit.RequireNoError(t, checkScarceDiskAfterGrowth(t, func(s *scenario, scarce *machine) { s.restartOtherMachines(scarce, 0) }))
 }
 
-func TestKnownIssueSplitDuringGrowthFillsAScarceDisk(t *testing.T) {
+func TestSplitDuringGrowthDoesNotFillAScarceDisk(t *testing.T) {
 	t.Parallel()
-	testkit.RequireKnownIssue(t, checkScarceDiskAfterGrowth(t, func(s *scenario, _ *machine) { s.getLeaseholder(0).startSplit(splitKey) }))
+	testkit.RequireNoError(t, checkScarceDiskAfterGrowth(t, func(s *scenario, _ *machine) { s.getLeaseholder(0).startSplit(splitKey) }))
+}
+
+func TestKnownIssueRestartDuringGrowthFillsAScarceDisk(t *testing.T) {
+	t.Parallel()
+	testkit.RequireKnownIssue(t, checkScarceDiskAfterGrowth(t, func(s *scenario, scarce *machine) {
+		scarce.restartAfter(time.Second)
+		s.requireEvent(2*time.Second, "the restart", func() bool { return scarce.process != nil })
+		scarce.process.node.Store.SetMinFreeBytes(scarceFreeBytes)
+		scarce.disk.engine.SetFreeBytes(scarceFreeBytes - 1)
+		s.runFor(10 * time.Second)
+		oracle.Require(!scarce.hasReplica(splitKey), "%v has a replica before the senders restart", scarce)
+		s.restartOtherMachines(scarce, 0)
+	}))
+}
+
+func TestScarceDiskOfAGrownClusterTakesTheRightHalfOfAMissedSplit(t *testing.T) {
+	t.Parallel()
+	p := newParameters(1)
+	p.node.Store.RetainedLogBytes = 0
+	runScenario(t, p, func(s *scenario) {
+		s.growToThreeNodes()
+		s.runFor(40 * time.Second)
+		s.setFreeBytesOfSurvivors(scarceFreeBytes - 1)
+		holder, lagging := s.getLeaseholder(0), s.machines[2]
+		if lagging == holder {
+			lagging = s.machines[1]
+		}
+		s.writeWithout(holder, lagging, 0)
+		holder.startSplit(splitKey)
+		s.runFor(witnessOutage + 10*time.Second)
+		right := lagging.getReplicaStatus(splitKey)
+		oracle.Require(right.AppliedIndex != 0 && len(right.Range.Descriptor.Span.Start) > 0, "%v has no replica of the right half", lagging)
+	})
 }

@@ -11,6 +11,8 @@ var placementMutations = []Mutation{
 		newEdit("kv/store/replica_change.go", "slices.ContainsFunc(current.Replicas, isOutgoing)", "slices.ContainsFunc(current.Replicas, isSurplus)")),
 	newMutation("Assigned snapshots fill their receiver's disk", inPackage("testing/sim", "TestLearnerLeavesTheFreeSpaceThatPutsNeed"),
 		newEdit("kv/store/snapshot_receive.go", "sd.admitLearner(header)", "true")),
+	newMutation("Third copies fill a scarce disk after a split", inPackage("testing/sim", "TestSplitDuringGrowthDoesNotFillAScarceDisk"),
+		newEdit("kv/store/scarce_disk.go", "!sd.isThirdCopy(header)", "!header.IsThirdCopy")),
 	newMutation("A disk takes replicas until it is low", inPackage("server", "TestDiskMonitorHasHysteresis"),
 		newEdit("server/disk_monitor.go", "space.AvailableBytes < getScarceBytes(space.TotalBytes) || ", "")),
 	newMutation("Ranges that take puts use up the space of added nodes", inPackage("cluster/placement", "TestReliefGivesEveryRangeAMajorityWithSpaceFirst"),
