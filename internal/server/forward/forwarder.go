@@ -5,6 +5,7 @@ package forward
 import (
 	"context"
 	"fmt"
+	"math"
 	"net"
 	"slices"
 	"sync"
@@ -19,7 +20,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 )
 
-// MaxMessageBytes bounds a gRPC message. The split keys of Init are the largest.
+// MaxMessageBytes bounds a gRPC request. The split keys of Init are the largest.
 const MaxMessageBytes = 64 << 20
 
 const (
@@ -57,7 +58,8 @@ func New(config Config) *Forwarder {
 func NewDialOptions() []grpc.DialOption {
 	return []grpc.DialOption{
 		grpc.WithNoProxy(),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(apiconvert.Codec{}), grpc.MaxCallRecvMsgSize(MaxMessageBytes)),
+		// A Join reply can be several times larger than the Init request, and a node that refused it would never join.
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(apiconvert.Codec{}), grpc.MaxCallRecvMsgSize(math.MaxInt32)),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 2, MaxDelay: 400 * time.Millisecond},
 			MinConnectTimeout: connectTimeout,
