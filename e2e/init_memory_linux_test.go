@@ -11,10 +11,10 @@ import (
 )
 
 // The request, the first state, its log records, the directory and the join results each have a copy of the keys.
-func TestKnownIssueInitWithLongSplitKeysExceedsTheMemory(t *testing.T) {
+func TestInitRefusesSplitKeysThatExceedTheMemory(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
-	const splitKeyCount, maxResidentKiB = 8000, (256 + 128) << 10
+	const splitKeyCount, acceptedKeyCount, lineBytes, maxResidentKiB = 8000, 2500, 4001, (256 + 128) << 10
 	other := clustertest.Start(t, localcluster.Config{NodeCount: 1})
 	address := getSpareAddress(t, other, 10)
 	cli := newCLI(t, localcluster.Node{Address: address})
@@ -30,15 +30,15 @@ func TestKnownIssueInitWithLongSplitKeysExceedsTheMemory(t *testing.T) {
 	for index := range splitKeyCount {
 		fmt.Fprintf(&splitKeys, "%04000d\n", index)
 	}
-	cli.withStdin(splitKeys.String()).requireSuccess("init", "--nodes", "3", "--split-keys", "-", "--timeout", "5m")
+	arguments := []string{"init", "--nodes", "3", "--split-keys", "-", "--timeout", "5m"}
+	cli.withStdin(splitKeys.String()).requireFailure(exitUsage, "a --memory of at least 550MiB", arguments...)
+	cli.withStdin(splitKeys.String()[:acceptedKeyCount*lineBytes]).requireSuccess(arguments...)
 
 	var residentKiB int
 	_, peakText, _ := strings.Cut(readFile(t, "/proc", fmt.Sprint(nodes[0].command.Process.Pid), "status"), "VmHWM:")
 	_, err := fmt.Sscan(peakText, &residentKiB)
 	testkit.RequireNoError(t, err)
-	var violation error
 	if residentKiB > maxResidentKiB {
-		violation = fmt.Errorf("the node has used %d KiB, expected at most %d", residentKiB, maxResidentKiB)
+		t.Errorf("the node has used %d KiB, expected at most %d", residentKiB, maxResidentKiB)
 	}
-	testkit.RequireKnownIssue(t, violation)
 }

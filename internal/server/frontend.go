@@ -79,6 +79,7 @@ func (p *process) startFrontend(seedAddresses []string) (*frontend, error) {
 		AddressHistory: p.addressHistory,
 		IsRecovered:    p.isRecovered,
 		SeedAddresses:  seedAddresses,
+		MemoryBytes:    p.config.MemoryBytes,
 		TLS:            p.guard.NewPeerTLSConfig(),
 		Logger:         p.config.Logger,
 	})

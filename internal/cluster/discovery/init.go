@@ -21,6 +21,8 @@ const (
 	// formationTimeout bounds the wait for all nodes to join, in a call without a deadline. The cluster exists whether or not they do.
 	formationTimeout = time.Minute
 	clusterIDLength  = 16
+	// memoryPerSplitKeyByte is measured. The request, the first state, the directory and the join replies all hold the keys, most of them twice.
+	memoryPerSplitKeyByte = 18
 )
 
 // initCommand asks JoinCluster to create the system group.
@@ -38,6 +40,9 @@ func (s *Service) Init(ctx context.Context, request *tidemarkv1.InitRequest) (*t
 	}
 	if err := placement.ValidateSplitKeys(request.GetSplitKeys()); err != nil {
 		return nil, meta.NewError(meta.CodeInvalidArgument, "%v", err)
+	}
+	if err := s.checkSplitKeyMemory(request.GetSplitKeys()); err != nil {
+		return nil, err
 	}
 	created, err := s.createCluster(ctx, request)
 	if err != nil {
@@ -57,6 +62,18 @@ func (s *Service) Init(ctx context.Context, request *tidemarkv1.InitRequest) (*t
 			"it needs no further init, and forms once they run", created.ClusterID, absentAddresses)
 	}
 	return response, nil
+}
+
+func (s *Service) checkSplitKeyMemory(splitKeys [][]byte) error {
+	var keyBytes int64
+	for _, key := range splitKeys {
+		keyBytes += int64(len(key))
+	}
+	if requiredBytes := memoryPerSplitKeyByte * keyBytes; requiredBytes > s.config.MemoryBytes {
+		return meta.NewError(meta.CodeInvalidArgument, "the split keys have %d bytes, expected at most %d; use fewer or shorter keys, or restart the node at %s with a --memory of at least %dMiB",
+			keyBytes, s.config.MemoryBytes/memoryPerSplitKeyByte, s.config.Self.Address, requiredBytes>>20+1)
+	}
+	return nil
 }
 
 func (s *Service) createCluster(ctx context.Context, request *tidemarkv1.InitRequest) (system.InitRequest, error) {

@@ -35,6 +35,8 @@ type Config struct {
 	IsRecovered bool
 	// SeedAddresses are where the node asks to join, and announces itself.
 	SeedAddresses []string
+	// MemoryBytes is --memory, which bounds the split keys of Init.
+	MemoryBytes int64
 	// TLS is used for dialling. Nil means plain TCP.
 	TLS    *tls.Config
 	Logger *slog.Logger
