@@ -1,4 +1,4 @@
-# `init` with long split keys exceeds `--memory` (open)
+# `init` with long split keys exceeds `--memory`
 
 **Found by** a run with 250,000 ranges.
 
@@ -15,7 +15,19 @@
 **Cause.** In the second row, a heap profile had 150 MB of join replies, 73 MB of initial ranges, 52 MB of directory and 36 MB of request.
 All nodes join at once, and their replies together hold each key six times.
 
-**Not fixed.** A limit on concurrent joins would change how 450 nodes start, and leave the other copies. A lower limit on the request would refuse calls that succeed on machines with spare memory.
-Neither was tried. The manual now gives the size that this node needs.
+**Fix.** `init` refuses keys above an 18th of `--memory` before it contacts another node, and names the size that they need. 8,000 keys of 4,000 bytes were refused in 0.5 s, with a peak of 136 MiB.
+A 16th was too close: 189 of the permitted 192 MiB at 128 MiB. One run each, all but the last two at the limit:
 
-**Test.** `TestKnownIssueInitWithLongSplitKeysExceedsTheMemory`.
+| `--memory`, MiB | Nodes | Keys | Key bytes | Peak, MiB |
+|---|---|---|---|---|
+| 128 | 3 | 1,864 | 4,000 | 177 |
+| 256 | 3 | 3,728 | 4,000 | 259 |
+| 256 | 30 | 250,000 | 59 | 341 |
+| 512 | 3 | 7,456 | 4,000 | 456 |
+| 768 | 3 | 11,184 | 4,000 | 741 |
+| 1,024 | 3 | 12,500 | 4,000 | 839 |
+| 256 | 90 | 250,000 | 19 | 201 |
+
+**Cost.** Calls that succeeded by exceeding `--memory` are refused. None is that followed the manual's former size, 128 MiB + 16 × the file.
+
+**Test.** `TestInitRefusesSplitKeysThatExceedTheMemory`.

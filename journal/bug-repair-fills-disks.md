@@ -48,8 +48,17 @@ That first applied to all clusters, a regression that an independent tester (a m
 In a recovered cluster that remains (`TestKnownIssueRestartedScarceDiskLacksARightHalfAfterARecovery`), since full disks are worse. A fix would store the dropped spans, in a new format.
 Tests: `TestRestartAfterARecoveryDoesNotFillTheSurvivingDisks`, `TestSplitAfterARecoveryDoesNotFillTheSurvivingDisks` and `TestScarceDiskTakesTheRightHalfOfAMissedSplit`.
 
-**Open.** Limiting that to recovered clusters brought the first defect back for a cluster that grows to three nodes. An independent tester (a model) found that a third node fell from 383 to about 220 MiB of free space after splits, with the low mark at 256. Puts continued.
-`TestKnownIssueSplitDuringGrowthFillsAScarceDisk` and `TestKnownIssueRestartDuringGrowthFillsAScarceDisk` show it. Passing the flag to a right half was not tried: by the code, it would bring the missing replicas back in grown clusters.
+## During growth
+
+Limiting the flag to recovered clusters brought the first defect back for a cluster that grows to three nodes. An independent tester (a model) found that a third node fell from 383 to about 220 MiB of free space after splits, with the low mark at 256. Puts continued.
+
+The sender's flag only stands in for dropped spans that the receiver has forgotten. So a receiver that has never restarted, destroyed a replica or overflowed that list now limits every new replica that no majority needs.
+The tester's case left 376 to 383 MiB in three runs, against 218 at 0114cf0. The cost: those ranges keep two copies, and the third node stays unready until it has space, as it does without a split.
+A rolling restart of the other two still takes space, since the majority needs the copies meanwhile: 349 to 364 MiB were left in three runs, and 360 at 0114cf0.
+Tests: `TestSplitDuringGrowthDoesNotFillAScarceDisk`, `TestRestartOfTheSendersDuringGrowthDoesNotFillAScarceDisk`, `TestScarceDiskOfAGrownClusterTakesTheRightHalfOfAMissedSplit` and `TestUnflaggedOfferIsNoThirdCopyAfterAnUnlistedDrop`.
+
+**Open** once both sides have forgotten: `TestKnownIssueRestartDuringGrowthFillsAScarceDisk`. That needs the stored dropped spans too. Two other ways were rejected on paper.
+Passing the sender's flag to a right half would bring the missing replicas back in grown clusters. And the history's fences record dropped spans only until their generation is merged.
 
 ## Tests
 

@@ -10,6 +10,8 @@ The same happened for a second after a leaseholder's death, beside 500 strong sc
 **A fix that was undone.** 58c0a5a9 gave each connection its own limit. An HTTP/1.1 connection has one scan at a time, so none applied.
 Another independent tester (a model) found that 1,500 connections then completed 857 scans instead of 5,071; they now complete 4,610 to 4,979. So larger scans still share one limit (`TestKnownIssueRefusedScanLimitsOtherCallersLargeScans`).
 
+**A removal that was rejected.** Without the lower limit after a refusal, 300 connections completed 78 and 80 scans of 2.5 MB in 10 s on a gateway of 512 MiB, against 899 and 1,097 with it.
+
 **Cost.** Four map operations per page.
 
 **Tests.** `TestRefusedLargeScanLimitsNoSmallScan` and `TestScansThatWaitForALeaseholderDoNotLimitFollowerScans`.

@@ -8,7 +8,16 @@
 
 **Cause.** No cause of degradation measures reads, unless an apply waits for them.
 
-**Not tried.** A node is degraded relative to its peers, and those whose rows are cached read nothing. A cold cache or a large scan could then degrade a healthy node, and its leases would carry that load to the next.
+**Tried, and rejected.** A prototype timed each read of a table, and judged the interval's mean like that of the syncs. Three nodes with 128 MiB held 180 MB, and eight callers read for 40 s.
+
+| Delay of `pread64` | 0114cf0 | Prototype |
+|---|---|---|
+| 1 s on one node; strong reads | After 20 s, 134 of 480 reads took over 0.9 s | 8 of 6,117 did, and one failed. The node logged three degradations |
+| 50 ms on all; follower reads at one node | No degradation | None |
+| 50 ms on all; strong reads of one range | None in three runs | One node was degraded in two of three runs |
+
+The last row is a false verdict: a node is degraded relative to its peers, and peers that read nothing look fast. Its leases then carry the load to an equal disk with a cold cache.
+A sound comparison needs probing reads on all nodes, past the page cache, and a cause of its own in the protocol.
 
 **Test.** `TestKnownIssueSlowDiskReadsMoveNoLease`.
 
