@@ -54,67 +54,51 @@ Three cases remained, each reproduced in the simulation. A review of the code fo
 **Cause.** The hold was confirmed although a node had already collected its timestamp. Any snapshot from that node spreads its threshold, also when a replica moves.
 
 **Fix.** Each heartbeat reports the node's highest threshold with its view version. Once the hold is published, the system leader compares them, and a hold below any of them fails with `history_collected`.
-A node that has not confirmed the hold counts as having collected all that had left the retention at the end of its liveness. So no snapshot has a threshold above a confirmed hold.
+A node that has not confirmed the hold counts as having collected up to its [committed bound](#what-a-stopped-node-may-have-collected). So no snapshot has a threshold above a confirmed hold.
 `TestHoldCountsTheCollectionOfAStoppedNode` and `TestLossOfTheSystemLeaderRefusesNoRenewal` cover stopped nodes.
 
 An export sets a *partial* hold instead, which is not refused, because its ranges may be idle: `TestCollectionInOneRangeRefusesAHoldButNoExportOfAnother`. The refusal of snapshots above now serves only that hold.
 
-**Cost.** About 40 bytes per heartbeat and 17 per answer, and version 5 of the protocol between nodes. A program can no longer hold a timestamp beyond the retention that only some ranges or replicas have, or while a node is down.
+**Cost.** Version 5 of the protocol between nodes. A program can no longer hold a timestamp beyond the retention that only some ranges or replicas have, or while a node is down.
 The first case's script required every hold to succeed. Adapted to accept a refusal if a replica has collected the timestamp, it lost 0 of 32 held timestamps in three runs, and 4 of 17 at 697212c.
 
 ## What a stopped node may have collected
 
-The first bound for a stopped node was what the running ones could have collected by their own uptime, retention and views. That was wrong in both directions.
+The leader first estimated this, from the node's last expiration, the shortest retention of which it knew, the running nodes' monotonic clocks and earlier views.
+Each estimate was wrong in some case, and each repair added another. Independent testers and reviewers (models) found these:
 
-| Case | Found by | Test |
+| A hold was | When | Test |
 |---|---|---|
-| A hold was confirmed although a cut-off node had collected it, because the others were younger than one retention period | An independent reviewer (a model) | `TestNewNodesRefuseAHoldThatACutOffNodeHasCollected` |
-| The same, because that node had a shorter `--retention`, which a new leader did not know | A review of the code | `TestHoldCountsTheShorterRetentionOfACutOffNode` |
-| A further hold of a held timestamp was refused after the system leader's death | An independent tester (a model) | `TestLossOfTheSystemLeaderRefusesNoRenewal` |
-| The same during a rolling restart. The first fix had each node record what its views had permitted, which a restart lost | An independent tester (a model) | `TestRollingRestartRefusesNoHoldOfAHeldTimestamp` |
+| Confirmed, although a cut-off node had collected it | The others were younger than one retention period | `TestNewNodesRefuseAHoldThatACutOffNodeHasCollected` |
+| | That node had a shorter `--retention`, which a new leader did not know | `TestHoldCountsTheShorterRetentionOfACutOffNode` |
+| | All others had restarted at once, and forgotten that retention | `TestRestartedNodesCountTheShorterRetentionOfACutOffNode` |
+| | The others had been suspended | `TestSuspendedNodesRefuseAHoldThatACutOffNodeHasCollected` |
+| | The same, after a step of the cluster time | `TestClockStepAndSuspensionsConfirmNoCollectedHold` |
+| Refused, although the timestamp was held already | The system leader had died | `TestLossOfTheSystemLeaderRefusesNoRenewal`, `TestLossOfTheSystemLeaderRefusesNoFurtherHoldOfIdleData` |
+| | The same, after a rolling restart | `TestRollingRestartRefusesNoHoldOfAHeldTimestamp` |
+| Refused within the retention | One of seven nodes restarted 8 s late | `TestRestartWithALateNodeRefusesNoHoldWithinTheRetention` |
+| | After a step, one node had restarted and another was down | `TestClockStepAndRestartRefuseNoHoldWithinTheRetention` |
+| | After a step, a node failed in the retention's last 3 s | `TestClockStepRefusesNoHoldAtTheEndOfTheRetention` |
 
-**Fix.** The leader takes the lowest of three upper bounds:
+Two attempts within the estimates failed. Assuming a retention of 5 s for an unknown node broke `TestRestartWithAStoppedNodeRefusesNoHoldWithinTheRetention`.
+Ignoring the monotonic clocks broke `TestClockStepAndStoppedNodeRefuseNoHoldWithinTheRetention`.
 
-- The node's last expiration before the hold, less the TTL and the shortest retention of any node.
-- The start of that retention period in elapsed time, if the cluster time was corrected after the first bound. It is lower after a step. A younger process reports its own start instead of zero.
-- The bound at an earlier view version, if the lowest hold has not decreased since: `TestReleasedHoldBoundsNoCollection`.
+**Cause.** A node collected by its own retention and clock, and told the leader afterwards.
 
-Each answer to a heartbeat carries the last bound and the shortest retention, and the next heartbeat returns them. So they survive elections and rolling restarts without a change of the data directory.
+**Fix.** A node now asks first. Each heartbeat requests the threshold that the node's retention allows. The leader puts one command with the highest request before each tick's heartbeats.
+It raises the replicated *collection bound*, but not past the lowest hold. Each applied heartbeat copies the bound to the node's state, the answer carries it, and the node collects nothing above it.
+So the log says what a stopped node may have collected, and the three estimates are gone. `TestNodeCollectsNothingAboveItsCommittedBound` and the mutations named "Collection bound" cover the parts.
 
-**Cost.** Three passes over the nodes per tick of the leader.
-While a node is down, a timestamp from before a forward step can be refused within the retention: in its last 3 s, or if a node has restarted since the step.
-`TestKnownIssueClockStepAndRestartRefuseAHoldWithinTheRetention` shows the second case. The first has no test.
+| Situation | Handling |
+|---|---|
+| Idle data, whose thresholds stay below the bound | The reports of running nodes still decide. The leader commits their result before it answers, so that its successor accepts a further hold |
+| `recover` | The new group starts with the highest threshold of the survivors: `TestRecoveryKeepsTheCollectionOfASurvivorWithoutAHeartbeat` |
+| An upgrade, or voters restored from earlier copies | A heartbeat also commits the threshold that its node already has |
+| No heartbeat of a node since the upgrade | A hold from over 5 s before its stop gets `unavailable`, or `history_collected` once the node is dead: `TestHoldCountsANodeWithoutAHeartbeatSinceTheUpgrade` |
 
-## Suspended nodes
+I did not have nodes ask only when an expiry is due. That bound would be tighter, but each expiry would wait for an answer.
 
-An independent reviewer (a model) suspended two nodes in turn in the simulation, and cut the third off just after it had collected. A hold of the collected timestamp was confirmed.
+**Cost.** Version 5 of the data directory and 6 of the protocol between nodes. History lasts up to one heartbeat longer.
+The system log grows by up to 19 bytes per tick, whatever the number of nodes, with no further entry, sync or message. A hold beyond the retention can take one more commit.
 
-**Cause.** The second bound comes from the monotonic clocks of the running nodes, which omit a suspension. It always applied, although only a step needs it.
-
-**Fix.** It applies only if the time-of-day floor, which marks the last correction of the cluster time, is above the first bound. No format or message changes.
-`TestSuspendedNodesRefuseAHoldThatACutOffNodeHasCollected` is the reviewer's scenario, with a mutation.
-
-**Open.** With a correction in the same retention period, the hold is still confirmed: `TestKnownIssueClockStepAndSuspensionsConfirmACollectedHold`.
-By the code, a pause of most machines at once causes such a correction itself, and the floor also rises while most wall clocks are behind the cluster time.
-
-I tried removing the second bound. That ends this case too, but after a step and with a node down it refuses holds within the retention: `TestClockStepAndStoppedNodeRefuseNoHoldWithinTheRetention` failed.
-A node cannot tell its suspension from a step of its wall clock, so no measurement by the other nodes decides both cases.
-
-## No known retention
-
-An independent tester (a model) restarted seven nodes, one of them 8 s late. Holds well within the retention failed with `history_collected`, a regression of 3113d70b.
-
-**Cause.** No process registers while the cluster time waits for the late node. The leader had no report, and computed the first bound with a retention of zero.
-
-**Fix.** The answer waits for the first report: `TestRestartWithALateNodeRefusesNoHoldWithinTheRetention`, with a mutation.
-
-## A forgotten retention
-
-**Open.** The shortest retention is lost when all other nodes restart at once: `TestKnownIssueRestartedNodesForgetTheShorterRetentionOfACutOffNode`.
-
-I tried assuming the minimum of 5 s when a node has not reported and no heartbeat returns a summary. The wrong confirmation no longer showed.
-But a cluster with a retention of 10 minutes on all nodes, restarted with one node down, then refused a timestamp that was 40 s old. `TestRestartWithAStoppedNodeRefusesNoHoldWithinTheRetention` guards against that.
-The restarted nodes have no record of the stopped node's retention, so they cannot tell the two cases apart.
-
-A fix needs each node's retention in the system group's replicated state, committed before the node collects. That is a new version of the data directory.
-Committing an upper bound of the node's threshold instead would also end the case of suspended nodes, since the leader would estimate nothing. Neither was tried.
+**Limit.** If all voters are restored from copies, the log lacks the later bounds of a node that stays down on a newer disk.

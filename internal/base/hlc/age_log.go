@@ -23,8 +23,6 @@ type AgeLog struct {
 	// origin is the instant at which the uptime was zero. It is valid if isAnchored, which the process's first mark sets.
 	origin     Instant
 	isAnchored bool
-	// anchorTime is the highest timestamp recorded when the process set origin.
-	anchorTime Timestamp
 }
 
 // ageMark says that the cluster time had reached Time when the node's processes together had run for Uptime.
@@ -62,7 +60,7 @@ func (l *AgeLog) getLastMark() ageMark {
 func (l *AgeLog) RecordTime(timestamp Timestamp, now Instant) {
 	last := l.getLastMark()
 	if !l.isAnchored {
-		l.origin, l.isAnchored, l.anchorTime = now.Add(-last.Uptime), true, max(timestamp, last.Time)
+		l.origin, l.isAnchored = now.Add(-last.Uptime), true
 	}
 	if timestamp <= last.Time {
 		return
@@ -89,14 +87,4 @@ func (l *AgeLog) GetAgedTimestamp(age time.Duration, now Instant) Timestamp {
 		return 0
 	}
 	return l.marks[count-1].Time
-}
-
-// GetRecentTimestamp returns the first timestamp that this process has recorded within age before now, or MaxTimestamp if there is none.
-// It ignores earlier processes, because the downtime since then is unknown.
-func (l *AgeLog) GetRecentTimestamp(age time.Duration, now Instant) Timestamp {
-	index := sort.Search(len(l.marks), func(i int) bool { return now.Sub(l.origin)-l.marks[i].Uptime <= age })
-	if !l.isAnchored || index == len(l.marks) {
-		return MaxTimestamp
-	}
-	return max(l.marks[index].Time, l.anchorTime)
 }

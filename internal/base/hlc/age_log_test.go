@@ -47,19 +47,3 @@ func TestAgeLogCountsNeitherStepsNorDowntime(t *testing.T) {
 		t.Error("a truncated log decodes without an error")
 	}
 }
-
-func TestRecentTimestampIgnoresEarlierProcesses(t *testing.T) {
-	var log AgeLog
-	stoppedAt, now := recordTimes(&log, testStartTime, 1, time.Second, time.Minute)
-	if recent := log.GetRecentTimestamp(10*time.Second, now); stoppedAt.Sub(recent) != 10*time.Second {
-		t.Errorf("the timestamp for age 10s is %v old", stoppedAt.Sub(recent))
-	}
-	log, err := DecodeAgeLog(log.Encode())
-	if recent := log.GetRecentTimestamp(10*time.Second, 1); err != nil || recent != MaxTimestamp {
-		t.Fatalf("the decoded log returns %d with error %v, expected MaxTimestamp", recent, err)
-	}
-	restartedAt, now := recordTimes(&log, stoppedAt.Add(time.Hour), 1, time.Second, time.Second)
-	if recent := log.GetRecentTimestamp(10*time.Second, now); recent != restartedAt {
-		t.Errorf("the timestamp after a restart is %d, expected %d", recent, restartedAt)
-	}
-}

@@ -1,16 +1,15 @@
 package meta
 
 import (
-	"time"
-
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 )
 
-// CollectionReport says how much history a node has collected.
+// CollectionReport says how much history a node has collected, and asks to collect.
 type CollectionReport struct {
 	// HighestThreshold is the highest collection threshold that a replica has had in the node's process.
 	HighestThreshold hlc.Timestamp
-	Retention        time.Duration
+	// RequestedThreshold is the highest one that the node's retention allows.
+	RequestedThreshold hlc.Timestamp
 }
 
 // NewPartialHoldError refuses a hold of timestamp, which is below the oldest one that every replica keeps.

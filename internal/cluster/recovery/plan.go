@@ -194,14 +194,17 @@ func (p *planner) planSystemGroup(view *system.View) *system.Rebuild {
 	newest := slices.MaxFunc(p.reports, func(a, b *Report) int { return cmp.Compare(a.Member.AppliedIndex, b.Member.AppliedIndex) })
 	rebuild := &system.Rebuild{
 		ClusterID: newest.ClusterID, View: view, StoreIDs: map[meta.NodeID]system.StoreID{},
-		NextRangeID: p.nextRangeID, EncodedCore: newest.Member.EncodedCore,
+		NextRangeID: p.nextRangeID, EncodedCore: newest.Member.EncodedCore, MaxThreshold: 1,
 	}
 	for _, report := range p.reports {
 		rebuild.StoreIDs[report.NodeID] = report.Self.StoreID
 		rebuild.EncodedHolds = append(rebuild.EncodedHolds, report.Member.EncodedHolds...)
+		rebuild.MaxThreshold = max(rebuild.MaxThreshold, report.Store.HighestThreshold)
 	}
 	for _, planned := range p.Ranges {
-		rebuild.Ranges = append(rebuild.Ranges, planned.Info)
+		if rebuild.Ranges = append(rebuild.Ranges, planned.Info); planned.IsEmpty {
+			rebuild.MaxThreshold = max(rebuild.MaxThreshold, p.WriteFloor) // An empty range has no history.
+		}
 	}
 	return rebuild
 }

@@ -73,8 +73,8 @@ type Agent struct {
 	lastOutcome heartbeatOutcome
 	// epochEnds has at most one request per node. They leave with the next heartbeat, and the store repeats them.
 	epochEnds []epochEndRequest
-	// collectionSummary is from the last answer to a heartbeat that has applied.
-	collectionSummary collectionSummary
+	// permittedThreshold is from the last answer to a heartbeat that has applied.
+	permittedThreshold hlc.Timestamp
 
 	redundancy      redundancyReport
 	redundancyLevel atomic.Uint32 // a copy for other goroutines
@@ -203,7 +203,7 @@ func (a *Agent) sendHeartbeat(now hlc.Instant) {
 	}
 	for _, to := range []meta.NodeID{a.route.leader, a.route.relay} {
 		a.sendRequest(to, &request{
-			isHeartbeat: true, heartbeat: a.heartbeat, hints: a.hints, epochEnds: a.epochEnds, collection: a.createCollectionStatus(now),
+			isHeartbeat: true, heartbeat: a.heartbeat, hints: a.hints, epochEnds: a.epochEnds, collection: a.store.GetCollectionReport(),
 			sentAt: now, clocks: clocks, redundancy: a.redundancy, isDiskOld: a.disk == diskOld, diskOrigin: origin, audit: a.auditAnswer,
 		})
 	}
@@ -258,7 +258,7 @@ func (a *Agent) handleOutcome(r *reply) {
 		a.time.handleAnswer(r)
 		a.holder.Acknowledge(r.record)
 		a.answerAudit(r.audit)
-		a.collectionSummary = r.collection
+		a.permittedThreshold = r.permittedThreshold
 		if epoch := a.GetLiveness().Epoch; epoch != 0 {
 			a.disk, a.keptEpoch = diskAccepted, max(a.keptEpoch, epoch) // A repeat of a refused heartbeat applies once the disk is kept.
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/cluster/liveness"
@@ -46,10 +47,16 @@ const (
 	kindKeepOldDisk
 	kindRegionJoin
 	kindRestartGap
+	kindRaiseCollectionBound
+	kindLowerMaxThreshold
 )
 
 func decodeCommand(decoder *wire.Decoder) command {
-	switch decodeEnum(decoder, kindRestartGap) {
+	switch decodeEnum(decoder, kindLowerMaxThreshold) {
+	case kindRaiseCollectionBound:
+		return raiseCollectionBoundCommand{decodeCollectionReport(decoder)}
+	case kindLowerMaxThreshold:
+		return lowerMaxThresholdCommand{wire.ReadInt[hlc.Timestamp](decoder), wire.ReadInt[ViewVersion](decoder)}
 	case kindRestartGap:
 		return restartGapCommand{}
 	case kindHeartbeat:
@@ -150,6 +157,7 @@ func (c heartbeatCommand) applyTo(s *state) error {
 			node.membership = meta.MembershipDraining
 		}
 		node.isDead, node.writeOff, node.report = false, writeOffNone, c.report
+		node.collection = s.collection.createNodeBound()
 		return nil
 	})
 }
@@ -394,9 +402,7 @@ func (c setHoldCommand) applyTo(s *state) error {
 	if s.getHistoryHold() != previousLowest {
 		s.viewVersion++
 	}
-	if s.getHistoryHold() < previousLowest {
-		s.holdLoweredVersion = s.viewVersion
-	}
+	s.updateMaxThreshold()
 	return nil
 }
 

@@ -98,5 +98,5 @@ func (s *testStore) executeAssignment(assignment meta.Assignment) {
 func (s *testStore) GetDegradation() *peerhealth.Degradation { return s.degradation }
 
 func (s *testStore) GetCollectionReport() meta.CollectionReport {
-	return meta.CollectionReport{Retention: DefaultMinRetention}
+	return meta.CollectionReport{}
 }

@@ -1,8 +1,8 @@
 package system
 
 import (
+	"errors"
 	"slices"
-	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -17,17 +17,11 @@ type holdPublication struct {
 	timestamp hlc.Timestamp
 	version   ViewVersion
 	appliedAt hlc.Instant
-	// expiration is the highest of any node at appliedAt. The answer that acknowledges a higher one carries such a view.
-	expiration hlc.Timestamp
 }
 
 // createHoldPublication describes the lowest hold of the applied state.
 func (l *leader) createHoldPublication() holdPublication {
-	publication := holdPublication{timestamp: l.state.getHistoryHold(), version: l.state.viewVersion, appliedAt: l.Time.ReadMonotonic()}
-	for _, node := range l.state.nodes {
-		publication.expiration = max(publication.expiration, node.liveness.Expiration, node.liveness.EndedExpiration)
-	}
-	return publication
+	return holdPublication{timestamp: l.state.getHistoryHold(), version: l.state.viewVersion, appliedAt: l.Time.ReadMonotonic()}
 }
 
 // recordLowestHold runs after each change of a hold.
@@ -36,11 +30,10 @@ func (l *leader) recordLowestHold() {
 	if l.lowestHold.timestamp = l.state.getHistoryHold(); l.lowestHold.timestamp < previous {
 		l.lowestHold = l.createHoldPublication()
 	}
-	l.collection.maxThreshold = max(l.collection.maxThreshold, l.lowestHold.timestamp)
 }
 
 func (l *leader) isWithinMinRetention(timestamp hlc.Timestamp) bool {
-	return l.timekeeper.IsRunning() && hlc.ReadTime(l.Clock).Sub(timestamp) <= l.config.MinRetention
+	return timestamp >= l.state.collection.maxThreshold && l.timekeeper.IsRunning() && hlc.ReadTime(l.Clock).Sub(timestamp) <= l.config.MinRetention
 }
 
 // isHoldPublished reports whether every live node has confirmed publication, or needs a later heartbeat, whose answer carries it.
@@ -50,11 +43,14 @@ func (l *leader) isHoldPublished(publication holdPublication) bool {
 	})
 }
 
-// waitForHoldPublication calls done once isHoldPublished holds and a node has reported its retention.
+// waitForHoldPublication calls done once isHoldPublished holds.
 func (l *leader) waitForHoldPublication(publication holdPublication, timestamp hlc.Timestamp, done func(oldest hlc.Timestamp, err error)) {
-	if l.isHoldPublished(publication) && l.collection.shortestRetention != 0 {
-		l.updateCollectionSummary()
-		done(max(timestamp, l.findHighestThreshold(publication)), nil)
+	if l.isHoldPublished(publication) {
+		oldest, err := max(timestamp, l.findHighestThreshold(publication)), error(nil)
+		if oldest == timestamp {
+			oldest, err = l.checkUnreportedNodes(timestamp)
+		}
+		l.lowerMaxThreshold(func() { done(oldest, err) })
 		return
 	}
 	// The empty update runs this again after a tick, or fails with the leadership.
@@ -68,64 +64,56 @@ func (l *leader) waitForHoldPublication(publication holdPublication, timestamp h
 }
 
 // findHighestThreshold bounds the collection thresholds that nodes have set without knowing publication.
-// One that has not confirmed it may have collected whatever has left the retention period, until its liveness expired.
+// One that has not confirmed it may have collected up to its committed bound.
 func (l *leader) findHighestThreshold(publication holdPublication) hlc.Timestamp {
-	var highest, retentionStart, unconfirmedUntil hlc.Timestamp
+	var highest hlc.Timestamp
 	for _, node := range l.state.nodes {
 		session := l.getSession(node.id)
 		highest = max(highest, session.collection.HighestThreshold)
-		if session.confirmedVersion >= publication.version {
-			retentionStart = max(retentionStart, session.collection.retentionStart)
-		} else if node.membership != meta.MembershipRemoved {
-			unconfirmedUntil = max(unconfirmedUntil, node.liveness.Expiration, node.liveness.EndedExpiration)
+		if session.confirmedVersion < publication.version && node.membership != meta.MembershipRemoved {
+			highest = max(highest, min(l.state.collection.maxThreshold, node.collection.maxThreshold))
 		}
 	}
-	unconfirmedThreshold := min(unconfirmedUntil, publication.expiration).Add(-l.collection.shortestRetention - l.config.LivenessTTL)
-	// A difference of timestamps overstates an age only across a forward step, which raises the time-of-day floor.
-	// Otherwise it is the safer measure, because retentionStart omits any suspension of the nodes that report it.
-	if retentionStart != 0 && unconfirmedThreshold < l.Clock.GetSharedTimeOfDayFloor() {
-		unconfirmedThreshold = min(unconfirmedThreshold, retentionStart)
-	}
-	return max(highest, min(unconfirmedThreshold, l.collection.maxThreshold))
+	return highest
 }
 
-// updateCollectionSummary combines the nodes' reports with the summaries that they return, which may be those of a former leader.
-func (l *leader) updateCollectionSummary() {
-	summary := &l.collection
-	summary.version, summary.shortestRetention = l.state.viewVersion, 0
-	var inheritedRetention time.Duration
-	lacksReport := false
+// checkUnreportedNodes covers the nodes that have sent no heartbeat since an upgrade, and may have collected timestamp with the shortest retention.
+// It fails unless they are dead, because a heartbeat will report their thresholds.
+func (l *leader) checkUnreportedNodes(timestamp hlc.Timestamp) (oldest hlc.Timestamp, err error) {
+	oldest = timestamp
 	for _, node := range l.state.nodes {
-		if node.membership == meta.MembershipRemoved {
+		limit := max(node.liveness.Expiration, node.liveness.EndedExpiration).Add(-l.config.MinRetention - l.config.LivenessTTL)
+		if node.collection.isKnown || node.membership == meta.MembershipRemoved || limit <= timestamp {
 			continue
 		}
-		status := l.getSession(node.id).collection
-		lacksReport = lacksReport || status.Retention == 0
-		summary.shortestRetention = chooseShorterRetention(summary.shortestRetention, status.Retention)
-		inheritedRetention = chooseShorterRetention(inheritedRetention, status.summary.shortestRetention)
-		// No view after such a summary has had a hold above the present one.
-		if status.summary.version != 0 && status.summary.version >= l.state.holdLoweredVersion {
-			summary.maxThreshold = min(summary.maxThreshold, status.summary.maxThreshold)
+		if oldest = max(oldest, limit); !node.isDead {
+			return 0, meta.NewError(meta.CodeUnavailable, "timestamp %s cannot be held yet, because node %d has not reported its collection threshold since the upgrade", timestamp, node.id)
 		}
 	}
-	if lacksReport {
-		summary.shortestRetention = chooseShorterRetention(summary.shortestRetention, inheritedRetention)
+	return oldest, nil
+}
+
+// lowerMaxThreshold commits what the nodes' reports prove of the lowest hold, for a later leader that lacks one of them. It then calls done.
+func (l *leader) lowerMaxThreshold(done func()) {
+	threshold := max(l.findHighestThreshold(l.lowestHold), l.lowestHold.timestamp)
+	if threshold >= l.state.collection.maxThreshold {
+		done()
+		return
 	}
-	summary.maxThreshold = max(summary.maxThreshold, l.lowestHold.timestamp)
-	if l.isHoldPublished(l.lowestHold) {
-		summary.maxThreshold = max(l.findHighestThreshold(l.lowestHold), l.lowestHold.timestamp)
-	}
+	l.proposals.enqueueUrgently(lowerMaxThresholdCommand{threshold, l.state.viewVersion}, func(error) { done() })
 }
 
 // setCompleteHold releases a new hold that is partial. It refuses no renewal, since a new leader lacks the reports of stopped nodes.
 func (l *leader) setCompleteHold(hold historyHold, done func(error)) {
 	isRenewal := slices.ContainsFunc(l.state.holds, func(other historyHold) bool { return other.id == hold.id && other.timestamp <= hold.timestamp })
 	l.setHold(hold, func(oldest hlc.Timestamp, err error) {
-		if err != nil || isRenewal || oldest == hold.timestamp {
+		if err == nil && !isRenewal && oldest != hold.timestamp {
+			err = meta.NewPartialHoldError(hold.timestamp, oldest)
+		} else if isRenewal || !errors.Is(err, &meta.Error{Code: meta.CodeUnavailable}) {
 			done(err)
 			return
 		}
 		// If the release fails, the hold expires.
-		l.setHold(historyHold{id: hold.id}, func(hlc.Timestamp, error) { done(meta.NewPartialHoldError(hold.timestamp, oldest)) })
+		l.setHold(historyHold{id: hold.id}, func(hlc.Timestamp, error) { done(err) })
 	})
 }

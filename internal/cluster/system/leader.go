@@ -21,7 +21,9 @@ type leader struct {
 	nextExpiry    hlc.Instant
 	holdRenewedAt map[HoldID]hlc.Instant
 	lowestHold    holdPublication
-	collection    collectionSummary
+	// pendingCollection combines the reports of the heartbeats since the last raiseCollectionBoundCommand, if there are any.
+	pendingCollection    meta.CollectionReport
+	hasPendingCollection bool
 	// commitStalledAt is the last instant at which isCommitStalled held, or zero.
 	commitStalledAt hlc.Instant
 	// contiguousAt is the last tick at which the directory had no gap, or startedAt.
@@ -47,7 +49,7 @@ type session struct {
 	// confirmedVersion is the view version in the last heartbeat of the registered process.
 	confirmedVersion ViewVersion
 	// collection is from the same heartbeat.
-	collection collectionStatus
+	collection meta.CollectionReport
 	// renewedAt is no earlier than the sending of the heartbeat in the node's record.
 	renewedAt hlc.Instant
 	// directHeartbeat and relayedHeartbeat wait for the next tick, or are nil. Only the newest of each route is
@@ -70,7 +72,6 @@ func newLeader(r *replica, term meta.Term) *leader {
 	l.controller = controller{leader: l, nextRun: now.Add(r.config.LivenessTTL)}
 	l.timekeeper = newTimekeeper(r, term)
 	l.lowestHold = l.createHoldPublication()
-	l.collection.maxThreshold = hlc.MaxTimestamp
 	l.startGrowth(now)
 	l.proposeOverrides()
 	l.Logger.Info("leading the system group", "term", term)
@@ -105,7 +106,6 @@ func (l *leader) handleTick(now hlc.Instant) {
 	l.proposeOverrides()
 	l.checkNodes(now)
 	l.expireHolds(now)
-	l.updateCollectionSummary()
 	for _, session := range l.sessions {
 		l.enqueueHeartbeats(session)
 	}

@@ -46,8 +46,10 @@ func (l *leader) handleHeartbeat(from meta.NodeID, node *nodeState, r *request) 
 	case isRegistered && session.endingEpoch == node.liveness.Epoch:
 		l.answerHeartbeat(received, outcomeEpochEnding)
 	case from == node.id:
+		l.addCollectionReport(r.collection)
 		session.directHeartbeat = chooseNewer(session.directHeartbeat, received)
 	default:
+		l.addCollectionReport(r.collection)
 		session.relayedHeartbeat = chooseNewer(session.relayedHeartbeat, received)
 	}
 }
@@ -66,6 +68,7 @@ func (l *leader) enqueueHeartbeats(session *session) {
 	if !l.timekeeper.IsRunning() {
 		return
 	}
+	l.enqueueCollectionBound()
 	for _, received := range []*receivedHeartbeat{session.directHeartbeat, session.relayedHeartbeat} {
 		if received != nil {
 			received.command.heartbeat.Expiration = l.timekeeper.GetExpiration(received.receivedAt)
@@ -99,7 +102,7 @@ func (l *leader) answerHeartbeat(received *receivedHeartbeat, outcome heartbeatO
 	answer := reply{destination: node.id, outcome: outcome, incarnation: received.command.heartbeat.Incarnation, record: node.liveness}
 	if outcome == outcomeApplied {
 		answer.audit = l.takeAuditBatch(node.id)
-		answer.collection = l.collection
+		answer.permittedThreshold = min(l.state.collection.permittedThreshold, node.collection.maxThreshold) // A repeated heartbeat does not raise the latter.
 		now := l.Time.ReadMonotonic()
 		answer.time = hlc.Sample{Reading: l.timekeeper.GetReading(now), SentAt: received.sentAt, Held: now.Sub(received.receivedAt)}
 		answer.time.Notice = l.timekeeper.LimitNotice(node.id, answer.time.Reading, now)

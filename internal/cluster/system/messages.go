@@ -28,7 +28,7 @@ type request struct {
 	// redundancy is the last report that the agent has received.
 	redundancy redundancyReport
 	// collection is as of the sending, like viewVersion.
-	collection collectionStatus
+	collection meta.CollectionReport
 	audit      auditBatch
 
 	batch directoryBatch
@@ -102,8 +102,8 @@ type reply struct {
 	// tenure is that of liveness.Timekeeper.
 	tenure time.Duration
 	audit  auditBatch
-	// collection is zero unless the heartbeat has applied.
-	collection collectionSummary
+	// permittedThreshold is that of the collectionBound, or zero unless the heartbeat has applied.
+	permittedThreshold hlc.Timestamp
 
 	batchID      batchID
 	firstRangeID meta.RangeID // of a new block, or zero
@@ -126,7 +126,7 @@ func (r *request) encodeRequest() []byte {
 		buffer = r.hints.appendTo(buffer)
 		buffer = r.diskOrigin.appendTo(buffer)
 		buffer = r.redundancy.appendTo(buffer)
-		buffer = r.collection.appendTo(buffer)
+		buffer = appendCollectionReport(r.collection, buffer)
 		buffer = r.audit.appendTo(buffer)
 		return appendList(buffer, r.epochEnds, epochEndRequest.appendTo)
 	}
@@ -154,7 +154,7 @@ func decodeRequest(payload []byte) (*request, error) {
 		r.hints = decodePlacementHints(decoder)
 		r.diskOrigin = decodeDiskOrigin(decoder)
 		r.redundancy = decodeRedundancyReport(decoder)
-		r.collection = decodeCollectionStatus(decoder)
+		r.collection = decodeCollectionReport(decoder)
 		r.audit = decodeAuditBatch(decoder)
 		r.epochEnds = decodeList(decoder, decodeEpochEndRequest)
 		if r.heartbeat.nodeID != r.origin {
@@ -182,7 +182,7 @@ func (r *reply) encodeReply() []byte {
 	buffer = wire.AppendInt(wire.AppendInt(meta.AppendReading(buffer, r.time.Reading), r.time.SentAt), r.time.Held)
 	buffer = wire.AppendInt(buffer, r.tenure)
 	buffer = r.audit.appendTo(buffer)
-	buffer = r.collection.appendTo(buffer)
+	buffer = wire.AppendInt(buffer, r.permittedThreshold)
 	buffer = wire.AppendInt(buffer, r.batchID)
 	buffer = wire.AppendInt(buffer, r.firstRangeID)
 	buffer = appendList(buffer, r.entries, meta.RangeInfo.AppendTo)
@@ -194,24 +194,24 @@ func (r *reply) encodeReply() []byte {
 func decodeReply(payload []byte) (*reply, error) {
 	decoder := wire.NewDecoder(payload)
 	r := &reply{
-		destination:  decodeNodeID(decoder),
-		leader:       wire.ReadInt[meta.NodeID](decoder),
-		term:         wire.ReadInt[meta.Term](decoder),
-		view:         decodeViewUpdate(decoder),
-		redundancy:   decodeRedundancyReport(decoder),
-		outcome:      decodeEnum(decoder, outcomeDecommissioned),
-		incarnation:  wire.ReadInt[liveness.Incarnation](decoder),
-		record:       liveness.DecodeRecord(decoder),
-		time:         hlc.Sample{Reading: meta.DecodeReading(decoder), SentAt: wire.ReadInt[hlc.Instant](decoder), Held: wire.ReadInt[time.Duration](decoder)},
-		tenure:       wire.ReadInt[time.Duration](decoder),
-		audit:        decodeAuditBatch(decoder),
-		collection:   decodeCollectionSummary(decoder),
-		batchID:      wire.ReadInt[batchID](decoder),
-		firstRangeID: wire.ReadInt[meta.RangeID](decoder),
-		entries:      decodeList(decoder, meta.DecodeRangeInfo),
-		unchangedIDs: decodeList(decoder, wire.ReadInt[meta.RangeID]),
-		omittedCount: wire.ReadInt[uint32](decoder),
-		assignments:  decodeList(decoder, decodeAssignment),
+		destination:        decodeNodeID(decoder),
+		leader:             wire.ReadInt[meta.NodeID](decoder),
+		term:               wire.ReadInt[meta.Term](decoder),
+		view:               decodeViewUpdate(decoder),
+		redundancy:         decodeRedundancyReport(decoder),
+		outcome:            decodeEnum(decoder, outcomeDecommissioned),
+		incarnation:        wire.ReadInt[liveness.Incarnation](decoder),
+		record:             liveness.DecodeRecord(decoder),
+		time:               hlc.Sample{Reading: meta.DecodeReading(decoder), SentAt: wire.ReadInt[hlc.Instant](decoder), Held: wire.ReadInt[time.Duration](decoder)},
+		tenure:             wire.ReadInt[time.Duration](decoder),
+		audit:              decodeAuditBatch(decoder),
+		permittedThreshold: wire.ReadInt[hlc.Timestamp](decoder),
+		batchID:            wire.ReadInt[batchID](decoder),
+		firstRangeID:       wire.ReadInt[meta.RangeID](decoder),
+		entries:            decodeList(decoder, meta.DecodeRangeInfo),
+		unchangedIDs:       decodeList(decoder, wire.ReadInt[meta.RangeID]),
+		omittedCount:       wire.ReadInt[uint32](decoder),
+		assignments:        decodeList(decoder, decodeAssignment),
 	}
 	return r, decoder.Finish()
 }

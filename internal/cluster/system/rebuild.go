@@ -75,6 +75,8 @@ type Rebuild struct {
 	EncodedCore []byte
 	// EncodedHolds is the concatenation of those of all inventories. It adds to the holds of EncodedCore.
 	EncodedHolds []byte
+	// MaxThreshold is at or above every collection threshold of the survivors. It is zero only in a plan that an earlier release has staged.
+	MaxThreshold hlc.Timestamp
 }
 
 // Rebuild durably discards the member's replica. If rebuild is not nil, the member becomes the sole voter of a new group.
@@ -109,12 +111,13 @@ func (r *Rebuild) buildState(firstMember meta.NodeID) (*state, error) {
 	if err := s.restoreHolds(r.EncodedHolds, r.View.HistoryHold); err != nil {
 		return nil, fmt.Errorf("decode the former history holds: %w", err)
 	}
+	s.collection = collectionBound{maxThreshold: r.MaxThreshold, isEnforced: r.MaxThreshold != 0}
 	s.clusterID, s.appliedIndex, s.appliedTerm = r.ClusterID, 1, 1
 	s.viewVersion, s.nextRangeID = r.View.Version, r.NextRangeID
 	for _, record := range r.View.Nodes {
 		node := s.addNode(JoinRequest{StoreID: r.StoreIDs[record.ID], Region: record.Region, Address: record.Address, HTTPAddress: record.HTTPAddress})
 		node.membership, node.isDead = record.Membership, record.Membership == meta.MembershipRemoved
-		node.startsRegion = record.StartsRegion
+		node.startsRegion, node.collection = record.StartsRegion, s.collection.createNodeBound()
 		node.liveness.Epoch, node.liveness.EndedExpiration = record.Epoch, record.EndedExpiration
 	}
 	s.setMembers(&raftpb.ConfState{Voters: []uint64{uint64(newMemberID(firstMember, s.viewVersion))}})

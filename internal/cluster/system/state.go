@@ -33,8 +33,7 @@ type state struct {
 	nextRangeID meta.RangeID
 	preferences []placement.LeasePreference // ascending by prefix; replaced, never modified
 	holds       []historyHold
-	// holdLoweredVersion is a viewVersion since which the lowest hold has not decreased. Snapshots omit it.
-	holdLoweredVersion ViewVersion
+	collection  collectionBound
 	// initialRanges is emptied once no node needs it.
 	initialRanges initialRanges
 
@@ -61,7 +60,8 @@ type nodeState struct {
 	memberID    memberID // zero unless the node holds a replica of the group
 	role        memberRole
 	// version is the viewVersion of the last change that getRecord or isDead shows.
-	version ViewVersion
+	version    ViewVersion
+	collection nodeCollectionBound
 	// report comes from the last heartbeat. Snapshots omit it.
 	report nodeReport
 }

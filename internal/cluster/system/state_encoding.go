@@ -11,21 +11,29 @@ import (
 	"github.com/tidemark-db/tidemark/internal/cluster/placement"
 )
 
+// collectionBoundMarker starts a core that has a collectionBound. Before version 5, a core started with appliedIndex, which is never zero.
+const collectionBoundMarker = 0
+
 // encodeCore encodes everything but the ranges.
 func (s *state) encodeCore() []byte {
-	buffer := wire.AppendInt(nil, s.appliedIndex)
+	buffer := wire.AppendInt(nil, collectionBoundMarker)
+	buffer = wire.AppendInt(buffer, s.appliedIndex)
 	buffer = wire.AppendInt(buffer, s.appliedTerm)
 	buffer = wire.AppendBytes(buffer, s.clusterID)
 	buffer = wire.AppendInt(buffer, s.viewVersion)
 	buffer = wire.AppendInt(buffer, s.nextRangeID)
 	buffer = appendList(buffer, s.nodes, (*nodeState).appendTo)
 	buffer = appendList(buffer, s.preferences, appendPreference)
-	return appendList(buffer, s.holds, historyHold.appendTo)
+	return s.appendCollectionBounds(appendList(buffer, s.holds, historyHold.appendTo))
 }
 
 func decodeCore(decoder *wire.Decoder) *state {
 	s := newState()
 	s.appliedIndex = wire.ReadInt[uint64](decoder)
+	hasCollectionBound := s.appliedIndex == collectionBoundMarker
+	if hasCollectionBound {
+		s.appliedIndex = wire.ReadInt[uint64](decoder)
+	}
 	s.appliedTerm = wire.ReadInt[uint64](decoder)
 	s.clusterID = decoder.ReadString()
 	s.viewVersion = wire.ReadInt[ViewVersion](decoder)
@@ -33,7 +41,9 @@ func decodeCore(decoder *wire.Decoder) *state {
 	s.nodes = decodeList(decoder, decodeNodeState)
 	s.preferences = decodeList(decoder, decodePreference)
 	s.holds = decodeList(decoder, decodeHistoryHold)
-	s.holdLoweredVersion = s.viewVersion
+	if hasCollectionBound {
+		s.decodeCollectionBounds(decoder)
+	}
 	for i, node := range s.nodes {
 		node.id = meta.NodeID(i + 1)
 	}

@@ -57,6 +57,8 @@ type Cluster interface {
 	GetNode(nodeID meta.NodeID) (meta.NodeRecord, bool)
 	// GetHistoryHold returns the lowest timestamp that must stay readable, or hlc.MaxTimestamp.
 	GetHistoryHold() hlc.Timestamp
+	// GetPermittedThreshold returns the highest collection threshold that the system group has committed to, or zero.
+	GetPermittedThreshold() hlc.Timestamp
 	// GetAgedTimestamp returns a timestamp that all nodes had passed at least age of elapsed time ago, or zero.
 	GetAgedTimestamp(age time.Duration) hlc.Timestamp
 	// GetRedundancy returns the last report of which groups survive a lost disk.

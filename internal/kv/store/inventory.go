@@ -16,6 +16,8 @@ type Inventory struct {
 	Destroyed map[meta.RangeID]meta.ReplicaID
 	// HighestTimestamp is at or above the node's expiration, and all that its replicas have closed, logged or promised.
 	HighestTimestamp hlc.Timestamp
+	// HighestThreshold is that of meta.CollectionReport.
+	HighestThreshold hlc.Timestamp
 }
 
 // ReplicaInventory describes one replica.
@@ -45,7 +47,7 @@ type RangeCopy struct {
 
 // TakeInventory describes the store. It changes nothing.
 func (s *Store) TakeInventory() (Inventory, error) {
-	inventory := Inventory{Destroyed: s.storage.local.CopyTombstones(), HighestTimestamp: s.health.liveness.Expiration}
+	inventory := Inventory{Destroyed: s.storage.local.CopyTombstones(), HighestTimestamp: s.health.liveness.Expiration, HighestThreshold: s.highestThreshold}
 	var err error
 	s.replicas.visitAll(func(r *localReplica) {
 		if err == nil && r.isInstalled() {

@@ -55,14 +55,19 @@ type limitOwner struct {
 	descriptor *meta.Descriptor
 }
 
-// getCollectableThreshold counts retention in elapsed time, so that a step of the cluster time expires nothing.
-func (mg *merger) getCollectableThreshold() hlc.Timestamp {
-	return min(mg.deps.Cluster.GetAgedTimestamp(mg.config.Retention), mg.getHistoryHold())
+// getRetentionStart counts retention in elapsed time, so that a step of the cluster time expires nothing.
+func (e *environment) getRetentionStart() hlc.Timestamp {
+	return e.deps.Cluster.GetAgedTimestamp(e.config.Retention)
 }
 
-// GetCollectionReport returns the report for a heartbeat.
+func (mg *merger) getCollectableThreshold() hlc.Timestamp {
+	return min(mg.getRetentionStart(), mg.deps.Cluster.GetPermittedThreshold(), mg.getHistoryHold())
+}
+
+// GetCollectionReport returns the report for a heartbeat. Like limitThreshold, its request also counts retention in cluster time.
 func (s *Store) GetCollectionReport() meta.CollectionReport {
-	return meta.CollectionReport{HighestThreshold: s.highestThreshold, Retention: s.config.Retention}
+	requested := min(s.getRetentionStart(), max(s.health.liveness.Expiration.Add(-s.config.Retention), 0))
+	return meta.CollectionReport{HighestThreshold: s.highestThreshold, RequestedThreshold: requested}
 }
 
 // getHistoryHold returns the lowest timestamp that can be held. That is zero while the node may have missed a hold.

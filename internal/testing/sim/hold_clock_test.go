@@ -8,15 +8,13 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
-	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
-// A restarted process measures no elapsed time from before its start, so only the difference of timestamps bounds the stopped node's collection.
-func TestKnownIssueClockStepAndRestartRefuseAHoldWithinTheRetention(t *testing.T) {
+// A restarted process measures no elapsed time from before its start.
+func TestClockStepAndRestartRefuseNoHoldWithinTheRetention(t *testing.T) {
 	t.Parallel()
 	p := newParameters(3)
 	p.node.Store.Retention, p.node.System.ClockStepDelay = 10*time.Minute, 5*time.Second
-	var violation error
 	runScenario(t, p, func(s *scenario) {
 		s.writeFor(5 * time.Second)
 		timestamp := s.readClusterTime()
@@ -27,11 +25,26 @@ func TestKnownIssueClockStepAndRestartRefuseAHoldWithinTheRetention(t *testing.T
 		s.holder.restartAfter(time.Second)
 		s.runFor(10 * time.Second)
 		s.findSystemLeader().machine.restartAfter(lastingFaultDuration)
-		if s.runFor(5 * time.Second); !s.tryHold(system.HoldID{1}, timestamp) {
-			violation = errors.New("a timestamp within the retention is refused")
-		}
+		s.runFor(5 * time.Second)
+		oracle.Require(s.tryHold(system.HoldID{1}, timestamp), "a timestamp within the retention is refused")
 	})
-	testkit.RequireKnownIssue(t, violation)
+}
+
+// The timestamp leaves the retention during the wait for the stopped node.
+func TestClockStepRefusesNoHoldAtTheEndOfTheRetention(t *testing.T) {
+	t.Parallel()
+	p := newParameters(3)
+	p.node.Store.Retention, p.node.System.ClockStepDelay = 30*time.Second, 5*time.Second
+	runScenario(t, p, func(s *scenario) {
+		timestamp, retainedUntil := s.readClusterTime(), s.now+p.node.Store.Retention
+		s.stepAllClocks(time.Hour)
+		s.writeFor(15 * time.Second)
+		s.requireClusterOffset(time.Hour)
+		s.runFor(retainedUntil - s.now - 100*time.Millisecond)
+		s.holder = s.findSystemLeader().machine
+		s.findSystemFollower().restartAfter(lastingFaultDuration)
+		oracle.Require(s.tryHold(system.HoldID{1}, timestamp), "a timestamp within the retention is refused")
+	})
 }
 
 // checkHoldAfterSuspensions returns an error if a collected timestamp is held. A nonzero step of all wall clocks follows that timestamp.
@@ -88,7 +101,9 @@ func TestSuspendedNodesRefuseAHoldThatACutOffNodeHasCollected(t *testing.T) {
 }
 
 // Across a step of the cluster time, only monotonic clocks measure the age of a timestamp.
-func TestKnownIssueClockStepAndSuspensionsConfirmACollectedHold(t *testing.T) {
+func TestClockStepAndSuspensionsConfirmNoCollectedHold(t *testing.T) {
 	t.Parallel()
-	testkit.RequireKnownIssue(t, checkHoldAfterSuspensions(t, time.Hour))
+	if err := checkHoldAfterSuspensions(t, time.Hour); err != nil {
+		t.Fatal(err)
+	}
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
-	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 // tryHold reports whether a hold of timestamp is confirmed. Otherwise it must fail with history_collected.
@@ -212,12 +211,11 @@ func TestHoldCountsTheShorterRetentionOfACutOffNode(t *testing.T) {
 	})
 }
 
-// No node stores the retention of another.
-func TestKnownIssueRestartedNodesForgetTheShorterRetentionOfACutOffNode(t *testing.T) {
+func TestRestartedNodesCountTheShorterRetentionOfACutOffNode(t *testing.T) {
 	t.Parallel()
 	p := newParameters(8)
 	p.node.Store.Retention = 5 * time.Second
-	var violation error
+	checkedCount := 0
 	runScenario(t, p, func(s *scenario) {
 		// The restarted nodes would wait for a member of the system group as their witness.
 		members := s.holder.process.node.GetView().ListMembers()
@@ -229,11 +227,13 @@ func TestKnownIssueRestartedNodesForgetTheShorterRetentionOfACutOffNode(t *testi
 		s.follower, s.holder = replicas[index], replicas[(index+1)%len(replicas)]
 		timestamp := s.collectWithShorterRetention()
 		s.restartOtherMachines(s.follower, 0)
-		if s.runFor(15 * time.Second); s.tryHold(system.HoldID{1}, timestamp) {
-			violation = errors.New("a replica has collected the timestamp of a confirmed hold")
-		}
+		s.runFor(15 * time.Second)
+		oracle.Require(!s.tryHold(system.HoldID{1}, timestamp), "a replica has collected the timestamp of a confirmed hold")
+		checkedCount++
 	})
-	testkit.RequireKnownIssue(t, violation)
+	if checkedCount == 0 {
+		t.Fatal("no seed has a replica outside the system group")
+	}
 }
 
 func TestRollingRestartRefusesNoHoldOfAHeldTimestamp(t *testing.T) {
@@ -268,7 +268,7 @@ func TestClockStepAndStoppedNodeRefuseNoHoldWithinTheRetention(t *testing.T) {
 	})
 }
 
-// The leader keeps the last heartbeat of the first stopped node, whose summary dates from before the release.
+// Only the first stopped node has a collection bound from before the release.
 func TestReleasedHoldBoundsNoCollection(t *testing.T) {
 	t.Parallel()
 	p := newParameters(6)

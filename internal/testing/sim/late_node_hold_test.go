@@ -11,7 +11,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 )
 
-// While the cluster time waits for the late node, no process registers, so the leader knows no retention.
+// While the cluster time waits for the late node, no process registers, so the leader has no report.
 func TestRestartWithALateNodeRefusesNoHoldWithinTheRetention(t *testing.T) {
 	t.Parallel()
 	p := newParameters(8)
