@@ -161,6 +161,7 @@ func (m *Machine) applySplit(split Split) (*Machine, error) {
 
 	m.State.Descriptor = leftDescriptor.Pack()
 	m.State.SizeBytes /= 2
+	m.Retries.ReleaseExpired(split.Timestamp)
 	right := &Machine{State: m.State, Retries: m.Retries.copyWithout(split.LeftCommits), Requests: m.Requests}
 	m.Retries = m.Retries.copyWithout(split.RightCommits)
 	right.State.Descriptor = rightDescriptor.Pack()

@@ -135,6 +135,25 @@ func TestSplitGivesAListedCommitsRecordToItsHalfOnly(t *testing.T) {
 	}
 }
 
+// A replay of the log has no closed timestamp, by which a running node releases the records of an idle range.
+func TestSplitCopiesNoExpiredRecord(t *testing.T) {
+	left := newTestMachine(t)
+	expiredWrite := meta.Write{Key: []byte("z"), Nonce: 1, Expiration: 30}
+	unexpiredWrite := meta.Write{Key: []byte("z"), Nonce: 2, Expiration: 31}
+	left.expectWrite(expiredWrite, 10, Result{Timestamp: 10})
+	left.expectWrite(unexpiredWrite, 20, Result{Timestamp: 20})
+	right := left
+	right.Machine = left.applyCommand(Command{Kind: CommandSplit, LeaseSequence: 1, Split: Split{Key: []byte("m"), RightID: 9, Timestamp: 30}}).Right
+
+	for _, half := range []testMachine{left, right} {
+		if count := half.Retries.GetSizeBytes() / retryRecordBytes; count != 1 {
+			t.Errorf("range %d has %d records, expected 1", half.State.Descriptor.RangeID, count)
+		}
+	}
+	unexpiredWrite.IsRetry = true
+	right.expectWrite(unexpiredWrite, 31, Result{Timestamp: 20})
+}
+
 func TestCommandOfAnotherLeaseHasNoEffect(t *testing.T) {
 	m := newTestMachine(t)
 	m.applyCommand(Command{Kind: CommandLease, LeaseSequence: 1, Lease: lease.Lease{Holder: lease.Holder{NodeID: 2, Epoch: 1}, Start: 5, Sequence: 2}})
