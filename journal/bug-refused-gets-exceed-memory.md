@@ -26,8 +26,9 @@ Nothing shows that these causes explain the [excess with stalled clients](client
 **Open.** Unlike scans, gets have no limit that refuses them early. Most fail, and some have no answer after 15 s.
 A successful read also releases its charge just before its reply takes one, so a caller that is descheduled in between holds rows that no budget counts.
 
-**Scans over gRPC (open, no fix attempted).** Another independent tester (a model) scanned up to 300 rows of up to 76 kB on 600 to 900 connections. A gateway of 256 MiB reached 457 to 490 MiB, and 400 to 440 at 6969da2.
-Its heap profiles showed that gap, reply buffers that are charged by length instead of capacity, and a buffer that each connection keeps. `TestKnownIssueConnectionKeepsAnUnchargedBufferAfterALargeReply` shows only the last, of 80 KiB.
+**Scans over gRPC (open).** Another independent tester (a model) scanned up to 300 rows of up to 76 kB on 600 to 900 connections. A gateway of 256 MiB reached 457 to 490 MiB, and 400 to 440 at 6969da2.
+Its heap profiles showed that gap, reply buffers that are charged by length instead of capacity, and a buffer that each connection kept.
+Only the last, of 80 KiB, is fixed: it returns to the pool after its frame (`TestConnectionKeepsNoBufferAfterALargeReply`). The peak was not measured again.
 
 **Rejected attempt.** Keeping that charge with the caller lowered the peak in only four of five runs. In the last row, 4,391 gets ended in a transport error (median 15 s) instead of 63.
 It also failed the router's tests that expect all memory to be released after a read.

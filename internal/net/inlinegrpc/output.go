@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"golang.org/x/net/http2"
+
+	"github.com/tidemark-db/tidemark/internal/base/bufferpool"
 )
 
 // wakePing is a PING frame. Its acknowledgement ends the reading goroutine's wait for the client.
@@ -18,6 +20,7 @@ type output struct {
 	mutex  sync.Mutex
 	client io.Writer
 	// incomplete is the start of a frame or header block of grpc-go. It belongs to grpc-go's writing goroutine.
+	// It is nil between frames, because no budget counts it.
 	incomplete []byte
 }
 
@@ -43,7 +46,7 @@ func (o *output) waitForWrite() {
 func (o *output) writeServerBytes(data []byte) (int, error) {
 	pending := data
 	if len(o.incomplete) > 0 {
-		o.incomplete = append(o.incomplete, data...)
+		o.incomplete = append(bufferpool.GrowBuffer(o.incomplete, len(data)), data...)
 		pending = o.incomplete
 	}
 	completeBytes, dataBytes := o.scanFrames(pending)
@@ -58,7 +61,12 @@ func (o *output) writeServerBytes(data []byte) (int, error) {
 			return 0, err
 		}
 	}
-	o.incomplete = append(o.incomplete[:0], pending[completeBytes:]...)
+	if rest := pending[completeBytes:]; len(rest) > 0 {
+		o.incomplete = append(bufferpool.GrowBuffer(o.incomplete[:0], len(rest)), rest...)
+	} else {
+		bufferpool.RecycleBuffer(o.incomplete)
+		o.incomplete = nil
+	}
 	return len(data), nil
 }
 
