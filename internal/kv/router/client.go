@@ -70,12 +70,14 @@ type Client struct {
 	isHedgingForced atomic.Bool
 	// clock follows the pongs of all nodes.
 	clock *hlc.ClusterClock
-	// clockRefresh starts refreshClock at the first write.
+	// clockRefresh starts refreshClock at the first connection.
 	clockRefresh sync.Once
 	// timeRequestedAt is the hlc.Instant of the last ping of requestTimeFromPeer.
 	timeRequestedAt atomic.Int64
 	// upperBound follows the dataprotocol.Pong.UpperBound with the longest notice. It is nil before the first.
 	upperBound atomic.Pointer[hlc.ClusterClock]
+	// lowerBound is a time that the cluster time had reached at the last pong with a notice. It is nil before the first, and in a gateway.
+	lowerBound atomic.Pointer[clockSample]
 	// lastCommit covers the acknowledged writes. Later writes commit above it.
 	lastCommit highestTimestamp
 

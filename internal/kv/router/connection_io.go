@@ -73,6 +73,7 @@ func (c *connection) serveStream() error {
 	dialTimer.Stop()
 	c.replacePredecessor()
 	c.markEstablished()
+	c.node.client.startClockRefresh()
 	go c.writeRequests(stream)
 	return c.readReplies(reader)
 }

@@ -41,6 +41,9 @@ type health struct {
 	// isPingQueued is true for the first part of isPingInFlight, until the writer takes the ping and times it anew.
 	isPingInFlight, isPingQueued bool
 	ping                         routepolicy.Attempt
+	// isClockPing is true if refreshClock has requested the ping in flight. It is no latency sample: such pings are
+	// too frequent to let the estimate expire, and so rare that one stall would raise it for half a minute.
+	isClockPing bool
 	// isPingBehindReads is true if the node's own queue may explain the ping's delay.
 	isPingBehindReads bool
 	// isOverloaded is true while many reads are in flight, and the node answers but has a queue of over maxQueueDelay.
@@ -104,6 +107,7 @@ func (c *connection) requestPing() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	wasInFlight := c.health.isPingInFlight
+	c.health.isClockPing = false
 	c.sendPingLocked(c.node.client.time.ReadMonotonic())
 	return !wasInFlight
 }
@@ -140,8 +144,10 @@ func (c *connection) handlePongLocked(frame dataprotocol.Frame, now hlc.Instant)
 		return err
 	}
 	state := &c.health
-	state.isPingInFlight, state.isOverloaded = false, false
-	state.meter.RecordReply(state.ping, now)
+	if !state.isClockPing {
+		state.meter.RecordReply(state.ping, now)
+	}
+	state.isPingInFlight, state.isOverloaded, state.isClockPing = false, false, false
 	state.tunnelRoundTrip = min(state.tunnelRoundTrip, now.Sub(state.ping.SentAt))
 	c.node.recordPong(pong, state.ping.SentAt, now)
 	delay := now.Sub(state.ping.SentAt) - c.node.getRoundTrip()
@@ -177,6 +183,7 @@ func (c *connection) checkHealth(current *check) {
 		state.isMarkedDown = true
 		cause = meta.NewError(meta.CodeUnavailable, "node %d has been silent for %s", c.node.id, state.idleDuration.Round(time.Millisecond))
 		if !c.isDraining {
+			c.node.isUnresponsive.Store(true)
 			// The replacement has probeTimeout to open before the outage makes calls fail early.
 			c.node.markDown(cause, now.Add(-min(state.idleDuration, quorumTimeout-probeTimeout)))
 		}
@@ -221,7 +228,10 @@ func (c *connection) measureIdleDurationLocked(current *check) time.Duration {
 	}
 	var pingDelay time.Duration
 	if state.isPingInFlight {
-		state.meter.RecordPending(&state.ping, current.now)
+		// A ping that a call has joined is timed like any other.
+		if state.isClockPing = state.isClockPing && c.countInFlightLocked() == 0; !state.isClockPing {
+			state.meter.RecordPending(&state.ping, current.now)
+		}
 		pingDelay = state.meter.GetAge(state.ping, current.now) - roundTrip
 	}
 	isUnresponsive := state.idleDuration >= pingInterval

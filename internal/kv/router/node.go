@@ -50,7 +50,7 @@ type outage struct {
 	cause *Error
 	since hlc.Instant
 	// confirmedAt is the time of the last failure. isUnconfirmed is true while a connection opens that was started long
-	// after it: an idle client sends no probe, so the node may have been back for hours.
+	// after it: an idle client probes only unresponsive nodes, so the node may have been back for hours.
 	confirmedAt   hlc.Instant
 	isUnconfirmed bool
 }
@@ -65,6 +65,8 @@ type node struct {
 	outage atomic.Pointer[outage]
 	// mayHaveExited is true from when the node ends or refuses a connection until it is up again.
 	mayHaveExited atomic.Bool
+	// isUnresponsive is true from when an open connection times out until the node is up again.
+	isUnresponsive atomic.Bool
 	// clock is nil before the first pong.
 	clock atomic.Pointer[clockSample]
 	// roundTrip is the shortest that was measured, in nanoseconds, or zero.
@@ -131,6 +133,7 @@ func (n *node) recordPong(pong dataprotocol.Pong, sentAt, now hlc.Instant) {
 		estimate = max(estimate, min(previous.getClockAt(now), clock.Add(now.Sub(sentAt)-roundTrip/2)))
 	}
 	n.clock.Store(&clockSample{clock: estimate, takenAt: now, isWallClock: pong.Reading.Quality != hlc.QualitySynchronized, era: pong.Reading.Era})
+	n.client.recordLowerBound(pong.Reading, sentAt, now)
 	n.client.clock.Synchronize(hlc.Sample{Reading: pong.Reading, SentAt: sentAt}, now)
 	n.client.recordUpperBound(hlc.Sample{Reading: pong.UpperBound, SentAt: sentAt}, now)
 }
@@ -150,6 +153,7 @@ func (n *node) markUp(now hlc.Instant) {
 		} else {
 			n.policy.RecordRecovery(now)
 		}
+		n.isUnresponsive.Store(false)
 		n.outage.Store(nil)
 	}
 }

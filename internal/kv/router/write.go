@@ -146,7 +146,6 @@ func (w *writeCall) beginCall(client *Client, write *Write, now, deadline hlc.In
 		return
 	}
 	w.key = w.request.Key
-	client.startClockRefresh()
 	w.dispatchAttempt(now)
 }
 

@@ -13,22 +13,15 @@ import (
 // driftDivisor bounds how much the cluster time can lose on a monotonic clock, by a slew and a rate error.
 const driftDivisor = 25
 
-// minRoundTripsForPing is the shortest timeout, in round trips, that has room for a ping before the write.
-const minRoundTripsForPing = 3
-
 func (w *writeCall) chooseExpiration() Timestamp {
 	lastCommit := w.client.lastCommit.Load()
 	now := w.client.time.ReadMonotonic()
-	clock, age := w.target.estimateClock(now)
-	// A write with a shorter timeout could not repeat a refused attempt. needsClockSample bounds its age.
-	if w.hasTimeForPing() {
-		clock = clock.Add(-age / driftDivisor)
-	}
+	clock, _ := w.target.estimateClock(now)
 	remaining := w.deadline.Sub(now)
 	return max(clock, lastCommit).Add(min(remaining-remaining/driftDivisor, w.request.GetMaxLifetime()))
 }
 
-// estimateClock returns a time that the node's clock has reached by now unless it has drifted, and for how long no node has confirmed it. It needs a sample of the node.
+// estimateClock returns a time that the node's clock has reached by now despite any drift, and for how long no node has confirmed it. It needs a sample of the node.
 func (n *node) estimateClock(now hlc.Instant) (clock Timestamp, age time.Duration) {
 	sample := n.clock.Load()
 	age = max(now.Sub(sample.takenAt), 0)
@@ -39,15 +32,33 @@ func (n *node) estimateClock(now hlc.Instant) (clock Timestamp, age time.Duratio
 				// No step has followed the sample. The client's time is slow to follow nodes that were paused.
 				clock = min(clock, sample.getClockAt(now).Add(age/driftDivisor))
 			}
-			return clock, max(age-reading.Notice, 0)
+			age = max(age-reading.Notice, 0)
+			clock = clock.Add(-age / driftDivisor)
+			// A notice excludes a step, but not a slew.
+			if bound := n.client.lowerBound.Load(); bound != nil {
+				clock = min(clock, bound.getLowestClockAt(now))
+			}
+			return clock, age
 		}
 	}
 	// The whole round trip may have preceded the node's reading.
-	return sample.getClockAt(now).Add(-time.Duration(n.roundTrip.Load()) / 2), age
+	return sample.getClockAt(now).Add(-age/driftDivisor - time.Duration(n.roundTrip.Load())/2), age
 }
 
-func (c *call) hasTimeForPing() bool {
-	return c.deadline.Sub(c.startedAt) >= minRoundTripsForPing*(time.Duration(c.target.roundTrip.Load())+minCheckInterval)
+func (s *clockSample) getLowestClockAt(now hlc.Instant) Timestamp {
+	return s.getClockAt(now).Add(-max(now.Sub(s.takenAt), 0) / driftDivisor)
+}
+
+// recordLowerBound takes the reading of a pong. The previous bound stays if the pong's round trip can explain a lower reading.
+func (c *Client) recordLowerBound(reading hlc.Reading, sentAt, now hlc.Instant) {
+	if c.gateway != nil || !reading.CanMeasure(0) {
+		return
+	}
+	clock := reading.Time
+	if previous := c.lowerBound.Load(); previous != nil {
+		clock = max(clock, min(previous.getLowestClockAt(now), clock.Add(now.Sub(sentAt))))
+	}
+	c.lowerBound.Store(&clockSample{clock: clock, takenAt: now})
 }
 
 // needsClockSample reports whether the possible drift of an idle client would take much of a write's lifetime.

@@ -2,7 +2,6 @@ package router_test
 
 import (
 	"context"
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/net/socket"
 	"github.com/tidemark-db/tidemark/internal/testing/fakecluster"
-	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 // CheckExpiration is the leaseholder's check of a write that has been delayed on its way. putKey has a timeout of testTimeout.
@@ -94,12 +92,10 @@ func TestIdleClientsWriteWithAShortTimeoutTakesOneRoundTrip(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSlewBetweenTwoPingsDelaysAWritesExpiration(t *testing.T) {
-	var violation error
+func TestSlewBetweenTwoPingsDoesNotDelayAWritesExpiration(t *testing.T) {
 	if excess := measureExpirationExcess(t, 150*time.Millisecond); excess > 0 {
-		violation = fmt.Errorf("the write may be proposed until %v after its timeout", excess)
+		t.Errorf("the write may be proposed until %v after its timeout", excess)
 	}
-	testkit.RequireKnownIssue(t, violation)
 }
 
 // getShortTimeout returns a timeout that has room for one round trip, but not for two.
@@ -135,7 +131,7 @@ func measureExpirationExcess(t *testing.T, roundTrip time.Duration) (excess time
 	return excess
 }
 
-func TestOnlyAGoClientThatHasWrittenPingsWhileIdle(t *testing.T) {
+func TestOnlyAGoClientPingsWhileIdle(t *testing.T) {
 	runInVirtualTime(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster) {
 		t.Helper()
 		countReceivedBytes := func() int {
@@ -148,12 +144,12 @@ func TestOnlyAGoClientThatHasWrittenPingsWhileIdle(t *testing.T) {
 			return countReceivedBytes() - byteCount
 		}
 		db := dialNode(t, cluster, 3)
-		_, err := db.Get(newContext(t), []byte("a"), strong)
-		expectEqual(t, "error", err, nil)
-		readerBytes, pingBytes := countIdleBytes(), len(dataprotocol.AppendSignal(nil, dataprotocol.KindPing))
 		putKey(t, cluster.GetNode(3).GetGateway(), "a", "1")
-		expectEqual(t, "idle bytes after a gateway's write", countIdleBytes(), readerBytes)
+		expectEqual(t, "idle bytes after a gateway's write", countIdleBytes(), 0)
+		pingBytes := len(dataprotocol.AppendSignal(nil, dataprotocol.KindPing))
+		getKey(t, db, "a", strong)
+		expectEqual(t, "idle bytes after a Go client's read", countIdleBytes(), 30*pingBytes)
 		putKey(t, db, "a", "2")
-		expectEqual(t, "idle bytes after a Go client's write", countIdleBytes(), readerBytes+30*pingBytes)
+		expectEqual(t, "idle bytes after a Go client's write", countIdleBytes(), 30*pingBytes)
 	})
 }

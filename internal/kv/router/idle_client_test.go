@@ -27,15 +27,15 @@ func putAfterIdlePeriod(t *testing.T, prepare func(*testing.T, *fakecluster.Clus
 	return err
 }
 
-func TestKnownIssueFirstWriteOfAnIdleClientTakesTwoRoundTrips(t *testing.T) {
-	testkit.RequireKnownIssue(t, putAfterIdlePeriod(t, func(t *testing.T, _ *fakecluster.Cluster, db *router.Client) {
+func TestFirstWriteOfAnIdleClientTakesOneRoundTrip(t *testing.T) {
+	testkit.RequireNoError(t, putAfterIdlePeriod(t, func(t *testing.T, _ *fakecluster.Cluster, db *router.Client) {
 		t.Helper()
 		getKey(t, db, "a", strong)
 	}))
 }
 
-func TestKnownIssueIdlePingsCloseConnectionsInAStall(t *testing.T) {
-	testkit.RequireKnownIssue(t, putAfterIdlePeriod(t, func(t *testing.T, cluster *fakecluster.Cluster, db *router.Client) {
+func TestIdleClientReconnectsAfterAStall(t *testing.T) {
+	testkit.RequireNoError(t, putAfterIdlePeriod(t, func(t *testing.T, cluster *fakecluster.Cluster, db *router.Client) {
 		t.Helper()
 		putKey(t, db, "a", "1")
 		setPaused := func(isPaused bool) {
@@ -48,4 +48,24 @@ func TestKnownIssueIdlePingsCloseConnectionsInAStall(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		setPaused(false)
 	}))
+}
+
+// The client pings its nearest node, which is also the leaseholder. The write must not ask a follower first.
+func TestStalledIdlePingDoesNotMakeALeaseholderSeemDegraded(t *testing.T) {
+	const roundTrip = 150 * time.Millisecond
+	config := fakecluster.Config{RoundTrips: socket.RoundTrips{
+		{RegionA: "us-east", RegionB: "eu-west", Duration: roundTrip}, {RegionA: "us-east", RegionB: "us-west", Duration: roundTrip},
+	}}
+	runInVirtualTime(t, config, func(t *testing.T, cluster *fakecluster.Cluster) {
+		t.Helper()
+		db := dialNode(t, cluster, 1)
+		putKey(t, db, "a", "1")
+		time.Sleep(12 * time.Second)
+		cluster.GetNode(1).SetPaused(true)
+		time.Sleep(4 * time.Second)
+		cluster.GetNode(1).SetPaused(false)
+		time.Sleep(12 * time.Second)
+		_, err := db.Put(router.WithTimeout(t.Context(), roundTrip), []byte("a"), nil, router.WriteOptions{})
+		testkit.RequireNoError(t, err)
+	})
 }
