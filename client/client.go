@@ -112,6 +112,11 @@ func (c *Client) ListRanges(ctx context.Context, startKey []byte, limit int) ([]
 // GetTopology returns the cluster's nodes as last fetched. The caller must not modify it.
 func (c *Client) GetTopology() *tidemarkv1.Topology { return c.router.GetTopology() }
 
+// FetchTopology asks a node for the current topology, which has the cluster generation. It does not change GetTopology.
+func (c *Client) FetchTopology(ctx context.Context) (*tidemarkv1.Topology, error) {
+	return c.router.FetchTopology(ctx)
+}
+
 // GetRegion returns the region whose replicas the client prefers.
 func (c *Client) GetRegion() Region { return c.router.GetRegion() }
 

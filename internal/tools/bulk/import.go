@@ -19,6 +19,7 @@ const (
 
 // BatchWriter is the part of client.Client that Import uses.
 type BatchWriter interface {
+	TopologyFetcher
 	WriteBatch(ctx context.Context, writes []client.Write) ([]client.WriteResult, error)
 	ReadClock() client.Timestamp
 }
@@ -52,7 +53,7 @@ type importer struct {
 func Import(ctx context.Context, writer BatchWriter, rows *Reader, plan *Plan, options ImportOptions) (ImportResult, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	m := &importer{writer: writer, options: options}
-	err := m.writeRows(ctx, plan.selectRows(rows))
+	err := WriteInOneGeneration(ctx, writer, func() error { return m.writeRows(ctx, plan.selectRows(rows)) })
 	cancel()
 	for _, pending := range m.inFlight {
 		<-pending.done

@@ -20,6 +20,7 @@ import (
 
 // fakeWriter applies writes after random delays. It needs the fake clock of synctest.
 type fakeWriter struct {
+	fakeTopologyFetcher
 	// chooseError returns the result of an attempt. One whose outcome is unknown arrives much later.
 	chooseError func(client.Write) error
 

@@ -19,6 +19,7 @@ import (
 
 // fakeLink transfers requests one after another, including those that time out. It needs the fake clock of synctest.
 type fakeLink struct {
+	fakeTopologyFetcher
 	transferTime, roundTrip time.Duration
 
 	mutex     sync.Mutex

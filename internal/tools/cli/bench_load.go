@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidemark-db/tidemark/internal/tools/bulk"
 	"github.com/tidemark-db/tidemark/internal/tools/sample"
 )
 
@@ -41,7 +42,8 @@ With --generator INDEX/COUNT, this process loads one of COUNT equal parts.`,
 			load.Shape, load.ValueBytes = spec.GetKeyShape(), cluster.valueBytes
 			load.FirstKey, load.KeyCount = sample.KeyIndex(firstKey), (partIndex+1)*cluster.keyCount/partCount-firstKey
 			start := time.Now()
-			if err := load.Run(command.Context(), sample.NewPutRows(connection.GetClient())); err != nil {
+			writeRows := func() error { return load.Run(command.Context(), sample.NewPutRows(connection.GetClient())) }
+			if err := bulk.WriteInOneGeneration(command.Context(), connection.GetClient(), writeRows); err != nil {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Loaded %d keys in %.1f s.\n", load.KeyCount, time.Since(start).Seconds())
