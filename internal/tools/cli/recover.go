@@ -111,17 +111,17 @@ func (r *recoverRun) recoverCluster() error {
 	return r.finishRecovery(coordinator, plan.Outcome)
 }
 
-// finishRecovery prints the outcome of a committed plan. What fails after that does not undo the recovery, and is a warning.
+// finishRecovery prints the outcome of a committed plan.
+// The survivors keep it until the ranges take writes, so that the rerun of a failed command prints it and waits too.
 func (r *recoverRun) finishRecovery(coordinator *recovery.Coordinator, outcome *recovery.Outcome) error {
 	if err := r.printPlan(outcome, true); err != nil || !r.isConfirmed {
 		return err
 	}
-	err := coordinator.RemoveOutcome(outcome)
-	if err == nil {
-		err = r.waitForGrowth(coordinator)
+	if err := r.waitForGrowth(coordinator); err != nil {
+		return fmt.Errorf("cluster generation %d has started, but some ranges may take no writes yet; see \"tidemark status\", and run the command again: %w", outcome.Generation, err)
 	}
-	if err != nil {
-		fmt.Fprintf(r.command.ErrOrStderr(), "Warning: some ranges may take no writes yet; see \"tidemark status\": %v\n", err)
+	if err := coordinator.RemoveOutcome(outcome); err != nil {
+		fmt.Fprintf(r.command.ErrOrStderr(), "Warning: the report of a later recovery may include this one: %v\n", err)
 	}
 	return nil
 }
@@ -138,7 +138,7 @@ func (r *recoverRun) waitForGrowth(coordinator *recovery.Coordinator) error {
 		case rangeCount != previousCount:
 			previousCount, changedAt = rangeCount, time.Now()
 		case time.Since(changedAt) > growthStallTimeout:
-			return fmt.Errorf("none of the remaining %s has been copied within %v", formatQuantity(rangeCount, "range"), growthStallTimeout)
+			return meta.NewError(meta.CodeUnavailable, "none of the remaining %s has been copied within %v", formatQuantity(rangeCount, "range"), growthStallTimeout)
 		}
 		line.showProgress("Copying", "writes wait in "+formatQuantity(rangeCount, "range"))
 		if err := retry.SleepFor(r.command.Context(), growthPollInterval); err != nil {
