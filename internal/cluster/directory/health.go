@@ -25,7 +25,7 @@ type NodeHealth struct {
 	IsUnconfirmed bool
 	// IsDiskLow means that the node does not count toward the majority of a put.
 	IsDiskLow bool
-	// NeedsSecondCopies means that the node takes no write in a range of which it is the sole voter.
+	// NeedsSecondCopies means that the node takes no write in a range with fewer than meta.MinRedundantVoterCount voters.
 	NeedsSecondCopies bool
 }
 
@@ -56,7 +56,7 @@ func (c *Counts) CountUnhealthy(expectedVoterCount int, liveNodes map[meta.NodeI
 		faults := faultCounts{meta.FaultNone: rangeCount}
 		if links.hasMajority {
 			faults = mergeFaults(links.bestConnected, reported[voters])
-			if nodeIDs := voters.ListNodes(); len(nodeIDs) == 1 && liveNodes[nodeIDs[0]].NeedsSecondCopies {
+			if nodeIDs := voters.ListNodes(); len(nodeIDs) < meta.MinRedundantVoterCount && liveNodes[nodeIDs[0]].NeedsSecondCopies {
 				faults[meta.FaultTooFewVoters] = rangeCount // An idle range reports no fault.
 			}
 		}
