@@ -79,11 +79,8 @@ func sendSignal(signals chan<- struct{}) {
 	}
 }
 
-// Inspect implements tidemarkv1.RecoveryServer.
-func (s *recoveryService) Inspect(ctx context.Context, request *tidemarkv1.InspectRequest) (*tidemarkv1.InspectResponse, error) {
-	if err := recovery.CheckProtocolVersions(request.GetProtocolVersion(), transport.ProtocolVersion); err != nil {
-		return nil, err
-	}
+// Inspect implements tidemarkv1.RecoveryServer. It answers a command of any release, which could take an error for a stopped node.
+func (s *recoveryService) Inspect(ctx context.Context, _ *tidemarkv1.InspectRequest) (*tidemarkv1.InspectResponse, error) {
 	var report *recovery.Report
 	err := s.callSuspended(func(suspended *recovery.SuspendedNode) error {
 		report = suspended.GetReport()

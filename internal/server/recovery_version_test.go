@@ -6,16 +6,25 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/tidemark-db/tidemark/internal/cluster/recovery"
+	"github.com/tidemark-db/tidemark/internal/net/transport"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
 func TestNodeRefusesTheRecoverCommandOfAnotherRelease(t *testing.T) {
 	n := startCluster(t, 1)[0]
 	service := tidemarkv1.NewRecoveryClient(n.dialNode())
-	_, inspectErr := service.Inspect(t.Context(), &tidemarkv1.InspectRequest{})
-	_, suspendErr := service.Suspend(t.Context(), &tidemarkv1.SuspendRequest{AttemptId: 1})
-	if status.Code(inspectErr) != codes.InvalidArgument || status.Code(suspendErr) != codes.InvalidArgument {
-		t.Fatalf("Inspect returned %v and Suspend %v, expected invalid_argument", inspectErr, suspendErr)
+	// The command of commit 697212c takes a node that fails Inspect for stopped.
+	response, err := service.Inspect(t.Context(), &tidemarkv1.InspectRequest{})
+	testkit.RequireNoError(t, err)
+	report, err := recovery.Decode[recovery.Report](response.GetReport())
+	testkit.RequireNoError(t, err)
+	if report.NodeID != 1 || response.GetProtocolVersion() != transport.ProtocolVersion {
+		t.Errorf("Inspect returned node %d and version %d, expected 1 and %d", report.NodeID, response.GetProtocolVersion(), transport.ProtocolVersion)
+	}
+	if _, err := service.Suspend(t.Context(), &tidemarkv1.SuspendRequest{AttemptId: 1}); status.Code(err) != codes.InvalidArgument {
+		t.Fatalf("Suspend returned %v, expected invalid_argument", err)
 	}
 	n.putValue("a", "not suspended")
 }

@@ -32,7 +32,7 @@ const (
 //
 // Recovery is how "tidemark recover" talks to each surviving node. It needs the admin role, and no majority.
 // Reports and plans are in an internal encoding, so the command and the nodes must be of the same release.
-// Each side refuses another protocol_version, that of the protocol between nodes, with invalid_argument.
+// Each side refuses another protocol_version, that of the protocol between nodes, with invalid_argument; a node does so in Suspend.
 // A node that is starting or stopping fails with unavailable; every call can be repeated.
 type RecoveryClient interface {
 	// Inspect describes the node's replicas, and changes nothing.
@@ -111,7 +111,7 @@ func (c *recoveryClient) RemoveOutcome(ctx context.Context, in *RemoveOutcomeReq
 //
 // Recovery is how "tidemark recover" talks to each surviving node. It needs the admin role, and no majority.
 // Reports and plans are in an internal encoding, so the command and the nodes must be of the same release.
-// Each side refuses another protocol_version, that of the protocol between nodes, with invalid_argument.
+// Each side refuses another protocol_version, that of the protocol between nodes, with invalid_argument; a node does so in Suspend.
 // A node that is starting or stopping fails with unavailable; every call can be repeated.
 type RecoveryServer interface {
 	// Inspect describes the node's replicas, and changes nothing.
