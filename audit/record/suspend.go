@@ -57,7 +57,7 @@ func (in *injection) suspendNodes() error {
 	if isolationDuration > 0 {
 		faults["blocked_nodes"] = in.listUnaffectedNodeIDs()
 	}
-	if err := errors.Join(in.setFaults(faults), in.pauseNodes()); err != nil {
+	if err := errors.Join(in.degradeNodes(faults), in.pauseNodes()); err != nil {
 		return err
 	}
 	stoppedAt := in.getNow()
