@@ -206,7 +206,9 @@ func (c *connection) queueRequestLocked(callID dataprotocol.CallID) {
 	request.encodedBytes = int32(len(c.queue) - queuedBytes)
 	c.health.largestRequestBytes = max(c.health.largestRequestBytes, len(c.queue)-queuedBytes)
 	if request.encodedBytes >= minLargeFrameBytes {
-		c.health.uploadCount++
+		if c.health.uploadCount++; c.health.uploadCount == 1 {
+			c.health.uploadStartedAt = c.node.client.time.ReadMonotonic()
+		}
 	}
 }
 

@@ -251,7 +251,7 @@ func (c *connection) matchReplies(reader *dataprotocol.FrameReader, replies []re
 				return replies, err
 			}
 		case frame.Kind == dataprotocol.KindProgress:
-			c.node.client.monitor.link.slowTransferAt.Store(int64(now))
+			c.node.client.monitor.link.recordSlowTransfer(c.health.uploadStartedAt, now)
 		case frame.Kind == dataprotocol.KindGoAway:
 			c.isDraining = true
 			c.node.mayHaveExited.Store(true)

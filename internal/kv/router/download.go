@@ -48,6 +48,8 @@ type linkState struct {
 	progressAt, busyUntil atomic.Int64
 	// slowTransferAt is the hlc.Instant of the last progress of an upload or download that had lasted pingInterval, or zero.
 	slowTransferAt atomic.Int64
+	// slowTransferDuration is the total time.Duration for which at least one such transfer was in progress.
+	slowTransferDuration atomic.Int64
 	// Only the monitor uses these. nextTrialAt is zero until a read has waited for a download.
 	nextTrialAt, rateLoweredAt hlc.Instant
 }
@@ -56,10 +58,21 @@ func (l *linkState) getRate() int64 { return cmp.Or(l.rate.Load(), assumedLinkRa
 
 func (l *linkState) isBusy(now hlc.Instant) bool { return now < hlc.Instant(l.busyUntil.Load()) }
 
+// recordSlowTransfer takes the progress at now of a transfer that began at startedAt.
+func (l *linkState) recordSlowTransfer(startedAt, now hlc.Instant) {
+	previousAt := hlc.Instant(l.slowTransferAt.Swap(int64(now)))
+	l.slowTransferDuration.Add(int64(now.Sub(max(previousAt, startedAt))))
+}
+
+func (l *linkState) getSlowTransferDuration() time.Duration {
+	return time.Duration(l.slowTransferDuration.Load())
+}
+
 // canExplainDelay reports whether a ping may have waited for delay behind the client's own transfers.
-// One in each direction can be too short to set slowTransferAt.
-func (l *linkState) canExplainDelay(sentAt hlc.Instant, delay time.Duration) bool {
-	return delay <= 2*pingInterval || hlc.Instant(l.slowTransferAt.Load()) > sentAt
+// initialDuration is getSlowTransferDuration at its sending. One transfer in each direction can be too short to be recorded,
+// and the others get a quarter more, because the time after their last progress is not.
+func (l *linkState) canExplainDelay(initialDuration, delay time.Duration) bool {
+	return delay <= 2*pingInterval+(l.getSlowTransferDuration()-initialDuration)*5/4
 }
 
 // extendDeadline returns the present deadline of a read of WithProgressTimeout.
@@ -118,7 +131,7 @@ func (c *connection) trackDownloadLocked(reader *dataprotocol.FrameReader, now h
 	link, duration := &c.node.client.monitor.link, now.Sub(current.startedAt)
 	link.progressAt.Store(int64(now))
 	if duration >= pingInterval {
-		link.slowTransferAt.Store(int64(now))
+		link.recordSlowTransfer(current.startedAt, now)
 	}
 	if duration >= routepolicy.MinHedgeDelay && !c.isNodeLimitingLocked() {
 		link.busyUntil.Store(max(link.busyUntil.Load(), int64(now.Add(current.getTolerance()))))

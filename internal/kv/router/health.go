@@ -44,6 +44,8 @@ type health struct {
 	// isClockPing is true if refreshClock has requested the ping in flight. It is no latency sample: such pings are
 	// too frequent to let the estimate expire, and so rare that one stall would raise it for half a minute.
 	isClockPing bool
+	// pingTransferDuration is linkState.slowTransferDuration at the sending of the ping.
+	pingTransferDuration time.Duration
 	// isPingBehindReads is true if the node's own queue may explain the ping's delay.
 	isPingBehindReads bool
 	// isOverloaded is true while many reads are in flight, and the node answers but has a queue of over maxQueueDelay.
@@ -51,7 +53,9 @@ type health struct {
 	largestRequestBytes int
 	// uploadCount is the number of large requests that are encoded and have no reply.
 	uploadCount int
-	download    download
+	// uploadStartedAt is when uploadCount last rose from zero.
+	uploadStartedAt hlc.Instant
+	download        download
 	// answerCount covers the successful replies since the last check.
 	answerCount int
 }
@@ -135,6 +139,7 @@ func (c *connection) addSamplingPingLocked(now hlc.Instant) {
 	}
 	if c.health.isPingQueued {
 		c.health.isPingQueued, c.health.ping.SentAt, c.health.isPingBehindReads = false, now, c.isBusy()
+		c.health.pingTransferDuration = c.node.client.monitor.link.getSlowTransferDuration()
 	}
 }
 
@@ -152,7 +157,7 @@ func (c *connection) handlePongLocked(frame dataprotocol.Frame, now hlc.Instant)
 	c.node.recordPong(pong, state.ping.SentAt, now)
 	delay := now.Sub(state.ping.SentAt) - c.node.getRoundTrip()
 	c.node.policy.RecordPingDelay(delay, state.isPingBehindReads, now)
-	if !c.node.client.monitor.link.canExplainDelay(state.ping.SentAt, delay) {
+	if !c.node.client.monitor.link.canExplainDelay(state.pingTransferDuration, delay) {
 		c.node.policy.RecordUnexplainedDelay(now)
 	}
 	if !c.isDraining {

@@ -46,5 +46,5 @@ var overloadMutations = []Mutation{
 	newMutation("Slow link: a node sees only whole TLS records", inPackage("kv/router", "TestLargeValuesCrossASlowLinkWithTLSOnce"),
 		newEdit("server/dataservice/connection.go", "c.input.reportProgress", "nil")),
 	newMutation("Slow link: a large write goes to a follower first", inPackage("kv/router", "TestSlowUploadsGoOnlyToTheLeaseholder"),
-		newEdit("kv/router/connection_io.go", "c.node.client.monitor.link.slowTransferAt.Store(int64(now))", "")),
+		newEdit("kv/router/connection_io.go", "c.node.client.monitor.link.recordSlowTransfer(c.health.uploadStartedAt, now)", "")),
 }
