@@ -55,8 +55,9 @@ func (ew *earlyWitnesses) requestEarlyReports(sender meta.Replica, e *envelope) 
 	ew.askReportedVoters(e.rangeID, m)
 }
 
+// requestEarlyReport also asks a learner, which may be a voter by the time of the snapshot. The check drops its report otherwise.
 func (ew *earlyWitnesses) requestEarlyReport(rangeID meta.RangeID, m *missingReplica, to meta.Replica) {
-	if !to.IsLearner && to.NodeID != ew.config.NodeID && !m.hasReport(to.NodeID) {
+	if to.NodeID != ew.config.NodeID && !m.hasReport(to.NodeID) {
 		request := &witnessMessage{startEpoch: ew.health.startEpoch}
 		ew.outboxes.sendEnvelope(to.NodeID, &envelope{kind: envelopeWitnessRequest, rangeID: rangeID, from: m.id, to: to.ID, witness: request})
 	}
