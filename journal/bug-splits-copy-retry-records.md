@@ -14,3 +14,20 @@ A replay of the log has no closed timestamp, and released records only after a w
 **Cost.** None. No format changes, because lookups already ignore expired records.
 
 **Test.** `TestSplitCopiesNoExpiredRecord`, with a mutation.
+
+## Unexpired records
+
+**How it showed.** A client with a timeout of 60 s wrote 20,000 rows a second, and an operator split their range 300 times. All three nodes reached 4,100 MiB at `--memory 2GiB`.
+With the default timeout, 600 splits took nodes of 256 MiB to 510.
+
+**Cause.** The same copies, which nothing limited. A record has no key, so neither half can tell which ones it needs.
+
+**Fix.** A split on request or by load is refused while the halves of recent splits hold records of over a 16th of `--memory`. The node repeats a request for 10 s.
+The two cases now peak at 510 and 253 MiB, in one run each. Splits by size, which divide the records, are not limited.
+
+Listing each half's commits, as a split by size does, would not bound the copies: the lists end at 65,536 entries, and omit failed conditions.
+
+**Cost.** Splits of a busy range are slower. With the default timeout and 30,000 writes a second all succeeded, about seven a second when sent one at a time.
+With the timeout of 60 s, 9 succeeded in 25 s and 12 failed. A follower with less `--memory` than its leaseholder still gets the leaseholder's amount.
+
+**Test.** `TestSplitOnRequestIsRefusedUntilCopiedRetryRecordsExpire`, with a mutation.

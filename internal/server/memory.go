@@ -19,6 +19,8 @@ type memoryPlan struct {
 	pendingBytes     int64
 	minWindowBytes   int64
 	retainedLogBytes int64
+	// copiedRecordBytes bounds the retry records that splits copy. Their buffers take up to twice as much.
+	copiedRecordBytes int64
 	// intakeBytes bounds the entries that arrive between two syncs, and separately the snapshots being received.
 	intakeBytes int64
 	// clientBytes is the limit of the budget.Pool of the data protocol, and of that of gRPC and HTTP.
@@ -64,18 +66,19 @@ func planMemory(totalBytes int64) memoryPlan {
 	maxLoanBytes := max(goHeapBytes-minHeadroomBytes-2*bufferBytes, 0)
 	clientBytes := int(max(totalBytes/8, 3*meta.MaxRequestBytes))
 	return memoryPlan{
-		engineBytes:      engineBytes,
-		bufferBytes:      bufferBytes,
-		cacheBytes:       cacheBytes + maxLoanBytes,
-		maxLoanBytes:     maxLoanBytes,
-		goHeapBytes:      goHeapBytes,
-		pendingBytes:     max(totalBytes/32, 2*minBacklogBytes),
-		minWindowBytes:   max(totalBytes/256, minBacklogBytes/2),
-		retainedLogBytes: totalBytes / 32,
-		intakeBytes:      totalBytes / 32,
-		clientBytes:      clientBytes,
-		gatewayBytes:     4 * clientBytes,
-		backlogBytes:     int(max(totalBytes/64, minBacklogBytes)),
+		engineBytes:       engineBytes,
+		bufferBytes:       bufferBytes,
+		cacheBytes:        cacheBytes + maxLoanBytes,
+		maxLoanBytes:      maxLoanBytes,
+		goHeapBytes:       goHeapBytes,
+		pendingBytes:      max(totalBytes/32, 2*minBacklogBytes),
+		minWindowBytes:    max(totalBytes/256, minBacklogBytes/2),
+		retainedLogBytes:  totalBytes / 32,
+		copiedRecordBytes: totalBytes / 16,
+		intakeBytes:       totalBytes / 32,
+		clientBytes:       clientBytes,
+		gatewayBytes:      4 * clientBytes,
+		backlogBytes:      int(max(totalBytes/64, minBacklogBytes)),
 	}
 }
 

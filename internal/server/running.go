@@ -197,7 +197,7 @@ func (p *process) newNodeConfig(nodeID meta.NodeID) node.Config {
 	config.Store.SplitBytes = min(p.config.SplitBytes, maxSplitBytes)
 	config.Store.PendingBytes, config.Store.MinWindowBytes = p.memory.pendingBytes, p.memory.minWindowBytes
 	config.Store.CacheBytes, config.Store.BufferBytes = p.memory.cacheBytes, p.memory.bufferBytes
-	config.Store.RetainedLogBytes = p.memory.retainedLogBytes
+	config.Store.RetainedLogBytes, config.Store.CopiedRecordBytes = p.memory.retainedLogBytes, p.memory.copiedRecordBytes
 	config.Store.IncomingSnapshotBytes, config.IntakeBytes = p.memory.intakeBytes, p.memory.intakeBytes
 	config.System.RandomSeed = rand.Uint64()
 	config.System.Address = p.config.AdvertiseAddress

@@ -43,6 +43,8 @@ type Config struct {
 	MaxWritesPerPass int
 	// RetainedLogBytes bounds the applied entries kept in memory for followers that are behind.
 	RetainedLogBytes int64
+	// CopiedRecordBytes bounds the unexpired retry records that splits have copied, except those of splits by size.
+	CopiedRecordBytes int64
 	// PendingBytes bounds the requests that are accepted and not yet answered.
 	PendingBytes int64
 	// MinWindowBytes is the lowest limit on the writes that are proposed and not yet replicated.
@@ -77,6 +79,7 @@ func NewConfig(nodeID meta.NodeID) Config {
 		MergeStepBytes:         32 << 20,
 		MaxWritesPerPass:       2048,
 		RetainedLogBytes:       64 << 20,
+		CopiedRecordBytes:      128 << 20,
 		PendingBytes:           64 << 20,
 		MinWindowBytes:         8 << 20,
 		CacheBytes:             1 << 20,

@@ -64,6 +64,18 @@ func (re *retainer) watchSplitHalves(halves ...*localReplica) {
 	}
 }
 
+// measureCopiedRecords returns the size of the retry records in the halves of recent splits.
+func (re *retainer) measureCopiedRecords() (sizeBytes int64) {
+	isCounted := map[*localReplica]bool{}
+	for _, visit := range re.splitHalves {
+		if r := visit.replica; !isCounted[r] && !r.isDestroyed() && r.isInstalled() {
+			isCounted[r] = true
+			sizeBytes += int64(r.machine.Retries.GetSizeBytes())
+		}
+	}
+	return sizeBytes
+}
+
 func (re *retainer) runMaintenance() {
 	re.splitHalves = slices.DeleteFunc(re.splitHalves, func(visit maintenanceVisit) bool {
 		r := visit.replica

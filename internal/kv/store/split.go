@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -24,6 +25,7 @@ type splitter struct {
 	outboxes     *outboxSet
 	proposer     *proposer
 	waiting      *requestQueue
+	retention    *retainer
 
 	measurements scanQueue
 	// lookups maps the right halves that pruneSplitRecords has asked the directory about to their left halves.
@@ -37,7 +39,7 @@ func (s *Store) Split(key []byte, done func(*meta.Error)) {
 }
 
 func (sp *splitter) splitAtKey(r *localReplica, key []byte, done func(*meta.Error)) {
-	sp.requestSplit(r, replica.Split{Key: key}, done)
+	sp.requestSplit(r, replica.Split{Key: key}, sp.config.CopiedRecordBytes, done)
 }
 
 // measureUnevenHalf runs on followers too, since any of them may lead next.
@@ -48,12 +50,12 @@ func (sp *splitter) measureUnevenHalf(r *localReplica) {
 	}
 }
 
-// requestSplit sets the RightID and the Timestamp of split.
-func (sp *splitter) requestSplit(r *localReplica, split replica.Split, done func(*meta.Error)) {
-	sp.waiting.addOperation(r, func() bool { return sp.trySplit(r, split, done) }, done)
+// requestSplit sets the RightID and the Timestamp of split. It copies no retry record while earlier copies exceed maxCopiedBytes.
+func (sp *splitter) requestSplit(r *localReplica, split replica.Split, maxCopiedBytes int64, done func(*meta.Error)) {
+	sp.waiting.addOperation(r, func() bool { return sp.trySplit(r, split, maxCopiedBytes, done) }, done)
 }
 
-func (sp *splitter) trySplit(r *localReplica, split replica.Split, done func(*meta.Error)) bool {
+func (sp *splitter) trySplit(r *localReplica, split replica.Split, maxCopiedBytes int64, done func(*meta.Error)) bool {
 	span := r.state.Descriptor.Span
 	switch {
 	case !span.ContainsKey(split.Key):
@@ -64,6 +66,9 @@ func (sp *splitter) trySplit(r *localReplica, split replica.Split, done func(*me
 		return true
 	case !sp.availability.canProposeControl(r):
 		return false
+	case !r.machine.Retries.IsEmpty() && sp.retention.measureCopiedRecords() > maxCopiedBytes:
+		done(meta.NewError(meta.CodeUnavailable, "node %d has no memory for another split of a range with recent writes until their timeouts have passed", sp.config.NodeID))
+		return true
 	}
 	timestamp, isStamped := sp.clock.Next(r.state.GetWriteFloor(), sp.health.liveness.Expiration)
 	if !isStamped {
@@ -130,7 +135,7 @@ func (sp *splitter) splitForSize(r *localReplica, key []byte) {
 		if r.leader != leader {
 			return
 		}
-		sp.requestSplit(r, split, func(*meta.Error) {
+		sp.requestSplit(r, split, math.MaxInt64, func(*meta.Error) {
 			leader.measureAt = 0
 			sp.scheduler.wakeAfter(r, 0)
 		})

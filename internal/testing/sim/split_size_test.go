@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -92,6 +93,31 @@ func TestRangeOfOneLargeKeyStartsAtIt(t *testing.T) {
 		s.runFor(5 * time.Second)
 		actual := string(s.model.GetRange(splitKey).Descriptor.Span.Start)
 		oracle.Require(actual == splitKey.String(), "the range starts at %q, expected %q", actual, splitKey)
+	})
+}
+
+func TestSplitOnRequestIsRefusedUntilCopiedRetryRecordsExpire(t *testing.T) {
+	t.Parallel()
+	p := newParameters(3)
+	p.node.Store.SplitBytes, p.node.Store.CopiedRecordBytes = 10_000, 1
+	runScenario(t, p, func(s *scenario) {
+		runSplit := func(key oracle.KeyIndex) (requestErr *meta.Error) {
+			isDone := false
+			s.getLeaseholder(key).process.node.Store.Split(key.GetKey(), func(err *meta.Error) { requestErr, isDone = err, true })
+			s.requireEvent(5*time.Second, "the split's result", func() bool { return isDone })
+			return requestErr
+		}
+		s.requireWriteOfSize(0, 1)
+		oracle.Require(runSplit(splitKey) == nil, "the first split has failed")
+		requestErr := runSplit(splitKey + 1)
+		oracle.Require(requestErr != nil && strings.Contains(requestErr.Message, "no memory"), "the second split has error %v, expected a lack of memory", requestErr)
+
+		s.requireWriteOfSize(0, 8000)
+		s.requireWriteOfSize(1, 8000)
+		s.requireEvent(5*time.Second, "the split by size", func() bool { return s.model.GetRange(0) != s.model.GetRange(1) })
+		s.runFor(meta.MaxNonceLifetime + time.Second)
+		s.requireWriteOfSize(splitKey, 1)
+		oracle.Require(runSplit(splitKey+1) == nil, "the second split has failed after the copied records have expired")
 	})
 }
 

@@ -47,6 +47,8 @@ var historyMutations = []Mutation{
 		newEdit("kv/store/split.go", "split.LeftCommits, split.RightCommits =", "split.RightCommits, split.LeftCommits =")),
 	newMutation("Splits: each half keeps the expired retry records", inPackage("kv/replica", "TestSplitCopiesNoExpiredRecord"),
 		newEdit("kv/replica/machine.go", "m.Retries.ReleaseExpired(split.Timestamp)", "")),
+	newMutation("Splits: copies of retry records have no limit", inPackage("testing/sim", "TestSplitOnRequestIsRefusedUntilCopiedRetryRecordsExpire"),
+		newEdit("kv/store/split.go", "sp.config.CopiedRecordBytes", "math.MaxInt64")),
 	newMutation("Splits: each half keeps all retry records", inPackage("kv/replica", "TestSplitGivesAListedCommitsRecordToItsHalfOnly"),
 		newEdit("kv/replica/split_commits.go", "!isListed ||", "isListed || true ||")),
 	newMutation("Misses: a gRPC get that needs the disk goes through grpc-go", inPackage("server/dataservice", "TestDeferredGetAgreesWithTheKVServer"),
