@@ -49,7 +49,9 @@ type leadership struct {
 	requestCount uint32
 	// measureAt and loadSplitAt are the earliest times of the next size measurement and split by load.
 	measureAt, loadSplitAt hlc.Instant
-	startedAt              hlc.Instant
+	// singleKeyMeasureAt is the earliest time of the next measurement while the range has a single key.
+	singleKeyMeasureAt hlc.Instant
+	startedAt          hlc.Instant
 }
 
 // observeRole must follow every call into Raft that can change the role.

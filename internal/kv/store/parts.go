@@ -109,7 +109,7 @@ func (p *parts) connectProtocol(env *environment) {
 	p.waiting = requestQueue{environment: env, scheduler: &p.scheduler, availability: &p.availability, results: &p.results}
 	p.splitter = splitter{
 		environment: env, replicas: &p.replicas, scheduler: &p.scheduler, health: &p.health, availability: &p.availability,
-		storage: &p.storage, outboxes: &p.outboxes, proposer: &p.proposer, waiting: &p.waiting, retention: &p.retention,
+		storage: &p.storage, outboxes: &p.outboxes, proposer: &p.proposer, waiting: &p.waiting, measureCopiedRecords: p.retention.measureCopiedRecords,
 		lookups: map[meta.RangeID]meta.RangeID{},
 	}
 	p.load = loadMeter{environment: env, splitter: &p.splitter}

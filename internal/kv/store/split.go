@@ -12,6 +12,7 @@ import (
 )
 
 // remeasureInterval is the pause, per Config.SplitBytes of its size, before a range that could not split is read and measured again.
+// It is also the pause between the checks for a second key.
 const remeasureInterval = 10 * time.Second
 
 // splitter proposes splits, and keeps a logged split from being lost.
@@ -25,7 +26,8 @@ type splitter struct {
 	outboxes     *outboxSet
 	proposer     *proposer
 	waiting      *requestQueue
-	retention    *retainer
+	// measureCopiedRecords precedes each split of a range that has retry records.
+	measureCopiedRecords func() int64
 
 	measurements scanQueue
 	// lookups maps the right halves that pruneSplitRecords has asked the directory about to their left halves.
@@ -66,7 +68,7 @@ func (sp *splitter) trySplit(r *localReplica, split replica.Split, maxCopiedByte
 		return true
 	case !sp.availability.canProposeControl(r):
 		return false
-	case !r.machine.Retries.IsEmpty() && sp.retention.measureCopiedRecords() > maxCopiedBytes:
+	case !r.machine.Retries.IsEmpty() && sp.measureCopiedRecords() > maxCopiedBytes:
 		done(meta.NewError(meta.CodeUnavailable, "node %d has no memory for another split of a range with recent writes until their timeouts have passed", sp.config.NodeID))
 		return true
 	}
@@ -87,10 +89,21 @@ func (sp *splitter) trySplit(r *localReplica, split replica.Split, maxCopiedByte
 // checkSize splits a range that has grown past the limit. Its size is only an estimate, so it is measured first.
 func (sp *splitter) checkSize(r *localReplica) {
 	leader := r.leader
-	if r.state.SizeBytes <= sp.config.SplitBytes || sp.now < leader.measureAt {
+	if r.state.SizeBytes <= sp.config.SplitBytes || leader.measureAt == hlc.Never {
+		return
+	}
+	if sp.now < leader.measureAt {
+		// The last writes may have brought a second key. An idle range needs no timer.
+		if r.getClosed().Sub(r.state.LastWrite) < remeasureInterval {
+			sp.scheduler.wakeAfter(r, leader.measureAt.Sub(sp.now))
+		}
 		return
 	}
 	leader.measureAt = hlc.Never
+	if sp.now < leader.singleKeyMeasureAt {
+		sp.checkForSecondKey(r)
+		return
+	}
 	sp.measureSize(r, func(middleKey []byte, isCurrent bool) {
 		switch leader.measureAt = 0; {
 		case r.leader != leader:
@@ -98,6 +111,21 @@ func (sp *splitter) checkSize(r *localReplica) {
 			sp.scheduler.requestReconcile(r)
 		case r.state.SizeBytes > sp.config.SplitBytes:
 			sp.splitForSize(r, middleKey)
+		}
+	})
+}
+
+// checkForSecondKey takes two seeks, whereas a measurement reads every version.
+func (sp *splitter) checkForSecondKey(r *localReplica) {
+	leader, span := r.leader, r.state.Descriptor.Span
+	sp.measurements.addJob(sp.environment, func() func() {
+		key, err := sp.storage.data.FindSecondKey(span)
+		return func() {
+			sp.recordFatalError(err)
+			if leader.measureAt = sp.now.Add(remeasureInterval); key != nil && r.leader == leader {
+				leader.measureAt, leader.singleKeyMeasureAt = 0, 0
+				sp.scheduler.requestReconcile(r)
+			}
 		}
 	})
 }
@@ -126,11 +154,11 @@ func (sp *splitter) measureSize(r *localReplica, done func(middleKey []byte, isC
 // splitForSize takes a nil key for a range that holds the versions of a single key.
 func (sp *splitter) splitForSize(r *localReplica, key []byte) {
 	leader := r.leader
+	leader.measureAt = sp.now.Add(remeasureInterval)
 	if key == nil {
-		leader.measureAt = sp.now.Add(remeasureInterval * time.Duration(r.state.SizeBytes/sp.config.SplitBytes))
+		leader.singleKeyMeasureAt = sp.now.Add(remeasureInterval * time.Duration(r.state.SizeBytes/sp.config.SplitBytes))
 		return
 	}
-	leader.measureAt = sp.now.Add(remeasureInterval)
 	sp.listCommits(r, key, func(split replica.Split) {
 		if r.leader != leader {
 			return

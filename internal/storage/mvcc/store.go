@@ -5,7 +5,9 @@
 package mvcc
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -108,6 +110,16 @@ func (s *Store) FindFirstKey(span meta.Span) (key []byte, err error) {
 		key = append(key, c.Key...)
 	}
 	return key, c.Close()
+}
+
+// FindSecondKey returns the key after that of FindFirstKey, or nil.
+func (s *Store) FindSecondKey(span meta.Span) ([]byte, error) {
+	first, err := s.FindFirstKey(span)
+	if span.Start = slices.Concat(first, []byte{0}); first == nil || !span.ContainsKey(span.Start) {
+		return nil, err
+	}
+	second, secondErr := s.FindFirstKey(span)
+	return second, cmp.Or(err, secondErr)
 }
 
 // ListTimestamps returns those of the versions in span from oldest on. It reads the whole span, so call it in the background.

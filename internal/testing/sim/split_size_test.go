@@ -121,6 +121,23 @@ func TestSplitOnRequestIsRefusedUntilCopiedRetryRecordsExpire(t *testing.T) {
 	})
 }
 
+func TestRangeOfOneLargeKeySplitsSoonAfterItGetsAnother(t *testing.T) {
+	t.Parallel()
+	p := newParameters(3)
+	p.node.Store.SplitBytes = 10_000
+	runScenario(t, p, func(s *scenario) {
+		s.holder.startSplit(splitKey)
+		s.runFor(2 * time.Second)
+		s.requireWriteOfSize(splitKey, 200_000)
+		s.runFor(25 * time.Second)
+		oracle.Require(s.model.GetRange(splitKey) == s.model.GetRange(splitKey+1), "a range of one key has split")
+		s.requireWriteOfSize(splitKey, 1)
+		s.runFor(time.Second)
+		s.requireWriteOfSize(splitKey+1, 20_000)
+		s.requireEvent(15*time.Second, "the split by size", func() bool { return s.model.GetRange(splitKey) != s.model.GetRange(splitKey+1) })
+	})
+}
+
 type discardingRowWriter struct{}
 
 func (discardingRowWriter) WriteRow(_, _ []byte, _ hlc.Timestamp) {}
