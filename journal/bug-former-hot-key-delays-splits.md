@@ -6,7 +6,7 @@ An independent tester (a model) found it on real processes, without a fault. Com
 
 **Cause.** A range of one key cannot split, and its next measurement waits 10 s per `--split-size` of its data, because it reads every version. Nothing ended that wait when other keys arrived.
 
-**Fix.** During the wait, the leaseholder of a range that is being written looks for a second key every 10 s, which takes two seeks. The range now splits 2 s after that import.
+**Fix.** During the wait, the leaseholder of a range that is being written looks for a second key every 10 s, which takes two seeks. The range now splits 3 s after that import.
 
 **Cost.** Those seeks.
 
