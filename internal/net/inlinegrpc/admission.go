@@ -161,6 +161,18 @@ func (t *callTable) endCall(streamID uint32) bool {
 	return call != nil
 }
 
+// markEnded ends a call for IsCanceled, but keeps its memory until endCall. It reports whether the call was in progress.
+func (t *callTable) markEnded(streamID uint32) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	call := t.calls[streamID]
+	if call == nil || call.isEnded {
+		return false
+	}
+	call.isEnded = true
+	return true
+}
+
 func (t *callTable) endAllCalls() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -239,9 +251,7 @@ func (c *conn) inspectFrame(header http2.FrameHeader, payload []byte) (isDropped
 			c.consumedBytes += int(header.Length)
 		}
 	case http2.FrameRSTStream:
-		// grpc-go drops a queued reply only between two writes.
-		c.output.waitForWrite()
-		c.calls.endCall(header.StreamID)
+		c.output.cancelCall(header.StreamID)
 	}
 	return isDropped
 }

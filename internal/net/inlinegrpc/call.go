@@ -107,7 +107,7 @@ func (c *conn) handleStreamFrame(header http2.FrameHeader, payload []byte) (isCo
 // answerCall appends the reply or defers the call, if body is one uncompressed message that the handler takes.
 func (c *conn) answerCall(call *heldCall, body []byte) bool {
 	if len(body) < messagePrefixBytes || body[0] != 0 || int(binary.BigEndian.Uint32(body[1:])) != len(body)-messagePrefixBytes ||
-		c.isDisabled || !c.output.window.hasInlineCredit(maxFramePayloadBytes) {
+		c.isDisabled || c.output.isBacklogged() || !c.output.window.hasInlineCredit(maxFramePayloadBytes) {
 		return false
 	}
 	message, start := c.config.Handle(append(c.message[:0], make([]byte, messagePrefixBytes)...), body[messagePrefixBytes:], call.authorization)

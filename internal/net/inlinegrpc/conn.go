@@ -11,7 +11,6 @@ package inlinegrpc
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -91,7 +90,7 @@ func NewConn(client net.Conn, config Config) net.Conn {
 	tracked := admission.FindConn(client)
 	calls := &callTable{Addr: client.RemoteAddr(), client: tracked, share: tracked.OpenShare(config.Memory), calls: map[uint32]*Call{}}
 	c := &conn{Conn: client, output: newOutput(client, calls), calls: calls, config: config, input: bufio.NewReaderSize(client, inputBufferBytes)}
-	calls.barrier.output = c.output
+	calls.barrier.output, c.output.queue.memory = c.output, calls.share.NewReservation()
 	c.clientFrames = http2.NewFramer(nil, c.input)
 	c.clientFrames.SetMaxReadFrameSize(maxFramePayloadBytes)
 	c.clientFrames.MaxHeaderListSize = maxHeaderListBytes
@@ -107,6 +106,7 @@ func (c *conn) RemoteAddr() net.Addr { return c.calls }
 
 func (c *conn) Close() error {
 	c.calls.endAllCalls()
+	c.output.queue.memory.Close()
 	return c.Conn.Close()
 }
 
@@ -139,10 +139,12 @@ func (c *conn) serveBatch() error {
 		_ = c.replyFrames.WriteWindowUpdate(0, uint32(c.consumedBytes))
 		c.consumedBytes = 0
 	}
-	if c.replies.Len() > 0 {
-		err = cmp.Or(err, c.output.writeFrames(c.replies.Bytes()))
-		c.replies.Reset()
+	if err != nil && (c.replies.Len() > 0 || c.output.queue.sizeBytes.Load() > 0) {
+		_ = c.output.writeFrames(c.replies.Bytes()) // grpc-go closes the connection after err.
+	} else if c.replies.Len() > 0 {
+		err = c.output.writeOrQueueFrames(c.replies.Bytes())
 	}
+	c.replies.Reset()
 	return err
 }
 

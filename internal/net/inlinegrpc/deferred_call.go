@@ -53,10 +53,11 @@ func (d *deferral) trySend(response []byte) {
 	message := append(make([]byte, messagePrefixBytes, messagePrefixBytes+len(response)), response...)
 	writeReply(http2.NewFramer(&frames, nil), d.streamID, message)
 	o := d.output
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
+	o.acquireWriteLock()
+	defer o.writeLock.Release(1)
+	o.flushQueueLocked()
 	if o.window.trySpendInlineCredit(len(message), func() bool { return d.trySettle(deferralAnswered) }) {
-		_, _ = o.client.Write(frames.Bytes()) // The reading goroutine sees a failed connection.
+		_ = o.writeLocked(frames.Bytes()) // The reading goroutine sees a failed connection.
 	}
 }
 

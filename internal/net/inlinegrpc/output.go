@@ -1,10 +1,11 @@
 package inlinegrpc
 
 import (
+	"context"
 	"io"
-	"sync"
 
 	"golang.org/x/net/http2"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tidemark-db/tidemark/internal/base/bufferpool"
 )
@@ -16,29 +17,35 @@ var wakePing = []byte("\x00\x00\x08" + "\x06" + "\x00" + "\x00\x00\x00\x00" + "t
 type output struct {
 	window sendWindow
 	calls  *callTable
-	// mutex keeps frames and header blocks whole.
-	mutex  sync.Mutex
-	client io.Writer
+	queue  outputQueue
+	// writeLock keeps frames and header blocks whole, and guards writableBytes.
+	writeLock *semaphore.Weighted
+	client    io.Writer
+	// writableBytes is how much client is known to take without blocking.
+	writableBytes int
 	// incomplete is the start of a frame or header block of grpc-go. It belongs to grpc-go's writing goroutine.
 	// It is nil between frames, because no budget counts it.
 	incomplete []byte
 }
 
 func newOutput(client io.Writer, calls *callTable) *output {
-	return &output{client: client, calls: calls, window: sendWindow{serverBytes: initialWindowBytes}}
+	return &output{client: client, calls: calls, writeLock: semaphore.NewWeighted(1), window: sendWindow{serverBytes: initialWindowBytes}}
 }
 
+func (o *output) acquireWriteLock() { _ = o.writeLock.Acquire(context.Background(), 1) }
+
+// writeFrames may wait for the client.
 func (o *output) writeFrames(frames []byte) error {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
+	o.acquireWriteLock()
+	defer o.writeLock.Release(1)
+	o.flushQueueLocked()
+	return o.writeLocked(frames)
+}
+
+func (o *output) writeLocked(frames []byte) error {
+	o.writableBytes = max(o.writableBytes-len(frames), 0)
 	_, err := o.client.Write(frames)
 	return err
-}
-
-// waitForWrite returns once no write is blocked on the client.
-func (o *output) waitForWrite() {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
 }
 
 // writeServerBytes keeps an incomplete end of data for the next call, which follows at once:
