@@ -60,6 +60,7 @@ type call struct {
 	extraWeight         int
 	startedAt, deadline hlc.Instant
 	// hasValidTimestamp is true for a read at a timestamp that a leaseholder chose, or that is not ahead of the cluster's clock.
+	// The bound of a MaxStaleness is valid even while the era's staleness floor is ahead of that clock.
 	hasValidTimestamp bool
 	// hasProgressTimeout is true for a read of WithProgressTimeout.
 	hasProgressTimeout bool

@@ -50,7 +50,7 @@ func (p *readPlan) newCall(client *Client, read operation, key []byte, now hlc.I
 		prefersLeaseholder: prefersLeaseholder,
 		isLikelyClosed:     !prefersLeaseholder && p.timestamp <= present.Add(-maxHealthyLag),
 		startedAt:          now, deadline: p.deadline, canceled: canceled,
-		hasValidTimestamp:  p.isFresh || p.timestamp <= present,
+		hasValidTimestamp:  p.isFresh || p.timestamp <= present || p.measurement.isBound && p.measurement.floor <= present,
 		measurement:        p.measurement,
 		hasProgressTimeout: p.hasProgressTimeout,
 		isServedWhenCutOff: p.mode == meta.ReadBounded && (p.route == RouteNearest || p.route == RouteNearestOnly),
