@@ -19,3 +19,10 @@ func NewPartialHoldError(timestamp, oldest hlc.Timestamp) *Error {
 	requestErr.Timestamp = oldest
 	return requestErr
 }
+
+// NewUnreportedThresholdError refuses a hold of timestamp until nodeID has sent a heartbeat. It is final.
+func NewUnreportedThresholdError(timestamp hlc.Timestamp, nodeID NodeID) *Error {
+	requestErr := NewError(CodeUnavailable, "timestamp %s cannot be held yet, because node %d has not reported its collection threshold since the upgrade", timestamp, nodeID)
+	requestErr.Timestamp = max(timestamp, 1)
+	return requestErr
+}

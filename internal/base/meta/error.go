@@ -46,6 +46,7 @@ type Error struct {
 	// CodeConditionFailed, the threshold for CodeHistoryCollected and the clock for CodeWriteExpired.
 	// For CodeTimestampRefused it is nonzero only if the error is recorded under the write's Nonce or RequestID.
 	// For CodeOverloaded it is hlc.MaxTimestamp if a lower rate would not help, because a disk is low. Users do not see that.
+	// For CodeUnavailable it is nonzero only if the system group's leader has refused a hold of that timestamp.
 	Timestamp hlc.Timestamp
 	// Ranges holds what the node knows of the ranges concerned, for the router's cache.
 	Ranges []RangeInfo
@@ -61,6 +62,9 @@ func NewError(code Code, format string, arguments ...any) *Error {
 
 // Error implements the error interface.
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }
+
+// IsFinal reports whether a call to the system group ends with e, because no other node would answer it differently.
+func (e *Error) IsFinal() bool { return e.Code != CodeUnavailable || e.Timestamp != 0 }
 
 // Is makes errors.Is match errors by their Code.
 func (e *Error) Is(target error) bool {

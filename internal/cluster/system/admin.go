@@ -13,7 +13,7 @@ import (
 // maxHoldTTL bounds how long an abandoned hold blocks garbage collection.
 const maxHoldTTL = time.Hour
 
-// HoldID is a random identifier that the owner of a history hold chooses.
+// HoldID is a random identifier that the owner of a history hold chooses. Its last bit must be zero; see getProvisionalID.
 type HoldID [16]byte
 
 // NodeSummary describes one node.

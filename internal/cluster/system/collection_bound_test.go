@@ -57,8 +57,8 @@ func TestCollectionBoundFollowsTheLowestHold(t *testing.T) {
 	requireBound("the release", 50, 50, setHoldCommand{historyHold{id: HoldID{1}}})
 }
 
-func TestHoldCountsANodeWithoutAHeartbeatSinceTheUpgrade(t *testing.T) {
-	c := startTestCluster(t, 9, 10, func(config *Config) { config.DeadNodeTimeout = 30 * time.Second })
+// stopUnreportedNode gives the first non-member the state of a node that has not started since an upgrade. It returns the time of its stop.
+func (c *testCluster) stopUnreportedNode() hlc.Timestamp {
 	stopped := c.listNonMembers()[0]
 	stoppedAt := stopped.ReadWall()
 	stopped.killProcess()
@@ -67,12 +67,23 @@ func TestHoldCountsANodeWithoutAHeartbeatSinceTheUpgrade(t *testing.T) {
 		voter.getReplica().state.getNode(stopped.id).collection = nodeCollectionBound{}
 	}
 	clear(c.checker.stateHashes)
+	return stoppedAt
+}
+
+func TestHoldCountsANodeWithoutAHeartbeatSinceTheUpgrade(t *testing.T) {
+	c := startTestCluster(t, 9, 10, func(config *Config) { config.DeadNodeTimeout = 30 * time.Second })
+	stopped, stoppedAt := c.listNonMembers()[0], c.stopUnreportedNode()
 	setHold := func(id byte, timestamp hlc.Timestamp) error {
 		return c.runCommand(func(m *Member, done func(error)) { m.SetHistoryHold(HoldID{id}, timestamp, time.Hour, done) })
 	}
 	testkit.RequireNoError(t, setHold(1, stoppedAt))
 	requireCode(t, setHold(2, stoppedAt.Add(-time.Minute)), meta.CodeUnavailable)
 	requireEqual(t, "the lowest hold after the failure", c.getState().getHistoryHold(), stoppedAt)
+	oldest, err := callLeader(c, func(m *Member, done func(hlc.Timestamp, error)) {
+		m.SetPartialHistoryHold(HoldID{3}, stoppedAt.Add(-time.Minute), 5*time.Second, done)
+	})
+	testkit.RequireNoError(t, err)
+	requireEqual(t, "whether the hold is partial", oldest > stoppedAt.Add(-time.Minute), true)
 	c.runFor(30 * time.Second)
 	requireCode(t, setHold(2, stoppedAt.Add(-time.Minute)), meta.CodeHistoryCollected)
 	stopped.startProcess()

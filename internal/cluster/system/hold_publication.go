@@ -46,11 +46,11 @@ func (l *leader) isHoldPublished(publication holdPublication) bool {
 // waitForHoldPublication calls done once isHoldPublished holds.
 func (l *leader) waitForHoldPublication(publication holdPublication, timestamp hlc.Timestamp, done func(oldest hlc.Timestamp, err error)) {
 	if l.isHoldPublished(publication) {
-		oldest, err := max(timestamp, l.findHighestThreshold(publication)), error(nil)
-		if oldest == timestamp {
-			oldest, err = l.checkUnreportedNodes(timestamp)
+		oldest := max(timestamp, l.findHighestThreshold(publication))
+		for _, node := range l.state.nodes {
+			oldest = max(oldest, l.computeUnreportedThreshold(node))
 		}
-		l.lowerMaxThreshold(func() { done(oldest, err) })
+		l.lowerMaxThreshold(func() { done(oldest, nil) })
 		return
 	}
 	// The empty update runs this again after a tick, or fails with the leadership.
@@ -77,20 +77,22 @@ func (l *leader) findHighestThreshold(publication holdPublication) hlc.Timestamp
 	return highest
 }
 
-// checkUnreportedNodes covers the nodes that have sent no heartbeat since an upgrade, and may have collected timestamp with the shortest retention.
-// It fails unless they are dead, because a heartbeat will report their thresholds.
-func (l *leader) checkUnreportedNodes(timestamp hlc.Timestamp) (oldest hlc.Timestamp, err error) {
-	oldest = timestamp
-	for _, node := range l.state.nodes {
-		limit := max(node.liveness.Expiration, node.liveness.EndedExpiration).Add(-l.config.MinRetention - l.config.LivenessTTL)
-		if node.collection.isKnown || node.membership == meta.MembershipRemoved || limit <= timestamp {
-			continue
-		}
-		if oldest = max(oldest, limit); !node.isDead {
-			return 0, meta.NewError(meta.CodeUnavailable, "timestamp %s cannot be held yet, because node %d has not reported its collection threshold since the upgrade", timestamp, node.id)
-		}
+// computeUnreportedThreshold bounds the threshold of a node that has sent no heartbeat since an upgrade, and may have collected
+// with the shortest retention. It is zero for any other node.
+func (l *leader) computeUnreportedThreshold(node *nodeState) hlc.Timestamp {
+	if node.collection.isKnown || node.membership == meta.MembershipRemoved {
+		return 0
 	}
-	return oldest, nil
+	return max(node.liveness.Expiration, node.liveness.EndedExpiration).Add(-l.config.MinRetention - l.config.LivenessTTL)
+}
+
+// explainPartialHold returns a retryable error if the hold lacks only the report of a node that is not dead.
+func (l *leader) explainPartialHold(timestamp, oldest hlc.Timestamp) error {
+	index := slices.IndexFunc(l.state.nodes, func(node *nodeState) bool { return !node.isDead && l.computeUnreportedThreshold(node) > timestamp })
+	if index >= 0 && l.findHighestThreshold(l.lowestHold) <= timestamp {
+		return meta.NewUnreportedThresholdError(timestamp, l.state.nodes[index].id)
+	}
+	return meta.NewPartialHoldError(timestamp, oldest)
 }
 
 // lowerMaxThreshold commits what the nodes' reports prove of the lowest hold, for a later leader that lacks one of them. It then calls done.
@@ -103,17 +105,40 @@ func (l *leader) lowerMaxThreshold(done func()) {
 	l.proposals.enqueueUrgently(lowerMaxThresholdCommand{threshold, l.state.viewVersion}, func(error) { done() })
 }
 
-// setCompleteHold releases a new hold that is partial. It refuses no renewal, since a new leader lacks the reports of stopped nodes.
+// getProvisionalID returns the ID under which a new complete hold is stored until it is confirmed.
+func (id HoldID) getProvisionalID() HoldID {
+	id[len(id)-1] |= 1
+	return id
+}
+
+// setCompleteHold refuses a new hold that is partial. It refuses no renewal, since a new leader lacks the reports of stopped nodes.
+// A new hold gets its own ID only after the check, so a repeated request is no renewal.
 func (l *leader) setCompleteHold(hold historyHold, done func(error)) {
 	isRenewal := slices.ContainsFunc(l.state.holds, func(other historyHold) bool { return other.id == hold.id && other.timestamp <= hold.timestamp })
-	l.setHold(hold, func(oldest hlc.Timestamp, err error) {
-		if err == nil && !isRenewal && oldest != hold.timestamp {
-			err = meta.NewPartialHoldError(hold.timestamp, oldest)
-		} else if isRenewal || !errors.Is(err, &meta.Error{Code: meta.CodeUnavailable}) {
+	if isRenewal || hold.ttl == 0 {
+		l.setHold(hold, func(_ hlc.Timestamp, err error) { done(err) })
+		return
+	}
+	provisional := historyHold{hold.id.getProvisionalID(), hold.timestamp, hold.ttl}
+	l.setAndCheckHold(provisional, func(err error) {
+		if _, isRefused := errors.AsType[*meta.Error](err); isRefused {
+			// If the release fails, the hold expires.
+			l.setHold(historyHold{id: provisional.id}, func(hlc.Timestamp, error) { done(err) })
+		} else if err != nil {
 			done(err)
-			return
+		} else {
+			// The second check covers a provisional hold that has expired, or that a concurrent attempt has released.
+			l.setAndCheckHold(hold, done)
 		}
-		// If the release fails, the hold expires.
-		l.setHold(historyHold{id: hold.id}, func(hlc.Timestamp, error) { done(err) })
+	})
+}
+
+// setAndCheckHold fails if hold is partial, and leaves it in place.
+func (l *leader) setAndCheckHold(hold historyHold, done func(error)) {
+	l.setHold(hold, func(oldest hlc.Timestamp, err error) {
+		if err == nil && oldest != hold.timestamp {
+			err = l.explainPartialHold(hold.timestamp, oldest)
+		}
+		done(err)
 	})
 }

@@ -49,7 +49,7 @@ func callNearest[Result any](ctx context.Context, d *directory, targets []direct
 	defer cancel(errAnsweredElsewhere)
 	outcomes, hedgeDelay := make(chan outcome, len(targets)), computeHedgeDelay(ctx, len(targets))
 	failure := meta.NewError(meta.CodeUnavailable, "no system member has answered")
-	for pendingCount := 0; failure.Code == meta.CodeUnavailable; {
+	for pendingCount := 0; !failure.IsFinal(); {
 		var hedgeDue <-chan time.Time
 		if len(targets) > 0 && ctx.Err() == nil {
 			target := targets[0]
@@ -69,7 +69,7 @@ func callNearest[Result any](ctx context.Context, d *directory, targets []direct
 			} else if errors.Is(ended.err, errAskNextMember) {
 				continue
 			}
-			if failure = apiconvert.FromStatus(ended.err); failure.Code == meta.CodeUnavailable {
+			if failure = apiconvert.FromStatus(ended.err); !failure.IsFinal() {
 				failure = meta.NewError(meta.CodeUnavailable, "node at %s: %s", ended.address, failure.Message)
 			}
 		}
@@ -102,7 +102,7 @@ func callTarget[Result any](ctx context.Context, d *directory, target directoryT
 		result, err = request(apiconvert.WithClusterID(attemptCtx, d.client.GetTopology().GetClusterId()), tidemarkv1.NewDirectoryClient(conn))
 	}
 	isLate := errors.Is(context.Cause(ctx), errAnsweredElsewhere) && d.client.time.ReadMonotonic().Sub(startedAt) >= probeTimeout
-	if err != nil && !errors.Is(err, errAskNextMember) && apiconvert.FromStatus(err).Code == meta.CodeUnavailable && (ctx.Err() == nil || isLate) {
+	if err != nil && !errors.Is(err, errAskNextMember) && !apiconvert.FromStatus(err).IsFinal() && (ctx.Err() == nil || isLate) {
 		d.recordFailure(target.location.address)
 	}
 	return result, err

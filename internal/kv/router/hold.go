@@ -40,17 +40,13 @@ func (c *Client) HoldHistory(ctx context.Context, timestamp Timestamp) (*Hold, e
 		return nil, meta.NewError(meta.CodeInvalidArgument, "timestamp is %s, expected a positive value", timestamp)
 	}
 	hold := &Hold{client: c, id: rand.Uint64() | 1, timestamp: timestamp, stopped: make(chan struct{})}
-	oldest, err := hold.setTTLWithTimeout(ctx, holdTTL)
-	if err != nil {
+	if err := hold.setTTLWithTimeout(ctx, holdTTL); err != nil {
 		return nil, err
-	}
-	if oldest > timestamp && ctx.Value(partialHoldKey{}) == nil {
-		_, _ = hold.setTTLWithTimeout(ctx, 0) // After a failure, the hold expires.
-		return nil, meta.NewPartialHoldError(timestamp, oldest)
 	}
 	var renewing context.Context
 	renewing, hold.stopRenewing = context.WithCancel(c.lifetime)
-	go hold.renewPeriodically(renewing)
+	// A renewal restores what is left of a hold that has expired.
+	go hold.renewPeriodically(WithPartialHold(renewing))
 	return hold, nil
 }
 
@@ -58,31 +54,28 @@ func (c *Client) HoldHistory(ctx context.Context, timestamp Timestamp) (*Hold, e
 func (h *Hold) Release(ctx context.Context) error {
 	h.stopRenewing()
 	<-h.stopped
-	_, err := h.setTTLWithTimeout(ctx, 0)
-	return err
+	return h.setTTLWithTimeout(ctx, 0)
 }
 
 func (h *Hold) renewPeriodically(ctx context.Context) {
 	defer close(h.stopped)
 	for retry.SleepFor(ctx, holdRenewalInterval) == nil {
 		// The TTL outlasts several failed renewals.
-		_, _ = h.setTTL(ctx, holdTTL)
+		_ = h.setTTL(ctx, holdTTL)
 	}
 }
 
 // setTTLWithTimeout is not for renewals, which a short Config.Timeout must not fail.
-func (h *Hold) setTTLWithTimeout(ctx context.Context, ttl time.Duration) (oldest Timestamp, err error) {
+func (h *Hold) setTTLWithTimeout(ctx context.Context, ttl time.Duration) error {
 	callCtx, cancel := h.client.applyTimeout(ctx)
 	defer cancel()
-	oldest, err = h.setTTL(callCtx, ttl)
-	return oldest, addContextError(ctx, err)
+	return addContextError(ctx, h.setTTL(callCtx, ttl))
 }
 
-// setTTL leaves the refusal of a partial hold to its caller, because the server takes a repeated request for a renewal.
-func (h *Hold) setTTL(ctx context.Context, ttl time.Duration) (oldest Timestamp, err error) {
-	request := &tidemarkv1.HoldHistoryRequest{HoldId: h.id, Timestamp: int64(h.timestamp), Ttl: durationpb.New(ttl), AllowPartial: true}
-	response, requestErr := callMembers(ctx, &h.client.directory, func(ctx context.Context, service tidemarkv1.DirectoryClient) (*tidemarkv1.HoldHistoryResponse, error) {
+func (h *Hold) setTTL(ctx context.Context, ttl time.Duration) error {
+	request := &tidemarkv1.HoldHistoryRequest{HoldId: h.id, Timestamp: int64(h.timestamp), Ttl: durationpb.New(ttl), AllowPartial: ctx.Value(partialHoldKey{}) != nil}
+	_, requestErr := callMembers(ctx, &h.client.directory, func(ctx context.Context, service tidemarkv1.DirectoryClient) (*tidemarkv1.HoldHistoryResponse, error) {
 		return service.HoldHistory(ctx, request)
 	})
-	return Timestamp(response.GetOldestTimestamp()), exportError(requestErr)
+	return exportError(requestErr)
 }

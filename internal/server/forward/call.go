@@ -68,8 +68,8 @@ func (c Call[Response]) RunOnMember(ctx context.Context) (*Response, error) {
 	})
 }
 
-// RunOnAny tries the candidates in order, repeatedly, until one succeeds or fails with a code other
-// than meta.CodeUnavailable. targetName describes the node that can answer, for the error message.
+// RunOnAny tries the candidates in order, repeatedly, until one succeeds or fails with a final error;
+// see meta.Error.IsFinal. targetName describes the node that can answer, for the error message.
 func (c Call[Response]) RunOnAny(
 	ctx context.Context, targetName string, listCandidates func(context.Context) ([]meta.NodeID, error),
 ) (*Response, error) {
@@ -137,5 +137,5 @@ func (c Call[Response]) runRound(ctx context.Context, candidates []meta.NodeID) 
 }
 
 func isFinal(err error) bool {
-	return err == nil || apiconvert.ToUserError(err).Code != meta.CodeUnavailable
+	return err == nil || apiconvert.ToUserError(err).IsFinal()
 }

@@ -96,3 +96,12 @@ func TestTimeoutReportsTheErrorOfTheFirstCandidate(t *testing.T) {
 		}
 	})
 }
+
+func TestRefusalOfAHoldIsNotRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		expected := meta.NewUnreportedThresholdError(7, 4)
+		if _, err := newLocalCall(t, func() error { return apiconvert.ToStatus(expected) }).RunOnLeader(t.Context()); apiconvert.FromStatus(err).Error() != expected.Error() {
+			t.Errorf("error is %v, expected %v", err, expected)
+		}
+	})
+}
