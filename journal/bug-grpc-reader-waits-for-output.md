@@ -16,3 +16,4 @@ Above two, which takes unread refusals, the reader waits as before. The stall ti
 **Limit.** Outside Linux, a writable socket may take less than 12 KiB, so the reader can still wait for its own write.
 
 **Tests.** `TestBlockedOutputDoesNotStopInput`, `TestOutputQueueIsBoundedChargedAndOrdered`, `TestCanceledCallKeepsItsMemoryDuringABlockedWrite` and `TestSocketTakesItsWritableBytesAtOnce`.
+The tester's case then hung in 0 of 18 trials, against 3 of 3 at 0114cf0.

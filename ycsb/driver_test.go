@@ -75,6 +75,19 @@ func TestBatchSizeRunsOrIsRefused(t *testing.T) {
 	}
 }
 
+func TestBatchedInsertsHaveAllFields(t *testing.T) {
+	s, ctx := startCluster(t), clustertest.NewContext(t)
+	s.overrides = []string{"operationcount=10", "threadcount=1", "batch.size=10", "readproportion=0", "insertproportion=1"}
+	testkit.RequireNoError(t, s.runPhases(ctx, []string{"d"}))
+	database, err := s.openDriver(ctx, properties.NewProperties())
+	testkit.RequireNoError(t, err)
+	defer database.Close()
+	rows, err := database.Scan(ctx, "usertable", "", 100, nil)
+	if err != nil || len(rows) != 10 || slices.ContainsFunc(rows, func(row map[string][]byte) bool { return len(row) != 10 }) {
+		t.Errorf("Scan returned %.8q, %v; expected 10 records of 10 fields", rows, err)
+	}
+}
+
 func TestBatchesAreMeasured(t *testing.T) {
 	s, outputPath := startCluster(t), filepath.Join(t.TempDir(), "measurements")
 	s.overrides = []string{"recordcount=200", "operationcount=200", "threadcount=4", "batch.size=10", prop.MeasurementRawOutputFile + "=" + outputPath}

@@ -43,7 +43,7 @@ var phaseProperties = map[string]string{
 	"a":    "readproportion=0.5\nupdateproportion=0.5",
 	"b":    "readproportion=0.95\nupdateproportion=0.05",
 	"c":    "readproportion=1",
-	"d":    "readproportion=0.95\ninsertproportion=0.05\nrequestdistribution=latest",
+	"d":    "readproportion=0.95\ninsertproportion=0.05\nrequestdistribution=latest\nwriteallfields=true", // A batched insert has one field otherwise.
 	"e":    "scanproportion=0.95\ninsertproportion=0.05\nmaxscanlength=100",
 	"f":    "readproportion=0.5\nreadmodifywriteproportion=0.5",
 }

@@ -29,7 +29,7 @@ function createCredentials({ TIDEMARK_CERTS_DIR: certsDirectory, TIDEMARK_TOKEN:
   );
 }
 
-const client = new KV(process.argv[2] ?? "127.0.0.1:7400", createCredentials(process.env));
+const client = new KV(process.argv[2] ?? "localhost:7400", createCredentials(process.env));
 const [get, scan, put] = [client.get, client.scan, client.put].map((method) => promisify(method.bind(client)));
 
 // Keys and values are bytes. A string in their place would be decoded as base64.
