@@ -4,9 +4,9 @@
 
 ## After a failover
 
-40 strong reads in two runs ended 3.51 to 4.08 s after a node's failure. No write was late.
+40 strong reads in two runs ended 3.51 to 4.08 s after a node's failure. A third run had 26, up to 4.13 s, and the only late write, at 3.59 s.
 
-**Cause.** Half of them read several ranges. Once the lease has moved, such a read waits up to 200 ms for its next attempt, and then needs round trips to find the holder, to choose its timestamp and to read.
+**Cause.** Half of the 40 read several ranges. Once the lease has moved, such a read waits up to 200 ms for its next attempt, and then needs round trips to find the holder, to choose its timestamp and to read.
 A busy machine is not needed: in virtual time, a scan ends after about 4 s if the lease moves at 3.3 s to a node 146 ms away.
 The other half waited for one range in each of two failures of a transfer's target. Why those ranges resumed a little later than the rest was not traced.
 

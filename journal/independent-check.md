@@ -414,3 +414,14 @@ Seed 1 took 20 minutes, mostly at a load average of 50 to 100 on 32 cores. No an
 | 32 | Nine failures of a node | [Strong reads ended 20 to 410 ms late](bug-strong-reads-end-late.md#after-a-failover) |
 
 Its three suspensions hid no write. Two runs with `--faults '^suspend'` each had about 400 reads that were too old, all through nodes that had resumed in isolation with a stopped wall clock.
+A third, with the audit patched so that wall clocks always run, had no violation in 11 suspensions.
+
+A full run at 85b05a0 drew other faults, and had 3,022 violations:
+
+| Count | Cause |
+|---|---|
+| 2,139 | Delays, packet loss and 50 kB/s, mostly through that node's own gateway |
+| 596 | Reads with a staleness were 6 s too old after two suspensions. That matches a stopped wall clock, but this run did not yet print the choice |
+| 193 | One gRPC connection was silent until 4.7 s into the next fault. The end came 12.61 s after one of its last replies, which is the injected backoff of a packet that is lost seven times |
+| 67 | A disk with five operations a second made requests up to 750 ms late |
+| 27 | After six failures of a node, 26 strong reads ended up to 630 ms late, and one write 90 ms |
