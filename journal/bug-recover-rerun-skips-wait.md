@@ -4,10 +4,12 @@
 
 **How it showed.** The interrupted run exited with 0 and a warning. The rerun found "nothing left to recover", and 17 to 19 of 20 puts then failed.
 
-**Cause.** The command removed the stored report, which marks a recovery as unfinished, before it waited for the copies. Every failure of that wait was a warning.
+**Cause.** Only the run that printed the report waited for the copies, and every failure of that wait was a warning.
 
-**Fix.** It waits first. An interrupted wait exits with 130, and one in which a survivor fails or no range is copied for a minute with 4.
+**Fix.** Every confirmed run waits, also one that has nothing left to recover. An interrupted wait exits with 130, and one in which a survivor fails or no range is copied for a minute with 4.
 
-**Cost.** A range whose copy takes over a minute needs a rerun. If the operator omits the rerun, the report of a later recovery includes this one's losses.
+**Cost.** A range whose copy takes over a minute needs a rerun.
+
+**Failed attempt.** 7c94a43d kept the stored report until the wait had ended. Another tester showed that a later, separate recovery then reported intact ranges as lost.
 
 **Test.** `TestRecoverIsUnfinishedUntilTheRangesTakeWrites`.

@@ -82,6 +82,10 @@ func (r *recoverRun) recoverCluster() error {
 	if err != nil {
 		return err
 	}
+	return r.runCoordinator(coordinator)
+}
+
+func (r *recoverRun) runCoordinator(coordinator *recovery.Coordinator) error {
 	if coordinator.IsCommitUnfinished() {
 		if !r.isConfirmed {
 			return meta.NewError(meta.CodeConditionFailed, "only some survivors have started cluster generation %d; add --confirm-stopped to finish that recovery", coordinator.GetGeneration())
@@ -93,6 +97,10 @@ func (r *recoverRun) recoverCluster() error {
 	preview := coordinator.Preview()
 	switch unreported := coordinator.GetUnreportedOutcome(); {
 	case preview == nil && unreported == nil:
+		// An earlier run may have been interrupted after its report.
+		if err := r.waitForWrites(coordinator); err != nil {
+			return err
+		}
 		return r.printNothingToDo(coordinator.GetGeneration())
 	case preview == nil:
 		return r.finishRecovery(coordinator, unreported)
@@ -111,17 +119,24 @@ func (r *recoverRun) recoverCluster() error {
 	return r.finishRecovery(coordinator, plan.Outcome)
 }
 
-// finishRecovery prints the outcome of a committed plan.
-// The survivors keep it until the ranges take writes, so that the rerun of a failed command prints it and waits too.
+// finishRecovery prints the outcome of a committed plan, and waits until the ranges take writes.
 func (r *recoverRun) finishRecovery(coordinator *recovery.Coordinator, outcome *recovery.Outcome) error {
 	if err := r.printPlan(outcome, true); err != nil || !r.isConfirmed {
 		return err
 	}
-	if err := r.waitForGrowth(coordinator); err != nil {
-		return fmt.Errorf("cluster generation %d has started, but some ranges may take no writes yet; see \"tidemark status\", and run the command again: %w", outcome.Generation, err)
-	}
 	if err := coordinator.RemoveOutcome(outcome); err != nil {
 		fmt.Fprintf(r.command.ErrOrStderr(), "Warning: the report of a later recovery may include this one: %v\n", err)
+	}
+	return r.waitForWrites(coordinator)
+}
+
+// waitForWrites does nothing in a preview.
+func (r *recoverRun) waitForWrites(coordinator *recovery.Coordinator) error {
+	if !r.isConfirmed {
+		return nil
+	}
+	if err := r.waitForGrowth(coordinator); err != nil {
+		return fmt.Errorf("the new cluster generation has started, but some ranges may take no writes yet; see \"tidemark status\", or run the command again to wait: %w", err)
 	}
 	return nil
 }

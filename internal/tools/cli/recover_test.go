@@ -6,7 +6,6 @@ import (
 	"io"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -59,25 +58,24 @@ func TestRecoverIsUnfinishedUntilTheRangesTakeWrites(t *testing.T) {
 		"stalled":     {time.Hour, client.ErrUnavailable},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			testkit.RunInBubble(t, func(t *testing.T) {
 				survivors := &fakeSurvivors{outcome: &recovery.Outcome{Generation: 1}, copiedAt: time.Now().Add(2 * time.Hour)}
 				finishRecovery := func(ctx context.Context) error {
 					coordinator, err := recovery.NewCoordinator(survivors, 1, recovery.Request{Addresses: []string{"a"}})
 					testkit.RequireNoError(t, err)
-					outcome := coordinator.GetUnreportedOutcome()
-					if outcome == nil {
-						t.Fatal("a rerun finds nothing left to recover while the range takes no writes")
-					}
 					run := &recoverRun{isConfirmed: true, command: &cobra.Command{}}
 					run.command.SetContext(ctx)
 					run.command.SetOut(io.Discard)
 					run.command.SetErr(io.Discard)
-					return run.finishRecovery(coordinator, outcome)
+					return run.runCoordinator(coordinator)
 				}
 				ctx, cancel := context.WithCancel(t.Context())
 				defer time.AfterFunc(test.cancelDelay, cancel).Stop()
 				if err := finishRecovery(ctx); !errors.Is(err, test.expectedErr) {
 					t.Errorf("the first run has error %v, expected %v", err, test.expectedErr)
+				}
+				if survivors.outcome != nil {
+					t.Error("the survivors keep the printed outcome, which a later recovery would report as its own")
 				}
 				survivors.copiedAt = time.Now().Add(growthStallTimeout / 2)
 				testkit.RequireNoError(t, finishRecovery(t.Context()))
