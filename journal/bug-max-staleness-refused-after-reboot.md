@@ -8,4 +8,4 @@
 
 **Cost.** Such a read waits for the floor, for about 2 s.
 
-**Test.** `TestMaxStalenessBelowAFutureFloorIsRetryable`. The tester's case passed 8 of 8 runs.
+**Test.** `TestMaxStalenessBelowAFutureFloorIsRetryable`. The tester's case passed 6 of 6 runs.

@@ -59,6 +59,7 @@ func TestRecoverIsUnfinishedUntilTheRangesTakeWrites(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			testkit.RunInBubble(t, func(t *testing.T) {
+				t.Helper()
 				survivors := &fakeSurvivors{outcome: &recovery.Outcome{Generation: 1}, copiedAt: time.Now().Add(2 * time.Hour)}
 				finishRecovery := func(ctx context.Context) error {
 					coordinator, err := recovery.NewCoordinator(survivors, 1, recovery.Request{Addresses: []string{"a"}})

@@ -1180,7 +1180,7 @@ type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The ID of the reply. The node does not interpret it.
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// The default is 5 s. It counts from when the node starts the call.
+	// The default is 5 s. It counts from when the node starts a read, or has received a write.
 	Timeout *durationpb.Duration `protobuf:"bytes,2,opt,name=timeout,proto3" json:"timeout,omitempty"`
 	// Types that are valid to be assigned to Request:
 	//
