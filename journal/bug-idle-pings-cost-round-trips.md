@@ -1,13 +1,22 @@
-# An idle Go client's next call took further round trips
+# An idle Go client's next call can take further round trips (partly open)
 
 **Found by** an independent tester (a model), with a round trip of 150 ms and a timeout of 280 ms. All three cases were regressions of [the idle pings](bug-write-starts-after-timeout.md), 300b9b2d, which keep a write from starting late.
-The counts are failed calls on real processes, 12 s after the event: one run at 0114cf0, and three with the fixes.
+The counts are failed calls on real processes at 0114cf0, 12 s after the event.
 
-| Event | Before | Now | Cause | Fix | Test |
-|---|---|---|---|---|---|
-| The last read before a first put | 4 of 4 | 0 of 12 | The pings began at the first write, which waited for one | They begin with the first connection | `TestFirstWriteOfAnIdleClientTakesOneRoundTrip` |
-| A network stall of 10 s | 16 of 16 | 0 of 48 | An unanswered ping closed its connection, and an idle client opened none | It probes one such node a second | `TestIdleClientReconnectsAfterAStall` |
-| A stall of 4 s | 8 of 30 | 0 of 90 | The late pong made the leaseholder seem degraded, and further pings kept that estimate from expiring | An idle ping is no latency sample | `TestStalledIdlePingDoesNotMakeALeaseholderSeemDegraded` |
+| Event | Failed | Cause | State | Test |
+|---|---|---|---|---|
+| The last read before a first put | 4 of 4 | The pings begin at the first write, which waits for one | Open | `TestKnownIssueFirstWriteOfAnIdleClientTakesTwoRoundTrips` |
+| A network stall of 10 s | 16 of 16 | An unanswered ping closes its connection, and an idle client opens none | Open | `TestKnownIssueIdlePingsCloseConnectionsInAStall` |
+| A stall of 4 s | 8 of 30 | The late pong made the leaseholder seem degraded, and further pings kept that estimate from expiring | Fixed: an idle ping is no latency sample. 0 of 90 fail | `TestStalledIdlePingDoesNotMakeALeaseholderSeemDegraded` |
+
+## Fixes that were reverted
+
+e8568372 fixed the first two cases. Another independent tester (a model) found that each fix caused a regression, with default timeouts.
+
+| Fix | Regression | After the revert | Test |
+|---|---|---|---|
+| Pings from the first connection on | A lost ping confirmed an outage, so 10 of 88 follower reads of read-only clients failed early just after the network had returned | No read failed in three runs | `TestOnlyAGoClientThatHasWrittenPingsWhileIdle` |
+| One probe a second of a node that stopped answering | An idle client fetches no topology, so 10 clients dialed a decommissioned node 201 times in 20 s | No dial in three runs | `TestIdleClientDoesNotReconnectToARemovedNode` |
 
 Keeping the unanswered connection open was rejected without a trial: after lost packets, the next call would wait for TCP's backed-off retransmission.
 
@@ -18,10 +27,17 @@ Keeping the unanswered connection open was rejected without a trial: after lost 
 **Cause.** A confirmed time excludes a step, but not a slew, and it includes half a round trip. A write with a timeout below three round trips also had no deduction for drift.
 
 **Fix.** A Go client keeps the time that its pongs prove the cluster to have reached, and advances it at 96%. That caps the estimate, and every write has the deduction, so no expiration is later than before.
-`TestSlewBetweenTwoPingsDoesNotDelayAWritesExpiration` failed before, like the three tests above.
+`TestSlewBetweenTwoPingsDoesNotDelayAWritesExpiration` failed before.
 
-## Cost
+**Cost.** A write loses up to about 80 ms of its lifetime, or 40 ms in a gateway or on a connection in use. If less than a round trip remains, it needs a second one.
+With a leaseholder 66 ms away and a timeout of 100 ms, 30 of 60 puts of idle Go clients fail, and 30 of 60 that a gateway sends 0.9 s after the previous one. None failed at 0114cf0, and none does with a timeout of 150 ms.
 
-- A client that only reads also sends a ping every 2 s while idle. For a few seconds after a stall of over 5 s, its next call may need a new connection.
-- An idle client makes up to one connection attempt a second while a node that stopped answering is neither back nor removed.
-- By the code, a write loses up to about 80 ms of its lifetime, or 40 ms on a connection in use. If less than a round trip remains, it needs a second one, so an idle client 60 ms away can fail with a timeout of 100 ms.
+The refused write used to ask a follower before its repeat. It now returns to the leaseholder at once (`TestExpiredWriteIsRepeatedWithoutAskingAFollower`). A second refusal in a row takes the former path, so it cannot loop.
+
+## Gateways
+
+They need the deduction too: without it, the write of `TestSlewSinceTheLastPongDoesNotDelayAGatewaysExpiration` can start 12 ms late.
+
+**Open.** Once its last pong is over a second old, a gateway uses its node's cluster time, which is an estimate and no lower bound. A model found that by reading, and it was not shown on real processes.
+In `TestKnownIssueSlewBetweenTwoHeartbeatsDelaysAnIdleGatewaysExpiration`, a write with a timeout of 30 ms can start 9 ms late. The 4% that every write loses cover that slew from a timeout of 250 ms.
+No fix was tried. One needs a lower bound from the node's heartbeats, and would extend the cost above to every write of an idle gateway.

@@ -266,6 +266,10 @@ func (c *call) handleError(requestErr *Error) {
 		clock := requestErr.Timestamp.Add(time.Duration(c.target.roundTrip.Load()) / 2)
 		now := c.client.time.ReadMonotonic()
 		c.target.clock.Store(&clockSample{clock: clock, takenAt: now, era: c.client.getReading(now).Era})
+		if !c.isAmbiguous && (c.lastError == nil || c.lastError.Code != meta.CodeWriteExpired) {
+			// Only a leaseholder checks the expiration, so it gets the new one at once.
+			c.round.triedCount--
+		}
 	case meta.CodeOverloaded:
 		c.round.isLeaseholderOverloaded = c.round.isLeaseholderOverloaded || c.target.id == c.entry.Leaseholder
 		if c.isRedirectedWrite(requestErr) || c.isAwaitingFollower() && isRemote(c.target) {

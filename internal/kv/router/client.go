@@ -70,7 +70,7 @@ type Client struct {
 	isHedgingForced atomic.Bool
 	// clock follows the pongs of all nodes.
 	clock *hlc.ClusterClock
-	// clockRefresh starts refreshClock at the first connection.
+	// clockRefresh starts refreshClock at the first write.
 	clockRefresh sync.Once
 	// timeRequestedAt is the hlc.Instant of the last ping of requestTimeFromPeer.
 	timeRequestedAt atomic.Int64

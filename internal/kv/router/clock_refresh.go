@@ -20,7 +20,6 @@ func (c *Client) startClockRefresh() {
 // If that does not renew the notice, it rotates over the others, because a node may be cut off from the system group.
 func (c *Client) refreshClock() {
 	for hasPinged := false; retry.SleepFor(c.lifetime, writePingInterval) == nil; {
-		c.probeUnresponsiveNode()
 		if c.getReading(c.time.ReadMonotonic()).Notice >= minIdleNotice {
 			hasPinged = false
 			continue
@@ -43,23 +42,6 @@ func (c *connection) requestClockPing() {
 	if c.queuePingLocked(c.node.client.time.ReadMonotonic()) {
 		c.health.isClockPing = true
 		c.signalWriter()
-	}
-}
-
-// probeUnresponsiveNode reopens a connection that an unanswered ping has closed, so that the next call need not.
-// It probes the least recently probed of such nodes. A connection that its node has closed, as for another client, stays closed.
-func (c *Client) probeUnresponsiveNode() {
-	var next *node
-	for _, member := range *c.nodes.byID.Load() {
-		needsProbe := member.isUnresponsive.Load() && member.outage.Load() != nil && !member.location.Load().isRemoved
-		if needsProbe && (next == nil || member.probedAt.Load() < next.probedAt.Load()) {
-			next = member
-		}
-	}
-	if next != nil {
-		// Unlike startProbe, this requests no topology.
-		next.probedAt.Store(int64(c.time.ReadMonotonic()))
-		next.getConnection().requestPing()
 	}
 }
 

@@ -53,7 +53,6 @@ func TestIdleClientMeasuresStalenessAfterAStep(t *testing.T) {
 				cluster.GetNode(nodeID+1).SetClockQuality(hlc.QualitySynchronized, 0)
 			}
 			db, options := dialNode(t, cluster, 3), router.ReadOptions{Staleness: shortStaleness}
-			db.DisableClockRefresh()
 			value, err := read(newContext(t), db, options)
 			expectEqual(t, "error before the step", err, nil)
 			expectEqual(t, "value before the step", string(value), "old")

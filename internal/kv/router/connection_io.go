@@ -73,7 +73,6 @@ func (c *connection) serveStream() error {
 	dialTimer.Stop()
 	c.replacePredecessor()
 	c.markEstablished()
-	c.node.client.startClockRefresh()
 	go c.writeRequests(stream)
 	return c.readReplies(reader)
 }

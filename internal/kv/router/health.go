@@ -188,7 +188,6 @@ func (c *connection) checkHealth(current *check) {
 		state.isMarkedDown = true
 		cause = meta.NewError(meta.CodeUnavailable, "node %d has been silent for %s", c.node.id, state.idleDuration.Round(time.Millisecond))
 		if !c.isDraining {
-			c.node.isUnresponsive.Store(true)
 			// The replacement has probeTimeout to open before the outage makes calls fail early.
 			c.node.markDown(cause, now.Add(-min(state.idleDuration, quorumTimeout-probeTimeout)))
 		}

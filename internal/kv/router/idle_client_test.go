@@ -27,15 +27,15 @@ func putAfterIdlePeriod(t *testing.T, prepare func(*testing.T, *fakecluster.Clus
 	return err
 }
 
-func TestFirstWriteOfAnIdleClientTakesOneRoundTrip(t *testing.T) {
-	testkit.RequireNoError(t, putAfterIdlePeriod(t, func(t *testing.T, _ *fakecluster.Cluster, db *router.Client) {
+func TestKnownIssueFirstWriteOfAnIdleClientTakesTwoRoundTrips(t *testing.T) {
+	testkit.RequireKnownIssue(t, putAfterIdlePeriod(t, func(t *testing.T, _ *fakecluster.Cluster, db *router.Client) {
 		t.Helper()
 		getKey(t, db, "a", strong)
 	}))
 }
 
-func TestIdleClientReconnectsAfterAStall(t *testing.T) {
-	testkit.RequireNoError(t, putAfterIdlePeriod(t, func(t *testing.T, cluster *fakecluster.Cluster, db *router.Client) {
+func TestKnownIssueIdlePingsCloseConnectionsInAStall(t *testing.T) {
+	testkit.RequireKnownIssue(t, putAfterIdlePeriod(t, func(t *testing.T, cluster *fakecluster.Cluster, db *router.Client) {
 		t.Helper()
 		putKey(t, db, "a", "1")
 		setPaused := func(isPaused bool) {
@@ -67,5 +67,22 @@ func TestStalledIdlePingDoesNotMakeALeaseholderSeemDegraded(t *testing.T) {
 		time.Sleep(12 * time.Second)
 		_, err := db.Put(router.WithTimeout(t.Context(), roundTrip), []byte("a"), nil, router.WriteOptions{})
 		testkit.RequireNoError(t, err)
+	})
+}
+
+// An idle client fetches no topology, so it would never learn of the removal.
+func TestIdleClientDoesNotReconnectToARemovedNode(t *testing.T) {
+	runInVirtualTime(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster) {
+		t.Helper()
+		db, nearest := dialNode(t, cluster, 1), cluster.GetNode(1)
+		putKey(t, db, "a", "1")
+		time.Sleep(12 * time.Second)
+		nearest.SetPaused(true)
+		time.Sleep(10 * time.Second)
+		nearest.SetListed(false) // Unlike Remove, this keeps the listener, which counts the bytes.
+		time.Sleep(time.Minute)
+		byteCount := nearest.CountReceivedBytes()
+		time.Sleep(time.Minute)
+		expectEqual(t, "bytes to the removed node", nearest.CountReceivedBytes()-byteCount, 0)
 	})
 }

@@ -50,7 +50,7 @@ type outage struct {
 	cause *Error
 	since hlc.Instant
 	// confirmedAt is the time of the last failure. isUnconfirmed is true while a connection opens that was started long
-	// after it: an idle client probes only unresponsive nodes, so the node may have been back for hours.
+	// after it: an idle client sends no probe, so the node may have been back for hours.
 	confirmedAt   hlc.Instant
 	isUnconfirmed bool
 }
@@ -65,8 +65,6 @@ type node struct {
 	outage atomic.Pointer[outage]
 	// mayHaveExited is true from when the node ends or refuses a connection until it is up again.
 	mayHaveExited atomic.Bool
-	// isUnresponsive is true from when an open connection times out until the node is up again.
-	isUnresponsive atomic.Bool
 	// clock is nil before the first pong.
 	clock atomic.Pointer[clockSample]
 	// roundTrip is the shortest that was measured, in nanoseconds, or zero.
@@ -153,7 +151,6 @@ func (n *node) markUp(now hlc.Instant) {
 		} else {
 			n.policy.RecordRecovery(now)
 		}
-		n.isUnresponsive.Store(false)
 		n.outage.Store(nil)
 	}
 }

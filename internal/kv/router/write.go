@@ -146,6 +146,7 @@ func (w *writeCall) beginCall(client *Client, write *Write, now, deadline hlc.In
 		return
 	}
 	w.key = w.request.Key
+	client.startClockRefresh()
 	w.dispatchAttempt(now)
 }
 

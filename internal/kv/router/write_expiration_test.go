@@ -2,6 +2,7 @@ package router_test
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/net/socket"
 	"github.com/tidemark-db/tidemark/internal/testing/fakecluster"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 // CheckExpiration is the leaseholder's check of a write that has been delayed on its way. putKey has a timeout of testTimeout.
@@ -131,7 +133,7 @@ func measureExpirationExcess(t *testing.T, roundTrip time.Duration) (excess time
 	return excess
 }
 
-func TestOnlyAGoClientPingsWhileIdle(t *testing.T) {
+func TestOnlyAGoClientThatHasWrittenPingsWhileIdle(t *testing.T) {
 	runInVirtualTime(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster) {
 		t.Helper()
 		countReceivedBytes := func() int {
@@ -148,8 +150,63 @@ func TestOnlyAGoClientPingsWhileIdle(t *testing.T) {
 		expectEqual(t, "idle bytes after a gateway's write", countIdleBytes(), 0)
 		pingBytes := len(dataprotocol.AppendSignal(nil, dataprotocol.KindPing))
 		getKey(t, db, "a", strong)
-		expectEqual(t, "idle bytes after a Go client's read", countIdleBytes(), 30*pingBytes)
+		expectEqual(t, "idle bytes after a Go client's read", countIdleBytes(), 0)
 		putKey(t, db, "a", "2")
 		expectEqual(t, "idle bytes after a Go client's write", countIdleBytes(), 30*pingBytes)
 	})
+}
+
+// The followers are as distant as the leaseholder, and the timeout has no room for a third round trip.
+func TestExpiredWriteIsRepeatedWithoutAskingAFollower(t *testing.T) {
+	const roundTrip = 150 * time.Millisecond
+	config := fakecluster.Config{RoundTrips: socket.RoundTrips{
+		{RegionA: "us-east", RegionB: "eu-west", Duration: roundTrip}, {RegionA: "us-west", RegionB: "eu-west", Duration: roundTrip},
+	}}
+	runInVirtualTime(t, config, func(t *testing.T, cluster *fakecluster.Cluster) {
+		t.Helper()
+		cluster.MoveReplicas("", 1, 2)
+		db := dialNode(t, cluster, 3)
+		putKey(t, db, "connect", "")
+		cluster.GetNode(1).SetClockOffset(time.Hour)
+		startedAt := time.Now()
+		putKey(t, db, "a", "1")
+		expectEqual(t, "round trips", int(time.Since(startedAt)/roundTrip), 2)
+	})
+}
+
+// checkGatewayExpiration returns an error if a gateway's write can start after its timeout, which is below three round trips.
+// The leaseholder's time has lost loss in the idleDuration since the previous write, and no heartbeat has told the gateway yet.
+func checkGatewayExpiration(t *testing.T, idleDuration, loss time.Duration) (violation error) {
+	t.Helper()
+	const roundTrip, timeout = 10 * time.Millisecond, 30 * time.Millisecond
+	config := fakecluster.Config{RoundTrips: socket.RoundTrips{{RegionA: "us-east", RegionB: "eu-west", Duration: roundTrip}}}
+	runInVirtualTime(t, config, func(t *testing.T, cluster *fakecluster.Cluster) {
+		t.Helper()
+		gateway, leaseholder := cluster.GetNode(3).GetGateway(), cluster.GetNode(1)
+		putKey(t, gateway, "connect", "")
+		time.Sleep(idleDuration)
+		leaseholder.SetClockOffset(-loss)
+		deadline := hlc.NewSystemSource().ReadWall().Add(timeout - loss)
+		var expiration atomic.Int64
+		leaseholder.InterceptWrites(func(write *meta.Write, apply applyFunc) (hlc.Timestamp, *meta.Error) {
+			expiration.CompareAndSwap(0, int64(write.Expiration))
+			return apply()
+		})
+		_, err := gateway.Put(router.WithTimeout(t.Context(), timeout), []byte("a"), nil, router.WriteOptions{})
+		expectEqual(t, "error", err, nil)
+		if excess := hlc.Timestamp(expiration.Load()).Sub(deadline); excess > 0 {
+			violation = fmt.Errorf("the write may be proposed until %v after its timeout", excess)
+		}
+	})
+	return violation
+}
+
+func TestSlewSinceTheLastPongDoesNotDelayAGatewaysExpiration(t *testing.T) {
+	const idleDuration = 900 * time.Millisecond
+	testkit.RequireNoError(t, checkGatewayExpiration(t, idleDuration, idleDuration/50))
+}
+
+func TestKnownIssueSlewBetweenTwoHeartbeatsDelaysAnIdleGatewaysExpiration(t *testing.T) {
+	const heartbeatAge = 500 * time.Millisecond
+	testkit.RequireKnownIssue(t, checkGatewayExpiration(t, 2*time.Second, heartbeatAge/50))
 }
