@@ -101,4 +101,21 @@ I did not have nodes ask only when an expiry is due. That bound would be tighter
 **Cost.** Version 5 of the data directory and 6 of the protocol between nodes. History lasts up to one heartbeat longer.
 The system log grows by up to 19 bytes per tick, whatever the number of nodes, with no further entry, sync or message. A hold beyond the retention can take one more commit.
 
-**Limit.** If all voters are restored from copies, the log lacks the later bounds of a node that stays down on a newer disk.
+## Restored voters
+
+A review of the code found this case, and an independent reviewer (a model) reproduced it in the simulation, not on real processes.
+All voters return to copies from 80 s ago, while another node stays down on its current disk. In each of five seeds, they confirmed a hold 23 to 41 s below that node's threshold.
+
+**Cause.** The restored log lacks the node's later heartbeats, and so their bounds.
+
+**Fix.** The command with which the first leader after a full restart skips range IDs now also resets each node's own bound. Until its next heartbeat, the group's bound applies to the node.
+Any node on a current disk raises that again: `TestCurrentDisksMakeRestoredVotersRefuseACollectedHold`, with a mutation.
+
+**Cost.** While a node stays down after a full restart, holds of idle data are refused beyond the retention even if they are later than that node's stop. No message or wait is added.
+
+**Open.** The hold is still confirmed if no node has requested such a bound again, as when all nodes that have sent a heartbeat are copies: `TestKnownIssueRestoredNodesConfirmAHoldThatAStoppedNodeHasCollected`.
+They cannot know. A power loss at the time of the copies leaves them the same disks and clocks, and the stopped node is silent in both cases.
+A downtime expires no history, so then the same timestamp is within the retention, and its hold must succeed: `TestPowerLossAndStoppedNodeRefuseNoHoldWithinTheRetention`.
+
+I tried counting a node without a heartbeat since the restart as having collected up to the shortest possible retention. The wrong confirmation no longer showed.
+But that test failed, and so did `TestRestartWithAStoppedNodeRefusesNoHoldWithinTheRetention` and `TestRestartWithALateNodeRefusesNoHoldWithinTheRetention`.

@@ -46,6 +46,14 @@ func (b collectionBound) createNodeBound() nodeCollectionBound {
 	return nodeCollectionBound{maxThreshold: max(b.permittedThreshold, b.maxThreshold), isKnown: b.isEnforced}
 }
 
+// resetMaxThreshold leaves only the group's bound until the node's next heartbeat, because a restored log can lack its last one.
+// An unknown bound stays, so that members agree whichever prefix of a log from before version 5 they have applied.
+func (b *nodeCollectionBound) resetMaxThreshold() {
+	if b.isKnown {
+		b.maxThreshold = hlc.MaxTimestamp
+	}
+}
+
 // updateMaxThreshold runs after each change of the bound or of a hold.
 func (s *state) updateMaxThreshold() {
 	s.collection.maxThreshold = max(s.collection.maxThreshold, min(s.collection.permittedThreshold, s.getHistoryHold()))

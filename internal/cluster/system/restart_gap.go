@@ -12,7 +12,7 @@ import (
 // viewVersionGap exceeds the changes of node records in several rolling restarts of 1,000 nodes.
 const viewVersionGap = 20_000
 
-// restartGapCommand skips range IDs and view versions, and has every node record sent again.
+// restartGapCommand skips range IDs and view versions, resets the nodes' collection bounds, and has every node record sent again.
 type restartGapCommand struct{}
 
 func (restartGapCommand) applyTo(s *state) error {
@@ -20,6 +20,7 @@ func (restartGapCommand) applyTo(s *state) error {
 	s.viewVersion += viewVersionGap
 	for _, node := range s.nodes {
 		s.markChanged(node)
+		node.collection.resetMaxThreshold()
 	}
 	return nil
 }

@@ -117,6 +117,8 @@ var historyMutations = []Mutation{
 		newEdit("cluster/system/collection_bound.go", "isKnown: b.isEnforced", "isKnown: true")),
 	newMutation("Collection bound: a recovery omits the thresholds of the survivors", inPackage("testing/sim", "TestRecoveryKeepsTheCollectionOfASurvivorWithoutAHeartbeat"),
 		newEdit("cluster/recovery/plan.go", "report.Store.HighestThreshold", "0")),
+	newMutation("Collection bound: restored voters keep that of a stopped node", inPackage("testing/sim", "TestCurrentDisksMakeRestoredVotersRefuseACollectedHold"),
+		newEdit("cluster/system/restart_gap.go", "node.collection.resetMaxThreshold()", "")),
 	newMutation("A restarted node reports no collection", inPackage("testing/sim", "TestHoldCountsTheCollectionOfAStoppedNode"),
 		newEdit("kv/store/lifecycle.go", "max(lf.highestThreshold, r.state.CollectionThreshold)", "0")),
 	newMutation("A recovery drops a hold that the survivors have only logged", inPackage("testing/sim", "TestHoldSurvivesARecovery"),
