@@ -41,3 +41,11 @@ They need the deduction too: without it, the write of `TestSlewSinceTheLastPongD
 **Open.** Once its last pong is over a second old, a gateway uses its node's cluster time, which is an estimate and no lower bound. A model found that by reading, and it was not shown on real processes.
 In `TestKnownIssueSlewBetweenTwoHeartbeatsDelaysAnIdleGatewaysExpiration`, a write with a timeout of 30 ms can start 9 ms late. The 4% that every write loses cover that slew from a timeout of 250 ms.
 No fix was tried. One needs a lower bound from the node's heartbeats, and would extend the cost above to every write of an idle gateway.
+
+## A write at the end of a stall
+
+**Open.** A model found it on real processes. Idle writers lost all packets for 2.5 s, and each made a put within 300 ms after that, with a timeout of 5 s. 28 of 180 got `outcome_unknown`, against 17 of 180 with the client of 0114cf0, and 14 of 180 before the revert. Single runs had 0 to 16 of 60.
+
+**Cause,** from a trace. The write follows a lost ping on its connection, and is abandoned with an unknown outcome. The pong then arrives after over 3 s. A ping that a call has joined is a latency sample, so `chooseTarget` judges the leaseholder too slow for the rest of the timeout (`TestKnownIssueWriteAtTheEndOfAStallAvoidsItsLeaseholder`).
+
+**Attempt.** Excluding the ping that only a probe has joined did not help: 24 of 180. The rule in `chooseTarget` was kept, because it lets a write learn its result from the successor of a node that is really slow.

@@ -1,9 +1,11 @@
 package router_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
 	"github.com/tidemark-db/tidemark/internal/net/socket"
 	"github.com/tidemark-db/tidemark/internal/testing/fakecluster"
@@ -85,4 +87,32 @@ func TestIdleClientDoesNotReconnectToARemovedNode(t *testing.T) {
 		time.Sleep(time.Minute)
 		expectEqual(t, "bytes to the removed node", nearest.CountReceivedBytes()-byteCount, 0)
 	})
+}
+
+// The stall delays an idle ping by over 3 s, and ends 500 ms into the write, whose first attempt has an unknown outcome.
+func TestKnownIssueWriteAtTheEndOfAStallAvoidsItsLeaseholder(t *testing.T) {
+	const roundTrip = 66 * time.Millisecond
+	config := fakecluster.Config{RoundTrips: socket.RoundTrips{
+		{RegionA: "us-east", RegionB: "eu-west", Duration: roundTrip}, {RegionA: "us-east", RegionB: "us-west", Duration: roundTrip},
+	}}
+	var violation error
+	runInVirtualTime(t, config, func(t *testing.T, cluster *fakecluster.Cluster) {
+		t.Helper()
+		db, leaseholder := dialNode(t, cluster, 1), cluster.GetNode(1)
+		putKey(t, db, "a", "1")
+		var attemptCount atomic.Int32
+		leaseholder.InterceptWrites(func(_ *meta.Write, apply applyFunc) (router.Timestamp, *meta.Error) {
+			if attemptCount.Add(1) > 1 {
+				return apply()
+			}
+			time.Sleep(300 * time.Millisecond)
+			return 0, meta.NewError(meta.CodeOutcomeUnknown, "injected")
+		})
+		time.Sleep(4500 * time.Millisecond)
+		leaseholder.SetPaused(true)
+		time.Sleep(5 * time.Second)
+		time.AfterFunc(500*time.Millisecond, func() { leaseholder.SetPaused(false) })
+		_, violation = db.Put(router.WithTimeout(t.Context(), 2*time.Second), []byte("a"), nil, router.WriteOptions{})
+	})
+	testkit.RequireKnownIssue(t, violation)
 }
