@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/magiconair/properties"
 	"github.com/pingcap/go-ycsb/pkg/prop"
@@ -98,4 +99,41 @@ func TestBatchesAreMeasured(t *testing.T) {
 			t.Errorf("phase %s measured %q, expected %s", test.phase, output, test.operation)
 		}
 	}
+}
+
+func TestCountsMustConsistOfWholeBatches(t *testing.T) {
+	for _, test := range []struct{ phase, overrides, refusedProperty string }{
+		{"load", "batch.size=100", prop.RecordCount},
+		{"load", "batch.size=100 recordcount=1600", ""},
+		{"load", "batch.size=100 recordcount=1600 insertcount=800", prop.InsertCount},
+		{"load", "batch.size=100 insertcount=1600", ""},
+		{"c", "batch.size=100 recordcount=1600", prop.OperationCount},
+		{"c", "batch.size=100 operationcount=3200", ""},
+		{"c", "batch.size=1", ""},
+	} {
+		_, err := settings{overrides: strings.Fields(test.overrides)}.loadProperties(test.phase)
+		if (err != nil) != (test.refusedProperty != "") || err != nil && !strings.Contains(err.Error(), test.refusedProperty) {
+			t.Errorf("phase %s with %s returned %v, expected the refused property %q", test.phase, test.overrides, err, test.refusedProperty)
+		}
+	}
+}
+
+func TestKnownIssueYCSBOverstatesTheRateOfAShortRun(t *testing.T) {
+	s, outputPath := startCluster(t), filepath.Join(t.TempDir(), "measurements")
+	s.overrides = []string{"recordcount=500", "threadcount=1", "batch.size=500", prop.MeasurementRawOutputFile + "=" + outputPath}
+	startTime := time.Now()
+	testkit.RequireNoError(t, s.runPhases(clustertest.NewContext(t), []string{"load"}))
+	actualRate := 1 / time.Since(startTime).Seconds()
+	output, err := os.ReadFile(outputPath)
+	testkit.RequireNoError(t, err)
+	_, measurements, _ := strings.Cut(string(output), "BATCH_INSERT")
+	_, measurements, _ = strings.Cut(measurements, "OPS: ")
+	var reportedRate, latencyMicroseconds float64
+	_, err = fmt.Sscanf(measurements, "%f, Avg(us): %f", &reportedRate, &latencyMicroseconds)
+	testkit.RequireNoError(t, err)
+	var violation error
+	if reportedRate*latencyMicroseconds > 1.1e6 {
+		violation = fmt.Errorf("one thread reports %.1f batches a second, and ran %.1f", reportedRate, actualRate)
+	}
+	testkit.RequireKnownIssue(t, violation)
 }

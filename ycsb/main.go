@@ -113,7 +113,22 @@ func (s settings) loadProperties(phase string) (*properties.Properties, error) {
 		(values.GetFloat64(prop.ScanProportion, 0) > 0 || values.GetFloat64(prop.ReadModifyWriteProportion, 0) > 0) {
 		return nil, fmt.Errorf("phase %s has scans or read-modify-writes, which go-ycsb runs only with %s=1", phase, prop.BatchSize)
 	}
-	return values, nil
+	return values, checkWholeBatches(values)
+}
+
+// checkWholeBatches refuses a count that go-ycsb would exceed, because it rounds each thread's share up to whole batches.
+func checkWholeBatches(values *properties.Properties) error {
+	countProperty := prop.RecordCount
+	if values.GetBool(prop.DoTransactions, true) {
+		countProperty = prop.OperationCount
+	} else if _, isSet := values.Get(prop.InsertCount); isSet {
+		countProperty = prop.InsertCount
+	}
+	batchSize, threadCount := values.GetInt(prop.BatchSize, prop.DefaultBatchSize), values.GetInt(prop.ThreadCount, 1)
+	if count := values.GetInt(countProperty, 0); batchSize > 1 && threadCount > 0 && (count%threadCount != 0 || count/threadCount%batchSize != 0) {
+		return fmt.Errorf("%s=%d is not a multiple of %s=%d times %s=%d", countProperty, count, prop.ThreadCount, threadCount, prop.BatchSize, batchSize)
+	}
+	return nil
 }
 
 func (s settings) runPhase(ctx context.Context, phase string) error {
