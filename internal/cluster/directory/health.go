@@ -27,6 +27,8 @@ type NodeHealth struct {
 	IsDiskLow bool
 	// NeedsSecondCopies means that the node takes no write in a range with fewer than meta.MinRedundantVoterCount voters.
 	NeedsSecondCopies bool
+	// AwaitsSystemVoters means that the node takes no write in any range, because the system group has too few voters.
+	AwaitsSystemVoters bool
 }
 
 // faultCounts has the number of ranges for each meta.RangeFault.
@@ -56,7 +58,8 @@ func (c *Counts) CountUnhealthy(expectedVoterCount int, liveNodes map[meta.NodeI
 		faults := faultCounts{meta.FaultNone: rangeCount}
 		if links.hasMajority {
 			faults = mergeFaults(links.bestConnected, reported[voters])
-			if nodeIDs := voters.ListNodes(); len(nodeIDs) < meta.MinRedundantVoterCount && liveNodes[nodeIDs[0]].NeedsSecondCopies {
+			node := liveNodes[links.bestConnected[0]]
+			if node.AwaitsSystemVoters || node.NeedsSecondCopies && len(voters.ListNodes()) < meta.MinRedundantVoterCount {
 				faults[meta.FaultTooFewVoters] = rangeCount // An idle range reports no fault.
 			}
 		}

@@ -54,6 +54,8 @@ func (l *leader) assessHealth(unreachableNodes []meta.NodeID) (health Health) {
 			liveNodes[node.id] = directory.NodeHealth{
 				HealthReport: hints.health, IsUnconfirmed: !isConfirmed, IsDiskLow: node.report.load.IsDiskLow,
 				NeedsSecondCopies: l.growth.report.level != meta.RedundancyWaived,
+				// A new leader can report meta.RedundancyPending until its first commit, which nodes with a higher level ignore.
+				AwaitsSystemVoters: l.growth.report.level == meta.RedundancyPending && !l.voters.toleratesVoterLoss(),
 			}
 		}
 		if !isConfirmed && l.state.counts.GetVoterCount(node.id) > 0 {

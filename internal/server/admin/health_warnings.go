@@ -12,7 +12,7 @@ var unavailabilityCauses = [meta.RangeFaultCount]string{
 	meta.FaultNone:           "no majority of their voters is live and connected",
 	meta.FaultMajorityBehind: "a majority of their voters is down, lacks the data, applies no writes, or waits for a witness",
 	meta.FaultUnusableLease:  "their leader has no usable lease",
-	meta.FaultTooFewVoters:   "their writes wait until they have been copied to more nodes",
+	meta.FaultTooFewVoters:   "their writes wait until they and the system group have three voters",
 	meta.FaultNoLeaseholder:  "their live voters have elected no leaseholder",
 	meta.FaultAwaitedWitness: "a restarted replica waits for a witness to confirm that its disk is current",
 }
