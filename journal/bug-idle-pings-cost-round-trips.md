@@ -44,7 +44,7 @@ No fix was tried. One needs a lower bound from the node's heartbeats, and would 
 
 ## A write at the end of a stall
 
-**Open.** A model found it on real processes. Idle writers lost all packets for 2.5 s, and each made a put within 300 ms after that, with a timeout of 5 s. 28 of 180 got `outcome_unknown`, against 17 of 180 with the client of 0114cf0, and 14 of 180 before the revert. Single runs had 0 to 16 of 60.
+**Open.** A model found it on real processes. Idle writers lost all packets for 2.5 s, and each made a put within 300 ms after that, with a timeout of 5 s. On the same 20 clusters, 113 of 1,200 got `outcome_unknown`, against 137 with the client of 0114cf0, and 121 before the revert.
 
 **Cause,** from a trace. The write follows a lost ping on its connection, and is abandoned with an unknown outcome. The pong then arrives after over 3 s. A ping that a call has joined is a latency sample, so `chooseTarget` judges the leaseholder too slow for the rest of the timeout (`TestKnownIssueWriteAtTheEndOfAStallAvoidsItsLeaseholder`).
 
