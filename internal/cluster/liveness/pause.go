@@ -62,18 +62,23 @@ func (k *Timekeeper) isConfirmedByWall(nodeID meta.NodeID, present hlc.Timestamp
 
 // mayCatchUp reports whether the time may be about to step, without a notice, to that of a node that ran during the leader's pause.
 // That lasts from a jump of the leader's wall clock until each node has reported the leader's time again, or for the two TTLs of reportedTimes.recent.
+// A suspected pause counts as such a jump, because this leader may continue the time of a paused predecessor.
 func (k *Timekeeper) mayCatchUp(present hlc.Timestamp, now hlc.Instant) bool {
 	k.checkOwnWall(present)
-	jumpTime := k.pauses.ownJump.Floor
+	jumpTime := max(k.pauses.ownJump.Floor, k.pauses.pause.Floor)
 	if jumpTime == 0 || present.Sub(jumpTime) > 2*k.ttl {
 		return false
 	}
 	if now < k.pauses.lateReportDeadline {
 		return true
 	}
+	// A node that has not reported in this term may have been synchronized until its start.
+	if now.Sub(k.startedAt) < 2*k.ttl && k.isNoticeHolderUnresponsive() {
+		return true
+	}
 	for _, report := range k.reports {
 		lead := report.ClusterTime.Add(now.Sub(report.receivedAt)).Sub(present)
-		if report.ClusterTime != 0 && (report.ClusterTime <= jumpTime || lead > k.maxOffset) {
+		if report.ClusterTime != 0 && (report.ClusterTime <= k.pauses.ownJump.Floor || lead > k.maxOffset) {
 			return true
 		}
 	}

@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
 // The other voters are down during the leader's pause, so it stays the leader. It answers one of them,
@@ -30,5 +33,45 @@ func (s *scenario) resumeLeaderBeforeReport(pause, reportDelay time.Duration) {
 	}
 	s.runFor(pause + reportDelay)
 	s.isolateMachine(follower, allChannels, 4*time.Second)
+	s.runFor(5 * time.Second)
+}
+
+// The resumed leader loses its term. The next leader continues its time, and has never had a report from the node that has kept running.
+func TestLeaderElectedAfterAPausePromisesNoNoticeBeforeItCatchesUp(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newParameters(4), func(s *scenario) {
+		s.changeLeaderBeforeReport(3*time.Second, func(*machine) {})
+	})
+}
+
+// The next leader has taken its time from the resumed one, so its own wall clock shows no jump.
+func TestSuccessorOfAResumedLeaderPromisesNoNoticeBeforeItCatchesUp(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newParameters(4), func(s *scenario) {
+		s.changeLeaderBeforeReport(1800*time.Millisecond, func(leader *machine) {
+			s.runFor(3200 * time.Millisecond)
+			s.isolateMachine(leader, allChannels, time.Second)
+		})
+	})
+}
+
+// changeLeaderBeforeReport suspends the system leader for 2 s, restarts the other voters after voterDowntime, and calls injectFault.
+// When the only node that keeps running reaches the others again, a system follower is cut off.
+func (s *scenario) changeLeaderBeforeReport(voterDowntime time.Duration, injectFault func(leader *machine)) {
+	const isolationDuration = 5 * time.Second
+	leader, running, reconnectsAt := s.findSystemLeader().machine, s.findSystemNonVoter(), s.now+isolationDuration
+	s.suspendMachine(leader, 2*time.Second)
+	s.isolateMachine(running, allChannels, isolationDuration)
+	voters := slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m == leader || m == running })
+	for _, m := range voters {
+		m.restartAfter(voterDowntime)
+	}
+	injectFault(leader)
+	s.runFor(reconnectsAt - s.now)
+	follower := voters[0]
+	if follower.process == s.findSystemLeader() {
+		follower = voters[1]
+	}
+	s.isolateMachine(follower, 1<<meta.ChannelSystemReply, 4*time.Second)
 	s.runFor(5 * time.Second)
 }
