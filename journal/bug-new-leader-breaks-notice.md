@@ -10,10 +10,11 @@ So it promised 3 s, stepped when that node returned, and crashed before the rest
 
 That fixed the seed, but not 61 of 420 simulated combinations of a pause, restarts and a further change of the leader, of which 120 had failed before.
 A successor that has taken its time from the resumed leader sees no jump of its own wall clock. So a suspected pause now counts as such a jump, and all 420 pass.
-A first version of that also waited for a new report from each node, which prolonged the refusals after a pause of all machines.
 
 **Cost.** If the system leader dies, and the wall clock of its successor or of most nodes jumps within 6 s of the election, the nodes with a wrong clock can refuse a staleness below the interval between heartbeats for up to 6 s.
 The simulation counted the refusals of a staleness of 1 ns, 1 s and 3 s, on three and five nodes. With such a jump, only those of 1 ns rose.
-All three counts stayed the same for a paused leader, a dead leader with or without clocks that were already wrong, a dead follower, a rolling restart, and a restart or pause of all nodes. No message or format changes.
+All three counts stayed the same for a paused leader, a dead leader with or without clocks that were already wrong, a dead follower, a rolling restart, and a restart of all nodes. No message or format changes.
+[A related fix](bug-delayed-report-breaks-notice.md) has a further cost.
 
-**Tests.** `TestLeaderElectedAfterAPausePromisesNoNoticeBeforeItCatchesUp` and `TestSuccessorOfAResumedLeaderPromisesNoNoticeBeforeItCatchesUp`. Both failed before, and each has a mutation.
+**Tests.** `TestLeaderElectedAfterAPausePromisesNoNoticeBeforeItCatchesUp` and `TestSuccessorOfAResumedLeaderPromisesNoNoticeBeforeItCatchesUp`. Both failed before.
+The related fix covers the first scenario too, so the mutation for an unresponsive node runs `TestUnresponsiveNodeLimitsTheNoticeForTwoTTLs`. The second has its own.

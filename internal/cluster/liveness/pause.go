@@ -61,7 +61,7 @@ func (k *Timekeeper) isConfirmedByWall(nodeID meta.NodeID, present hlc.Timestamp
 }
 
 // mayCatchUp reports whether the time may be about to step, without a notice, to that of a node that ran during the leader's pause.
-// That lasts from a jump of the leader's wall clock until each node has reported the leader's time again, or for the two TTLs of reportedTimes.recent.
+// That lasts from a jump of the leader's wall clock until each node has had an answer and reported the leader's time, or for the two TTLs of reportedTimes.recent.
 // A suspected pause counts as such a jump, because this leader may continue the time of a paused predecessor.
 func (k *Timekeeper) mayCatchUp(present hlc.Timestamp, now hlc.Instant) bool {
 	k.checkOwnWall(present)
@@ -78,7 +78,8 @@ func (k *Timekeeper) mayCatchUp(present hlc.Timestamp, now hlc.Instant) bool {
 	}
 	for _, report := range k.reports {
 		lead := report.ClusterTime.Add(now.Sub(report.receivedAt)).Sub(present)
-		if report.ClusterTime != 0 && (report.ClusterTime <= k.pauses.ownJump.Floor || lead > k.maxOffset) {
+		// A report's delay can hide its lead. Only a notice that ends over a TTL after the jump proves that the node has had an answer since.
+		if report.ClusterTime != 0 && (report.SteadyUntil.Add(-k.ttl) <= jumpTime || lead > k.maxOffset) {
 			return true
 		}
 	}

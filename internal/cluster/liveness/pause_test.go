@@ -135,3 +135,30 @@ func TestKnownIssueOneClockAndACrashSetAStalenessFloor(t *testing.T) {
 	}
 	testkit.RequireKnownIssue(t, violation)
 }
+
+// Node 2 has kept running. Its last report has expired, or went to an earlier leader. Node 1 has had answers since its pause.
+func TestUnresponsiveNodeLimitsTheNoticeForTwoTTLs(t *testing.T) {
+	for _, hasReported := range []bool{false, true} {
+		c := &pausedCluster{now: 1}
+		clock := hlc.NewClusterClock(c, time.Second, 0)
+		clock.SetTime(floor, 1)
+		clock.Confirm(hlc.Sample{SentAt: 1})
+		if hasReported {
+			c.Timekeeper = NewTimekeeper(clock, time.Second, ttl, 1, nil)
+			c.sendReport(2, 0)
+		} else {
+			c.Timekeeper = NewTimekeeper(clock, time.Second, ttl, 1, map[meta.NodeID]hlc.Timestamp{2: floor.Add(ttl)})
+		}
+		c.wallOffset = 2 * time.Second
+		c.Update(c.now, 3)
+		for _, expected := range []time.Duration{time.Nanosecond, ttl} {
+			c.now = c.now.Add(ttl + 100*time.Millisecond)
+			present := hlc.ReadTime(clock)
+			c.RecordReport(1, ClockReport{Wall: present, RawWall: c.ReadWall(), ClusterTime: present, SteadyUntil: present}, c.now)
+			c.Update(c.now, 3)
+			if notice := c.LimitNotice(1, c.GetReading(c.now), c.now); notice != expected {
+				t.Errorf("with hasReported %t, the notice is %v at %v after the pause, expected %v", hasReported, notice, c.now.Sub(1), expected)
+			}
+		}
+	}
+}

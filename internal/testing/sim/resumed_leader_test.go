@@ -75,3 +75,26 @@ func (s *scenario) changeLeaderBeforeReport(voterDowntime time.Duration, injectF
 	s.isolateMachine(follower, 1<<meta.ChannelSystemReply, 4*time.Second)
 	s.runFor(5 * time.Second)
 }
+
+// The running node's last report waits for the paused leader. That delay makes its time agree with the leader's, whatever its wall clock says.
+func TestDelayedReportDoesNotConfirmTheTimeOfAResumedLeader(t *testing.T) {
+	t.Parallel()
+	const pause, reportInterval, isolationDuration = 2 * time.Second, 550 * time.Millisecond, 3500 * time.Millisecond
+	for _, wallOffset := range []time.Duration{0, pause} {
+		runScenario(t, newParameters(4), func(s *scenario) {
+			leader, follower, running := s.findSystemLeader().machine, s.findSystemFollower(), s.findSystemNonVoter()
+			s.setClockOffset(running, wallOffset)
+			s.suspendMachine(leader, pause)
+			for _, m := range s.machines {
+				if m != leader && m != running {
+					m.restartAfter(pause - 200*time.Millisecond)
+				}
+			}
+			s.runFor(reportInterval)
+			s.isolateMachine(running, allChannels, isolationDuration)
+			s.runFor(isolationDuration)
+			s.isolateMachine(follower, allChannels, 4*time.Second)
+			s.runFor(5 * time.Second)
+		})
+	}
+}
