@@ -31,3 +31,14 @@ Listing each half's commits, as a split by size does, would not bound the copies
 With the timeout of 60 s, 9 succeeded in 25 s and 12 failed. A follower with less `--memory` than its leaseholder still gets the leaseholder's amount.
 
 **Test.** `TestSplitOnRequestIsRefusedUntilCopiedRetryRecordsExpire`, with a mutation.
+
+## Copies that outlived their expiration
+
+Another independent tester (a model) found two gaps in those fixes.
+
+| How it showed | Cause | Fix and result | Test |
+|---|---|---|---|
+| After 300 splits, the cluster took 5,700 of 25,000 writes a second for as long as the new ranges got a few | One unexpired record kept the buffer of a whole copy, so the heap stayed at its limit | A release shrinks a buffer that is under an eighth full: 24,800 writes a second | `TestOneUnexpiredRecordKeepsNoLargeBuffer` |
+| After 2,000 splits under writes, a start took 3,300 to 3,800 MiB | A replay never released the copies of a half without later writes | It releases them by the closed timestamps in the log: 650 MiB | `TestReplayReleasesRetryRecordsOfSplitHalves` |
+
+That start still takes 12 s, because the replay makes each copy.

@@ -114,11 +114,15 @@ func (r *RetryRecords) getEncoded() []byte { return r.buffer[r.releasedBytes:] }
 
 func (r *RetryRecords) isFull() bool { return cap(r.buffer)-len(r.buffer) < retryRecordBytes }
 
+func (r *RetryRecords) isOversized() bool {
+	return 8*(len(r.getEncoded())+retryRecordBytes) < cap(r.buffer)
+}
+
 // compactBuffer moves the records to the start of a buffer that they fill to at most two thirds.
 // At a steady write rate that is the same buffer.
 func (r *RetryRecords) compactBuffer() {
 	encoded := r.getEncoded()
-	if sizeBytes := len(encoded) + retryRecordBytes; 3*sizeBytes > 2*cap(r.buffer) || 8*sizeBytes < cap(r.buffer) {
+	if sizeBytes := len(encoded) + retryRecordBytes; 3*sizeBytes > 2*cap(r.buffer) || r.isOversized() {
 		r.buffer = slices.Grow([]byte(nil), 2*sizeBytes)
 	}
 	r.buffer, r.releasedBytes = append(r.buffer[:0], encoded...), 0
@@ -140,6 +144,9 @@ func (r *RetryRecords) ReleaseExpired(closed hlc.Timestamp) {
 	for len(r.getEncoded()) > 0 {
 		record := decodeRetryRecord(r.getEncoded())
 		if record.expiration > closed {
+			if r.isOversized() {
+				r.compactBuffer()
+			}
 			return
 		}
 		if r.index != nil && r.index.offsets[record.nonce] == r.droppedBytes {

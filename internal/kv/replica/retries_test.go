@@ -62,6 +62,22 @@ func TestRetryRecordsEndWithTheirWrites(t *testing.T) {
 	}
 }
 
+func TestOneUnexpiredRecordKeepsNoLargeBuffer(t *testing.T) {
+	const writeCount = 1000
+	m := newTestMachine(t)
+	for now := hlc.Timestamp(1); now < writeCount; now++ {
+		m.expectWrite(meta.Write{Nonce: meta.Nonce(now), Expiration: writeCount}, now, Result{Timestamp: now})
+	}
+	last := meta.Write{Nonce: writeCount, Expiration: 2 * writeCount}
+	m.expectWrite(last, writeCount, Result{Timestamp: writeCount})
+	m.Retries.ReleaseExpired(writeCount)
+	if capacityBytes := cap(m.Retries.buffer); capacityBytes > 16*retryRecordBytes {
+		t.Errorf("the buffer has %d bytes, expected at most %d", capacityBytes, 16*retryRecordBytes)
+	}
+	last.IsRetry = true
+	m.expectWrite(last, writeCount+1, Result{Timestamp: writeCount})
+}
+
 // A sender that breaks the protocol must not make the replicas with an index diverge from those without.
 func TestResultDoesNotDependOnTheIndex(t *testing.T) {
 	m, write := newTestMachine(t), meta.Write{Nonce: 1, Expiration: 100}

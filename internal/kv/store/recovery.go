@@ -100,6 +100,7 @@ func (rv *recovery) replayRecord(encoded []byte) error {
 	}
 	if record.kind == recordWatermarks {
 		rv.watermarks.replayWatermarks(&record.watermarks)
+		rv.retention.releaseSplitHalves(rv.watermarks.getLoggedClosed)
 		return rv.err
 	}
 	r := rv.replicas.GetReplica(record.rangeID)

@@ -76,15 +76,20 @@ func (re *retainer) measureCopiedRecords() (sizeBytes int64) {
 	return sizeBytes
 }
 
-func (re *retainer) runMaintenance() {
+// releaseSplitHalves takes the source of closed timestamps, which in a replay is the log.
+func (re *retainer) releaseSplitHalves(getClosed func(*localReplica) hlc.Timestamp) {
 	re.splitHalves = slices.DeleteFunc(re.splitHalves, func(visit maintenanceVisit) bool {
 		r := visit.replica
 		if r.isDestroyed() || !r.isInstalled() {
 			return true
 		}
-		r.machine.Retries.ReleaseExpired(r.getClosed())
+		r.machine.Retries.ReleaseExpired(getClosed(r))
 		return r.machine.Retries.IsEmpty() || re.now > visit.dueAt
 	})
+}
+
+func (re *retainer) runMaintenance() {
+	re.releaseSplitHalves((*localReplica).getClosed)
 	for count := 0; count < maxMaintenanceVisits && len(re.visits) > 0 && re.visits[0].dueAt <= re.now; count++ {
 		r := re.visits[0].replica
 		re.visits[0], re.visits = maintenanceVisit{}, re.visits[1:]

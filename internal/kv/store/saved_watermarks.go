@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/kv/closedts"
 )
 
@@ -90,7 +91,12 @@ func (ws *watermarkSaver) replayWatermarks(record *closedts.Record) {
 
 // restoreWatermark must follow the replay of the whole log.
 func (ws *watermarkSaver) restoreWatermark(r *localReplica) {
-	r.history.Raise(r.loggedWatermark.value.Restore(ws.streams))
+	r.history.Raise(ws.getLoggedClosed(r))
+}
+
+// getLoggedClosed returns the closed timestamp as of the last record that was logged or replayed.
+func (ws *watermarkSaver) getLoggedClosed(r *localReplica) hlc.Timestamp {
+	return r.loggedWatermark.value.Restore(ws.streams)
 }
 
 func (ws *watermarkSaver) afterInstallation(done func()) {
