@@ -38,6 +38,7 @@ type ClusterClock struct {
 	lastWall atomic.Pointer[wallMark]
 	// timeOfDayFloor is Reading.TimeOfDayFloor.
 	timeOfDayFloor atomic.Int64
+	lowerBound     LowerBound
 
 	// mutex serializes changes of state, and guards the fields below.
 	mutex             sync.Mutex

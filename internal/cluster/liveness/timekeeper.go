@@ -12,6 +12,13 @@ import (
 // slewDivisor limits a gradual correction to 2% of the elapsed time, which is also what it adds to the error of a staleness.
 const slewDivisor = 50
 
+// SubtractMissedSlew lowers the answer to a heartbeat by the forward slew that another live node can have missed.
+// That node's last answer is at most one TTL old. sample.Notice is that TTL, less any wait for a step, during which there is no slew.
+func SubtractMissedSlew(sample hlc.Sample) hlc.Sample {
+	sample.Time = sample.Time.Add(-max(sample.Notice, 0) / slewDivisor)
+	return sample
+}
+
 // ClockReport is what a heartbeat says of its node's clocks.
 type ClockReport struct {
 	// Wall comes from a WallFilter once the process is synchronized. An unfiltered one can start the cluster time, but not move it.

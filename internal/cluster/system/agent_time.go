@@ -74,6 +74,7 @@ func (f *timeFollower) handleAnswer(r *reply) {
 	if r.term >= f.term {
 		f.term = 0
 	}
+	f.clock.RecordLowerBound(liveness.SubtractMissedSlew(r.time), now)
 	if r.leader == f.config.NodeID {
 		f.clock.Confirm(r.time)
 	} else {

@@ -43,3 +43,17 @@ func TestPauseIsDetectedAfterAnHourWithoutAnswers(t *testing.T) {
 		t.Errorf("the reading is %+v, expected a WallJump of %v", reading, pause)
 	}
 }
+
+// The whole round trip is the answer's delay, and the cluster time slews back from the answer on.
+func TestHeartbeatGivesALowerBoundDespiteAsymmetryAndSlew(t *testing.T) {
+	const delay, age, ttl = 200 * time.Millisecond, 500 * time.Millisecond, 3 * time.Second
+	source := &fixedSource{wall: hlc.Timestamp(time.Hour), now: hlc.Instant(time.Minute)}
+	clock := hlc.NewClusterClock(source, hlc.MaxSampleError, 0)
+	follower := newTimeFollower(Config{NodeID: 2, MaxClockOffset: hlc.MaxSampleError}, AgentDependencies{Time: source, Clock: clock})
+	reading := hlc.Reading{Time: source.wall.Add(-delay), Quality: hlc.QualitySynchronized, Era: 4, Notice: ttl}
+	follower.handleAnswer(&reply{leader: 1, time: hlc.Sample{Reading: reading, SentAt: source.now.Add(-delay)}})
+	expected := reading.Time.Add(age*96/100 - ttl*2/100)
+	if bound := clock.GetLowerBound(source.now.Add(age)); bound != expected {
+		t.Errorf("the lower bound is %d, expected %d", bound, expected)
+	}
+}

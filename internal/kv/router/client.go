@@ -76,8 +76,8 @@ type Client struct {
 	timeRequestedAt atomic.Int64
 	// upperBound follows the dataprotocol.Pong.UpperBound with the longest notice. It is nil before the first.
 	upperBound atomic.Pointer[hlc.ClusterClock]
-	// lowerBound is a time that the cluster time had reached at the last pong with a notice. It is nil before the first, and in a gateway.
-	lowerBound atomic.Pointer[clockSample]
+	// lowerBound is a time that the cluster time had reached at the last pong with a notice.
+	lowerBound hlc.LowerBound
 	// lastCommit covers the acknowledged writes. Later writes commit above it.
 	lastCommit highestTimestamp
 

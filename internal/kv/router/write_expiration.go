@@ -27,7 +27,8 @@ func (n *node) estimateClock(now hlc.Instant) (clock Timestamp, age time.Duratio
 	age = max(now.Sub(sample.takenAt), 0)
 	if sample.isWallClock || age > writePingInterval {
 		// A reading from before the sample includes all of a backward correction, also of its own.
-		if reading := n.client.getReading(now.Add(-age - 1)); reading.CanMeasure(0) || sample.isWallClock && reading.CanMeasure(maxTimeout) {
+		readingAt := now.Add(-age - 1)
+		if reading := n.client.getReading(readingAt); reading.CanMeasure(0) || sample.isWallClock && reading.CanMeasure(maxTimeout) {
 			if clock = reading.Time.Add(age); sample.era == reading.Era {
 				// No step has followed the sample. The client's time is slow to follow nodes that were paused.
 				clock = min(clock, sample.getClockAt(now).Add(age/driftDivisor))
@@ -35,8 +36,8 @@ func (n *node) estimateClock(now hlc.Instant) (clock Timestamp, age time.Duratio
 			age = max(age-reading.Notice, 0)
 			clock = clock.Add(-age / driftDivisor)
 			// A notice excludes a step, but not a slew.
-			if bound := n.client.lowerBound.Load(); bound != nil {
-				clock = min(clock, bound.getLowestClockAt(now))
+			if bound := n.client.getLowerBound(readingAt, now); bound != 0 {
+				clock = min(clock, bound)
 			}
 			return clock, age
 		}
@@ -45,20 +46,24 @@ func (n *node) estimateClock(now hlc.Instant) (clock Timestamp, age time.Duratio
 	return sample.getClockAt(now).Add(-age/driftDivisor - time.Duration(n.roundTrip.Load())/2), age
 }
 
-func (s *clockSample) getLowestClockAt(now hlc.Instant) Timestamp {
-	return s.getClockAt(now).Add(-max(now.Sub(s.takenAt), 0) / driftDivisor)
+// getLowerBound returns the lower bound at now from the source of getReading(readingAt), or zero.
+// A pong proves only the time of its own node, so a gateway relies on pongs only while its heartbeats are not answered.
+func (c *Client) getLowerBound(readingAt, now hlc.Instant) Timestamp {
+	if c.gateway == nil {
+		return c.lowerBound.GetTime(now)
+	}
+	bound := c.gateway.Clock.GetLowerBound(now)
+	if c.gateway.Clock.GetReading(readingAt).CanMeasure(0) {
+		return bound
+	}
+	return max(bound, c.lowerBound.GetTime(now))
 }
 
-// recordLowerBound takes the reading of a pong. The previous bound stays if the pong's round trip can explain a lower reading.
+// recordLowerBound takes the reading of a pong.
 func (c *Client) recordLowerBound(reading hlc.Reading, sentAt, now hlc.Instant) {
-	if c.gateway != nil || !reading.CanMeasure(0) {
-		return
+	if reading.CanMeasure(0) {
+		c.lowerBound.RecordSample(hlc.Sample{Reading: reading, SentAt: sentAt}, now)
 	}
-	clock := reading.Time
-	if previous := c.lowerBound.Load(); previous != nil {
-		clock = max(clock, min(previous.getLowestClockAt(now), clock.Add(now.Sub(sentAt))))
-	}
-	c.lowerBound.Store(&clockSample{clock: clock, takenAt: now})
 }
 
 // needsClockSample reports whether the possible drift of an idle client would take much of a write's lifetime.

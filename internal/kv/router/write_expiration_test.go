@@ -206,7 +206,18 @@ func TestSlewSinceTheLastPongDoesNotDelayAGatewaysExpiration(t *testing.T) {
 	testkit.RequireNoError(t, checkGatewayExpiration(t, idleDuration, idleDuration/50))
 }
 
-func TestKnownIssueSlewBetweenTwoHeartbeatsDelaysAnIdleGatewaysExpiration(t *testing.T) {
+func TestSlewBetweenTwoHeartbeatsDoesNotDelayAnIdleGatewaysExpiration(t *testing.T) {
 	const heartbeatAge = 500 * time.Millisecond
-	testkit.RequireKnownIssue(t, checkGatewayExpiration(t, 2*time.Second, heartbeatAge/50))
+	testkit.RequireNoError(t, checkGatewayExpiration(t, 2*time.Second, heartbeatAge/50))
+}
+
+// The gateway has followed a forward slew, and the leaseholder has had no heartbeat answered for a whole TTL.
+func TestSlewThatTheLeaseholderMissedDoesNotDelayAnIdleGatewaysExpiration(t *testing.T) {
+	const livenessTTL = 3 * time.Second
+	testkit.RequireNoError(t, checkGatewayExpiration(t, 2*time.Second, livenessTTL/50))
+}
+
+// The leaseholder's heartbeats take 200 ms longer to return than to arrive, so its time lags by half of that.
+func TestKnownIssueLaggingLeaseholderDelaysAnIdleGatewaysExpiration(t *testing.T) {
+	testkit.RequireKnownIssue(t, checkGatewayExpiration(t, 2*time.Second, 100*time.Millisecond))
 }
