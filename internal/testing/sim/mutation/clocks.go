@@ -88,6 +88,8 @@ var clockMutations = []Mutation{
 		newEdit("cluster/liveness/timekeeper.go", "times.running), false", "times.running), true")),
 	newMutation("An idle client's write expires by an outdated clock", inPackage("kv/router", "TestIdleClientRenewsItsClockBeforeAWrite"),
 		newEdit("kv/router/write_expiration.go", "age = max(now.Sub(sample.takenAt), 0)", "")),
+	newMutation("An idle gateway's write expires by an estimate of the cluster time", inPackage("kv/router", "TestSlewBetweenTwoHeartbeatsDoesNotDelayAnIdleGatewaysExpiration"),
+		newEdit("kv/router/write_expiration.go", "c.gateway.Clock.GetLowerBound(now)", "Timestamp(0)")),
 	newMutation("A pipelined write inherits the age of earlier input", inPackage("server/httpapi", "TestPipelinedWriteDoesNotInheritTheAgeOfEarlierInput"),
 		newEdit("net/socket/arrival.go", "buffer[:min(int64(len(buffer)), c.samples[0].endOffset-c.readOffset)]", "buffer[:]")),
 	newMutation("A slew ends the suspicion of a pause", inPackage("testing/sim", "TestSlewToSlowClocksAfterAPauseHidesNoWrite"),
