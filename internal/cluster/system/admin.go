@@ -13,7 +13,7 @@ import (
 // maxHoldTTL bounds how long an abandoned hold blocks garbage collection.
 const maxHoldTTL = time.Hour
 
-// HoldID is a random identifier that the owner of a history hold chooses. Its last bit must be zero; see getProvisionalID.
+// HoldID is a random identifier that the owner of a history hold chooses. Its last two bits must be zero; see getProvisionalID and getPartialID.
 type HoldID [16]byte
 
 // NodeSummary describes one node.
@@ -96,7 +96,7 @@ func (m *Member) SetHistoryHold(id HoldID, timestamp hlc.Timestamp, ttl time.Dur
 // SetPartialHistoryHold is SetHistoryHold without that refusal. done gets the lowest timestamp, from timestamp on, that every replica keeps.
 func (m *Member) SetPartialHistoryHold(id HoldID, timestamp hlc.Timestamp, ttl time.Duration, done func(oldest hlc.Timestamp, err error)) {
 	hold := historyHold{id: id, timestamp: timestamp, ttl: ttl}
-	m.runHoldTask(hold, func(err error) { done(0, err) }, func(l *leader) { l.setHold(hold, done) })
+	m.runHoldTask(hold, func(err error) { done(0, err) }, func(l *leader) { l.setPartialHold(hold, done) })
 }
 
 func (m *Member) runHoldTask(hold historyHold, refuse func(error), task func(*leader)) {
@@ -105,7 +105,10 @@ func (m *Member) runHoldTask(hold historyHold, refuse func(error), task func(*le
 			hold.timestamp, hold.ttl, maxHoldTTL))
 		return
 	}
-	m.runOnLeader(refuse, task)
+	m.runOnLeader(refuse, func(l *leader) {
+		l.cancelUnconfirmedHolds(hold)
+		task(l)
+	})
 }
 
 // GetSummary answers from local state, with no quorum. It fails if this node holds no replica of the group.

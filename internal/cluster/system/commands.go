@@ -387,12 +387,14 @@ func (c setPreferenceCommand) appendTo(buffer []byte) []byte {
 	return appendPreference(c.preference, wire.AppendInt(buffer, kindSetPreference))
 }
 
-// setHoldCommand releases the hold if its ttl is zero. It also replaces or releases the provisional hold of the same ID.
+// setHoldCommand releases the hold if its ttl is zero. It also replaces or releases the provisional, partial or confirmed hold of the same ID.
 type setHoldCommand struct{ hold historyHold }
 
 func (c setHoldCommand) applyTo(s *state) error {
-	previousLowest := s.getHistoryHold()
-	s.holds = slices.DeleteFunc(s.holds, func(hold historyHold) bool { return hold.id == c.hold.id || hold.id == c.hold.id.getProvisionalID() })
+	previousLowest, id := s.getHistoryHold(), c.hold.id.clearPartialBit()
+	s.holds = slices.DeleteFunc(s.holds, func(hold historyHold) bool {
+		return hold.id.clearPartialBit() == id || hold.id == id.getProvisionalID()
+	})
 	if c.hold.ttl > 0 {
 		if len(s.holds) >= maxHoldCount {
 			return meta.NewError(meta.CodeOverloaded, "the cluster has %d history holds, which is the limit", len(s.holds))

@@ -111,16 +111,52 @@ func (id HoldID) getProvisionalID() HoldID {
 	return id
 }
 
+// getPartialID returns the ID under which a hold is stored if its request permitted a partial hold.
+func (id HoldID) getPartialID() HoldID {
+	id[len(id)-1] |= 2
+	return id
+}
+
+// clearPartialBit is the inverse of getPartialID.
+func (id HoldID) clearPartialBit() HoldID {
+	id[len(id)-1] &^= 2
+	return id
+}
+
+// isHoldRenewal reports whether a confirmed hold of the same ID covers hold.timestamp.
+func (l *leader) isHoldRenewal(hold historyHold) bool {
+	return slices.ContainsFunc(l.state.holds, func(other historyHold) bool { return other.id == hold.id && other.timestamp <= hold.timestamp })
+}
+
+// cancelUnconfirmedHolds keeps earlier requests for request.id from undoing request. A repeated request cancels nothing.
+func (l *leader) cancelUnconfirmedHolds(request historyHold) {
+	l.unconfirmedHolds = slices.DeleteFunc(l.unconfirmedHolds, func(earlier *historyHold) bool { return earlier.id == request.id && *earlier != request })
+}
+
+// setPartialHold stores a new hold under its partial ID, so that a complete hold of the same ID is no renewal.
+func (l *leader) setPartialHold(hold historyHold, done func(oldest hlc.Timestamp, err error)) {
+	if !l.isHoldRenewal(hold) {
+		hold.id = hold.id.getPartialID()
+	}
+	l.setHold(hold, done)
+}
+
 // setCompleteHold refuses a new hold that is partial. It refuses no renewal, since a new leader lacks the reports of stopped nodes.
 // A new hold gets its own ID only after the check, so a repeated request is no renewal.
 func (l *leader) setCompleteHold(hold historyHold, done func(error)) {
-	isRenewal := slices.ContainsFunc(l.state.holds, func(other historyHold) bool { return other.id == hold.id && other.timestamp <= hold.timestamp })
-	if isRenewal || hold.ttl == 0 {
+	if l.isHoldRenewal(hold) || hold.ttl == 0 {
 		l.setHold(hold, func(_ hlc.Timestamp, err error) { done(err) })
 		return
 	}
 	provisional := historyHold{hold.id.getProvisionalID(), hold.timestamp, hold.ttl}
+	l.unconfirmedHolds = append(l.unconfirmedHolds, &hold)
 	l.setAndCheckHold(provisional, func(err error) {
+		index := slices.Index(l.unconfirmedHolds, &hold)
+		if index < 0 {
+			done(meta.NewError(meta.CodeConditionFailed, "a later request with the same hold_id has released or replaced the hold of timestamp %s", hold.timestamp))
+			return
+		}
+		l.unconfirmedHolds = slices.Delete(l.unconfirmedHolds, index, index+1)
 		if _, isRefused := errors.AsType[*meta.Error](err); isRefused {
 			// If the release fails, the hold expires.
 			l.setHold(historyHold{id: provisional.id}, func(hlc.Timestamp, error) { done(err) })

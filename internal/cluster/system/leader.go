@@ -20,7 +20,9 @@ type leader struct {
 	// nextExpiry is no later than the first instant at which an epoch is due to end.
 	nextExpiry    hlc.Instant
 	holdRenewedAt map[HoldID]hlc.Instant
-	lowestHold    holdPublication
+	// unconfirmedHolds has the requests whose provisional hold is being checked, unless a later request has canceled them.
+	unconfirmedHolds []*historyHold
+	lowestHold       holdPublication
 	// pendingCollection combines the reports of the heartbeats since the last raiseCollectionBoundCommand, if there are any.
 	pendingCollection    meta.CollectionReport
 	hasPendingCollection bool
@@ -201,7 +203,7 @@ func (l *leader) pushView(now hlc.Instant) {
 
 func (l *leader) expireHolds(now hlc.Instant) {
 	for _, hold := range l.state.holds {
-		if now.Sub(max(l.startedAt, l.holdRenewedAt[hold.id])) >= hold.ttl {
+		if now.Sub(max(l.startedAt, l.holdRenewedAt[hold.id.clearPartialBit()])) >= hold.ttl {
 			l.setHold(historyHold{id: hold.id}, func(hlc.Timestamp, error) {})
 		}
 	}
@@ -209,11 +211,14 @@ func (l *leader) expireHolds(now hlc.Instant) {
 
 // setHold restarts the hold's timeout before proposing, so that no release is queued behind a renewal.
 func (l *leader) setHold(hold historyHold, done func(oldest hlc.Timestamp, err error)) {
-	now := l.Time.ReadMonotonic()
-	l.holdRenewedAt[hold.id] = now
+	now, id := l.Time.ReadMonotonic(), hold.id.clearPartialBit()
+	l.holdRenewedAt[id] = now
 	l.proposals.enqueueUrgently(setHoldCommand{hold}, func(err error) {
-		if (hold.ttl == 0 || err != nil) && l.holdRenewedAt[hold.id] == now {
-			delete(l.holdRenewedAt, hold.id)
+		if (hold.ttl == 0 || err != nil) && l.holdRenewedAt[id] == now {
+			delete(l.holdRenewedAt, id)
+		}
+		if err == nil && l.holdRenewedAt[id.getProvisionalID()] < now {
+			delete(l.holdRenewedAt, id.getProvisionalID())
 		}
 		if l.recordLowestHold(); err == nil && hold.ttl > 0 && !l.isWithinMinRetention(hold.timestamp) {
 			l.waitForHoldPublication(l.lowestHold, hold.timestamp, done)

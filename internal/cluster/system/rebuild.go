@@ -133,7 +133,7 @@ func (s *state) restoreHolds(encodedHolds []byte, viewHold hlc.Timestamp) error 
 	decoder := wire.NewDecoder(encodedHolds)
 	for decoder.HasMore() {
 		hold := decodeHistoryHold(decoder)
-		if i := slices.IndexFunc(s.holds, func(known historyHold) bool { return known.id == hold.id }); i >= 0 {
+		if i := slices.IndexFunc(s.holds, func(known historyHold) bool { return known.id.clearPartialBit() == hold.id.clearPartialBit() }); i >= 0 {
 			s.holds[i].timestamp, s.holds[i].ttl = min(s.holds[i].timestamp, hold.timestamp), max(s.holds[i].ttl, hold.ttl)
 		} else {
 			s.holds = append(s.holds, hold)
