@@ -20,6 +20,8 @@ type diskCheck struct {
 	// newest is the report with the highest applied index, this replica's own included.
 	// The recovered voters may have left the group, and would never answer.
 	newest *memberReport
+	// newestReply carried newest, or is nil if that is this replica's own report.
+	newestReply *memberMessage
 	// leaderLast is where a leader's log ended after this process had started, or zero. isBypassed is true once a later
 	// entry has applied. The quorum of that entry lacks this replica, so it outvotes whatever this replica has forgotten.
 	leaderLast witness.Position
@@ -48,10 +50,11 @@ func (r *replica) isBehindWitness() bool {
 	return r.diskCheck != nil && len(r.diskCheck.bounds.ListAhead(r.group.GetLastPosition())) > 0
 }
 
-func (c *diskCheck) addReport(from meta.NodeID, report *memberReport) {
+func (c *diskCheck) addReport(from meta.NodeID, reply *memberMessage) {
+	report := &reply.report
 	c.reports[from] = report
 	if report.Applied.Index > c.newest.Applied.Index {
-		c.newest = report
+		c.newest, c.newestReply = report, reply
 	}
 	switch {
 	case !report.isLeader:
@@ -164,6 +167,7 @@ func (r *replica) advanceCheck(now hlc.Instant) hlc.Instant {
 	awaited := c.listAwaited(witnesses)
 	if !c.hasPassed && len(awaited) == 0 && c.newest.Applied.Index > 0 {
 		c.hasPassed = true
+		c.commitNewestReport()
 		r.scheduleElection(now, 0)
 	}
 	if c.hasPassed {
@@ -183,6 +187,15 @@ func (r *replica) advanceCheck(now hlc.Instant) hlc.Instant {
 		}
 	}
 	return c.nextProbe
+}
+
+// commitNewestReport commits a membership change that was reported before the check passed. The bounds already count its voters,
+// and the sender may have lost its commit index in a crash since. The log of a node that is ruled out may have diverged.
+func (c *diskCheck) commitNewestReport() {
+	if reply := c.newestReply; reply != nil && !c.isRuledOut(memberID(reply.raft.From).getNodeID()) {
+		c.replica.group.EnterTerm(c.bounds.GetTerm()) // Raft acknowledges the entry, which it must not do in an earlier term.
+		c.replica.commitReportedChange(reply)
+	}
 }
 
 // probeNodes also asks the members in the view, which may have succeeded all the voters that the replica knows.

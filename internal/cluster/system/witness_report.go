@@ -147,7 +147,7 @@ func (m *Member) handleProbeReply(from meta.NodeID, reply *memberMessage) {
 	}
 	if m.replica != nil && m.replica.diskCheck != nil {
 		m.witnessViewVersion = max(m.witnessViewVersion, reply.report.viewVersion)
-		m.replica.diskCheck.addReport(from, &reply.report)
+		m.replica.diskCheck.addReport(from, reply)
 		m.replica.commitReportedChange(reply)
 	}
 }

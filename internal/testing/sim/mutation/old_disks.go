@@ -19,6 +19,8 @@ var oldDiskMutations = []Mutation{
 		newEdit("kv/witness/bounds.go", " || len(b.ListAhead(candidate)) > 0", "")),
 	newMutation("A replica on an old disk campaigns with a shorter log than its witness's", witnessLog,
 		newEdit("kv/store/election.go", " && !r.isBehindWitness()", "")),
+	newMutation("A restarted member does not commit a promotion that was reported during its disk check", inPackage("cluster/system", "TestGroupElectsALearnerWhosePromotionTheLeaderHasForgotten"),
+		newEdit("cluster/system/disk_check.go", "c.commitNewestReport()", "")),
 	newMutation("A replica on an old disk does not learn of new voters", inPackage("testing/sim", "TestOldDiskCopiedBeforeAReplicaChangeWaitsForTheNewVoter"),
 		newEdit("kv/witness/check.go", "applied != nil && applied.Generation > c.applied.Generation", "false")),
 	newMutation("A split that an old disk has forgotten creates an unchecked replica", copyBeforeSplit,
