@@ -25,3 +25,8 @@ Two deterministic tests each show one way to miss them, but not that it is the o
 |---|---|
 | `TestKnownIssueFirstRefusalsOfAFloodTakeOverASecond` | 4,000 writes meet a node that commits 500 a second. Most get `overloaded` after over a second in the client's queue |
 | `TestKnownIssueBriefPauseEndsTheEpochOfAStarvedNode` | A node that is scheduled only every 800 ms keeps its epoch, but loses it in a pause of 1.5 s. Random delays of up to 600 ms did not suffice |
+
+## Hedges during a download
+
+`TestClientWithoutAFastReplyTriesAnotherReplica` failed once on a busy machine, and in 72 of 72 runs whose process was paused several times a second.
+A client restarts its hedge delay after each pause of its own process, and the test raises that delay to 700 ms. The five tests of a throttled node now run in virtual time, with the same values.

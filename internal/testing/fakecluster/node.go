@@ -2,6 +2,7 @@ package fakecluster
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"net"
 	"sync"
@@ -284,6 +285,9 @@ func (l grpcListener) Addr() net.Addr { return l.listener.Addr() }
 
 type pausableConn struct {
 	net.Conn
+	// lastQueuedWrite is nil, or closed once the last throttled write has ended.
+	lastQueuedWrite chan struct{}
+
 	reader  *bufio.Reader
 	node    *Node
 	process *process
@@ -332,6 +336,23 @@ func (c *pausableConn) Write(data []byte) (int, error) {
 	if !c.node.isDownloadSlow.Load() {
 		return c.Conn.Write(data)
 	}
+	if !c.node.cluster.config.IsInMemory {
+		return c.writeThrottled(data)
+	}
+	// Virtual time would stop if the caller slept with a contended mutex.
+	queued, previous, done := bytes.Clone(data), c.lastQueuedWrite, make(chan struct{})
+	c.lastQueuedWrite = done
+	go func() {
+		defer close(done)
+		if previous != nil {
+			<-previous
+		}
+		_, _ = c.writeThrottled(queued)
+	}()
+	return len(data), nil
+}
+
+func (c *pausableConn) writeThrottled(data []byte) (int, error) {
 	writtenBytes := 0
 	for writtenBytes < len(data) {
 		if limit := int(c.node.maxDownloadBytes.Load()); limit > 0 && writtenBytes >= limit {
