@@ -34,11 +34,12 @@ With the timeout of 60 s, 9 succeeded in 25 s and 12 failed. A follower with les
 
 ## Copies that outlived their expiration
 
-Another independent tester (a model) found two gaps in those fixes.
+Another independent tester (a model) found two gaps in those fixes, and a regression.
 
 | How it showed | Cause | Fix and result | Test |
 |---|---|---|---|
 | After 300 splits, the cluster took 5,700 of 25,000 writes a second for as long as the new ranges got a few | One unexpired record kept the buffer of a whole copy, so the heap stayed at its limit | A release shrinks a buffer that is under an eighth full: 24,800 writes a second | `TestOneUnexpiredRecordKeepsNoLargeBuffer` |
 | After 2,000 splits under writes, a start took 3,300 to 3,800 MiB | A replay never released the copies of a half without later writes | It releases them by the closed timestamps in the log: 650 MiB | `TestReplayReleasesRetryRecordsOfSplitHalves` |
+| Appends with a timeout of 60 s stopped the splits of other ranges | The limit counted the halves of splits by size | It omits them | `TestRecordsOfASplitBySizeDelayNoSplitOnRequest` |
 
-That start still takes 12 s, because the replay makes each copy.
+The start after 2,000 splits still takes 12 s, because the replay makes each copy.

@@ -42,6 +42,18 @@ It adds clock readings per write and per socket read, beside a check of the leas
 | Read p99, ms | 6.1; 4.0; 3.9 | 4.4; 4.0; 4.3 |
 | Write p99, ms | 235; 231; 231 | 232; 231; 232 |
 
+## The collection bound and the gRPC output queue
+
+The method is the same. No request failed, and no difference exceeds the drift.
+
+| Measure, in the order of the runs | 0114cf0 | bca9991 |
+|---|---|---|
+| Reads per CPU-second | 195,666; 255,100; 265,186 | 242,313; 276,323; 239,237 |
+| Read p99, ms | 5.7; 4.3; 4.0 | 4.3; 3.9; 4.5 |
+| Write p99, ms | 238; 232; 231 | 231; 231; 232 |
+
+With the method below, a unary gRPC get took 71, 62 and 71 µs at 0114cf0, and 69, 68 and 73 µs at 5f5c091.
+
 ## By interface
 
 ```sh

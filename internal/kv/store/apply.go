@@ -115,7 +115,9 @@ func (ap *applier) applyEntry(r *localReplica, entry *raftpb.Entry, data replica
 		ap.handleLeaseChange(r, previous.Leaseholder, previousEpoch)
 	case replica.CommandSplit:
 		// Only a split by size lists commits.
-		r.isUnevenHalf = r.isUnevenHalf || len(command.Split.LeftCommits)+len(command.Split.RightCommits) == 0 && r.state.SizeBytes > 0
+		if len(command.Split.LeftCommits)+len(command.Split.RightCommits) == 0 {
+			r.isUnevenHalf, r.copiesExpireAt = r.isUnevenHalf || r.state.SizeBytes > 0, ap.now.Add(meta.MaxNonceLifetime)
+		}
 		ap.lifecycle.handleSplit(r, previous.Descriptor, effect.Right)
 	case replica.CommandChangeReplicas:
 		r.group.ApplyDescriptor(previous.Descriptor)

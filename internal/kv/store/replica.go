@@ -47,6 +47,8 @@ type localReplica struct {
 	needsReconcile bool
 	// isUnevenHalf asks for a measurement after a split that was not by size, which halves the estimate all the same.
 	isUnevenHalf bool
+	// copiesExpireAt is when the retry records that such a split gave to both halves have expired, or zero.
+	copiesExpireAt hlc.Instant
 	// isSplitOff marks the right half of a split until a member first reports it missing.
 	isSplitOff bool
 	phase      readyPhase

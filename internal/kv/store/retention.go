@@ -64,11 +64,11 @@ func (re *retainer) watchSplitHalves(halves ...*localReplica) {
 	}
 }
 
-// measureCopiedRecords returns the size of the retry records in the halves of recent splits.
+// measureCopiedRecords returns the size of the retry records in the halves of recent splits, unless those were by size.
 func (re *retainer) measureCopiedRecords() (sizeBytes int64) {
 	isCounted := map[*localReplica]bool{}
 	for _, visit := range re.splitHalves {
-		if r := visit.replica; !isCounted[r] && !r.isDestroyed() && r.isInstalled() {
+		if r := visit.replica; re.now < r.copiesExpireAt && !isCounted[r] && !r.isDestroyed() && r.isInstalled() {
 			isCounted[r] = true
 			sizeBytes += int64(r.machine.Retries.GetSizeBytes())
 		}

@@ -121,6 +121,20 @@ func TestSplitOnRequestIsRefusedUntilCopiedRetryRecordsExpire(t *testing.T) {
 	})
 }
 
+func TestRecordsOfASplitBySizeDelayNoSplitOnRequest(t *testing.T) {
+	t.Parallel()
+	p := newParameters(3)
+	p.node.Store.SplitBytes, p.node.Store.CopiedRecordBytes = 10_000, 1
+	runScenario(t, p, func(s *scenario) {
+		s.requireWriteOfSize(0, 8000)
+		s.requireWriteOfSize(1, 8000)
+		s.requireEvent(5*time.Second, "the split by size", func() bool { return s.model.GetRange(0) != s.model.GetRange(1) })
+		s.runFor(time.Second)
+		s.getLeaseholder(splitKey).startSplit(splitKey)
+		s.requireEvent(5*time.Second, "the split on request", func() bool { return s.model.GetRange(1) != s.model.GetRange(splitKey) })
+	})
+}
+
 func TestRangeOfOneLargeKeySplitsSoonAfterItGetsAnother(t *testing.T) {
 	t.Parallel()
 	p := newParameters(3)
