@@ -28,7 +28,7 @@ The two cases now peak at 510 and 253 MiB, in one run each. Splits by size, whic
 Listing each half's commits, as a split by size does, would not bound the copies: the lists end at 65,536 entries, and omit failed conditions.
 
 **Cost.** Splits of a busy range are slower. With the default timeout and 30,000 writes a second all succeeded, about seven a second when sent one at a time.
-With the timeout of 60 s, 9 succeeded in 25 s and 12 failed. A follower with less `--memory` than its leaseholder still gets the leaseholder's amount.
+With the timeout of 60 s, 9 succeeded in 25 s and 12 failed. One write with that timeout has a similar effect, because records are released in order. A follower with less `--memory` than its leaseholder still gets the leaseholder's amount.
 
 **Test.** `TestSplitOnRequestIsRefusedUntilCopiedRetryRecordsExpire`, with a mutation.
 

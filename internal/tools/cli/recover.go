@@ -136,7 +136,7 @@ func (r *recoverRun) waitForWrites(coordinator *recovery.Coordinator) error {
 		return nil
 	}
 	if err := r.waitForGrowth(coordinator); err != nil {
-		return fmt.Errorf("the new cluster generation has started, but some ranges may take no writes yet; see \"tidemark status\", or run the command again to wait: %w", err)
+		return fmt.Errorf("nothing is left to recover, but some ranges may take no writes yet; see \"tidemark status\", or run the command again to wait: %w", err)
 	}
 	return nil
 }
