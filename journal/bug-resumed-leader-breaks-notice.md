@@ -14,4 +14,4 @@ The leader follows a node that was synchronized within 6 s, so an expired report
 With one of three nodes killed 1.6 to 4 s before a step of 1 s of another one's clock, that node briefly refused a staleness of 3 s with a timeout of 1 s in 4 of 35 steps, both with the limit of 3 s and with that of 6 s.
 
 **Test.** `TestResumedLeaderPromisesNoNoticeBeforeItCatchesUp`, which failed before. Both seeds pass, among 3,500 consecutive ones.
-`TestLateReportKeepsTheNoticeOfAResumedLeader` failed with the first version; `TestUnresponsiveNodeLimitsTheNoticeForTwoTTLs` has the mutation. Its scenario passes with 112 combinations of pauses from 0.6 to 5 s and delays from 0.2 to 6.7 s.
+`TestLateReportKeepsTheNoticeOfAResumedLeader` failed with the first version. Its scenario passes with 112 combinations of pauses from 0.6 to 5 s and delays from 0.2 to 6.7 s. `TestUnresponsiveNodeLimitsTheNoticeForTwoTTLs` has the mutation.
