@@ -11,6 +11,6 @@ A first version compared the offset between the node's wall clock and its cluste
 
 **Cost.** After a jump of the leader's wall clock or of most, or a pause of all machines, the nodes whose clocks disagree with the cluster time get no notice for over 3 s, not for one heartbeat. They refuse a staleness below the interval between heartbeats meanwhile.
 The simulation's [counts of refusals](bug-new-leader-breaks-notice.md) at 1 s and 3 s stayed the same in those cases, and all counts did in the cases without a jump.
-But if most clocks jump and the leader dies within those 3 s, its successor has no time that it may continue, and waits up to 3 s before it extends any epoch. That about doubled the refusals of a staleness of 3 s.
+But if most clocks jump and the leader dies within those 3 s, its successor has no time that it may continue, and waits up to 3 s before it extends any epoch. That about doubled the refusals of a staleness of 3 s, and [ends the other nodes' epochs](bug-leader-failure-after-clock-step.md).
 
 **Test.** `TestDelayedReportDoesNotConfirmTheTimeOfAResumedLeader`, which failed before and has a mutation.
