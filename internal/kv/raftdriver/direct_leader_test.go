@@ -148,6 +148,23 @@ func TestRestoredLeaderAppendsAReplicaChangeBehindUncommittedEntries(t *testing.
 	}
 }
 
+func TestDirectLeaderSendsAResumedFollowerItsMissingEntries(t *testing.T) {
+	l := newElectedLeader(t, 3, 0, false)
+	l.group.Propose(&testCommand, 0)
+	l.drainReadies(t)
+	l.group.PauseReplication(2)
+	lastIndex, _ := l.group.Propose(&testCommand, 0)
+	l.drainReadies(t)
+	if l.group.mode != modeDirectLeader || l.sent[2] != uint64(lastIndex-1) {
+		t.Fatalf("the mode is %v and the paused follower was sent index %d, expected a direct leader and %d", l.group.mode, l.sent[2], lastIndex-1)
+	}
+	l.group.Step(&raftpb.Message{Type: raftpb.MsgAppResp, From: 2, Term: electedTerm, Index: l.sent[2]})
+	l.drainReadies(t)
+	if l.sent[2] != uint64(lastIndex) {
+		t.Errorf("the resumed follower was sent index %d, expected %d", l.sent[2], lastIndex)
+	}
+}
+
 func TestDirectLeaderStopsSendingAtAFullWindow(t *testing.T) {
 	l := newElectedLeader(t, 3, 0, false)
 	for range 3 * maxInflightMessages {

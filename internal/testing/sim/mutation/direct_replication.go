@@ -8,7 +8,7 @@ var directReplicationMutations = []Mutation{
 		newEdit("kv/raftdriver/direct_leader.go", "return balance > 0", "return balance >= 0")),
 	newMutation("A direct leader counts a learner's acknowledgement", directLeaderAgreement,
 		newEdit("kv/raftdriver/direct_leader.go", "case follower.isLearner:", "case false:")),
-	newMutation("A direct leader resumes a follower that lacks entries", directLeaderAgreement,
+	newMutation("A direct leader resumes a follower that lacks entries", inPackage("kv/raftdriver", "TestDirectLeaderSendsAResumedFollowerItsMissingEntries"),
 		newEdit("kv/raftdriver/direct_leader.go", " || follower.isPaused && acknowledged != g.lastIndex", "")),
 	newMutation("A direct leader ignores a full window", inPackage("kv/raftdriver", "TestDirectLeaderStopsSendingAtAFullWindow"),
 		newEdit("kv/raftdriver/direct_leader.go", ">= maxInflightMessages/divisor", "< 0")),
