@@ -48,16 +48,17 @@ func (k *Timekeeper) checkOwnWall(present hlc.Timestamp) {
 }
 
 // LimitNotice returns the notice for the answer to a heartbeat of nodeID. Like GetPause, it spares a node whose wall clock confirms the cluster time.
-func (k *Timekeeper) LimitNotice(nodeID meta.NodeID, reading hlc.Reading, now hlc.Instant) time.Duration {
-	if k.isConfirmedByWall(nodeID, reading.Time, now) || !k.mayCatchUp(reading.Time, now) {
+func (k *Timekeeper) LimitNotice(nodeID meta.NodeID, wall hlc.Timestamp, reading hlc.Reading, now hlc.Instant) time.Duration {
+	if k.isConfirmedByWall(nodeID, wall, reading.Time, now) || !k.mayCatchUp(reading.Time, now) {
 		return reading.Notice
 	}
 	return min(reading.Notice, time.Nanosecond) // A node that was paused too takes only a positive notice.
 }
 
-func (k *Timekeeper) isConfirmedByWall(nodeID meta.NodeID, present hlc.Timestamp, now hlc.Instant) bool {
+// isConfirmedByWall checks the node's last report, which may be from another process, and wall, the RawWall of the answered heartbeat carried forward to now.
+func (k *Timekeeper) isConfirmedByWall(nodeID meta.NodeID, wall, present hlc.Timestamp, now hlc.Instant) bool {
 	report, isKnown := k.reports[nodeID]
-	return isKnown && report.getWallLead(present, now).Abs() <= hlc.MaxSampleError
+	return isKnown && max(report.getWallLead(present, now).Abs(), wall.Sub(present).Abs()) <= hlc.MaxSampleError
 }
 
 // mayCatchUp reports whether the time may be about to step, without a notice, to that of a node that ran during the leader's pause.
@@ -155,10 +156,10 @@ func findQuorumValue[Value ~int64](reports map[meta.NodeID]receivedReport, quoru
 }
 
 // GetPause returns the pause for the answer to a heartbeat of nodeID. It is zero if that node's wall clock confirms the cluster time.
-func (k *Timekeeper) GetPause(nodeID meta.NodeID, now hlc.Instant) hlc.Pause {
+func (k *Timekeeper) GetPause(nodeID meta.NodeID, wall hlc.Timestamp, now hlc.Instant) hlc.Pause {
 	present := k.clock.GetReading(now).Time
 	k.checkOwnWall(present)
-	if k.isConfirmedByWall(nodeID, present, now) {
+	if k.isConfirmedByWall(nodeID, wall, present, now) {
 		return hlc.Pause{}
 	}
 	return k.pauses.pause

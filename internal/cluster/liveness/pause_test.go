@@ -64,7 +64,7 @@ func TestReportFromBeforeItsNodesPauseDoesNotOutvoteTheLeader(t *testing.T) {
 	c.sendReport(2, 0)
 	c.sendReport(3, 0)
 	c.sendReport(1, time.Minute)
-	if pause := c.GetPause(1, c.now); pause.Floor < floor {
+	if pause := c.GetPause(1, c.ReadWall(), c.now); pause.Floor < floor {
 		t.Errorf("the pause is %+v, expected a Floor of at least %d", pause, floor)
 	}
 }
@@ -79,7 +79,7 @@ func TestPauseFloorCoversTheNodesThatWerePausedLater(t *testing.T) {
 			c.sendReport(2, time.Minute)
 			c.sendReport(3, delay/lastDelay*time.Minute)
 		}
-		if actual := c.GetPause(1, c.now).Floor.Sub(floor); actual != expected {
+		if actual := c.GetPause(1, c.ReadWall(), c.now).Floor.Sub(floor); actual != expected {
 			t.Errorf("with the last jump %v after that of a majority, Floor is %v after the leader's pause, expected %v", lastDelay, actual, expected)
 		}
 	}
@@ -113,7 +113,7 @@ func TestJumpThatReachesTheLeaderLastCountsOnce(t *testing.T) {
 	c.sendReport(3, time.Minute)
 	c.wallOffset = time.Minute
 	c.sendReport(1, time.Minute)
-	if pause := c.GetPause(1, c.now); pause.Duration != time.Minute {
+	if pause := c.GetPause(1, c.ReadWall(), c.now); pause.Duration != time.Minute {
 		t.Errorf("the pause is %+v, expected a Duration of a minute", pause)
 	}
 }
@@ -156,9 +156,26 @@ func TestUnresponsiveNodeLimitsTheNoticeForTwoTTLs(t *testing.T) {
 			present := hlc.ReadTime(clock)
 			c.RecordReport(1, ClockReport{Wall: present, RawWall: c.ReadWall(), ClusterTime: present, SteadyUntil: present}, c.now)
 			c.Update(c.now, 3)
-			if notice := c.LimitNotice(1, c.GetReading(c.now), c.now); notice != expected {
+			if notice := c.LimitNotice(1, c.ReadWall(), c.GetReading(c.now), c.now); notice != expected {
 				t.Errorf("with hasReported %t, the notice is %v at %v after the pause, expected %v", hasReported, notice, c.now.Sub(1), expected)
 			}
 		}
+	}
+}
+
+// Node 1's last report is from before the pause, and from an earlier process than the answered heartbeat.
+func TestReportOfAnEarlierProcessDoesNotConfirmTheTime(t *testing.T) {
+	c := &pausedCluster{now: 1}
+	clock := hlc.NewClusterClock(c, time.Second, 0)
+	clock.SetTime(floor, 1)
+	clock.Confirm(hlc.Sample{SentAt: 1})
+	c.Timekeeper = NewTimekeeper(clock, time.Second, ttl, 1, nil)
+	c.wallOffset = 2 * time.Second
+	c.sendReport(1, 0)
+	if notice := c.LimitNotice(1, c.ReadWall(), c.GetReading(c.now), c.now); notice != time.Nanosecond {
+		t.Errorf("the notice is %v, expected 1ns", notice)
+	}
+	if pause := c.GetPause(1, c.ReadWall(), c.now); pause.Duration < c.wallOffset {
+		t.Errorf("the pause lasts %v, expected at least %v", pause.Duration, c.wallOffset)
 	}
 }

@@ -57,6 +57,9 @@ type session struct {
 	// directHeartbeat and relayedHeartbeat wait for the next tick, or are nil. Only the newest of each route is
 	// proposed and answered, so a leader that has fallen behind catches up in one tick.
 	directHeartbeat, relayedHeartbeat *receivedHeartbeat
+	// reportIncarnation and reportSentAt identify the last clock report that the timekeeper has received.
+	reportIncarnation liveness.Incarnation
+	reportSentAt      hlc.Instant
 	// endingEpoch is not extended, at another node's request.
 	endingEpoch meta.Epoch
 	// isChangePending is true while a command that ends the epoch, or marks or removes the node, is in flight.

@@ -15,14 +15,21 @@ type receivedHeartbeat struct {
 	viewVersion ViewVersion
 	// sentAt is on the node's monotonic clock.
 	sentAt, receivedAt hlc.Instant
+	// rawWall is that of the heartbeat's liveness.ClockReport.
+	rawWall hlc.Timestamp
 }
 
 func (l *leader) handleHeartbeat(from meta.NodeID, node *nodeState, r *request) {
 	now := l.Time.ReadMonotonic()
 	session, heartbeat := l.getSession(node.id), r.heartbeat.heartbeat
-	received := &receivedHeartbeat{command: r.heartbeat, from: from, viewVersion: r.viewVersion, sentAt: r.sentAt, receivedAt: now}
+	received := &receivedHeartbeat{command: r.heartbeat, from: from, viewVersion: r.viewVersion, sentAt: r.sentAt, receivedAt: now, rawWall: r.clocks.RawWall}
 	session.route, session.hints, session.isStoreEmpty = from, r.hints, r.heartbeat.report.load.ReplicaCount == 0
-	if l.timekeeper.RecordReport(node.id, r.clocks, now); !l.timekeeper.IsRunning() {
+	// An overtaken or duplicated report would replace a more accurate one, and hide that the node's time is ahead.
+	if heartbeat.Incarnation != session.reportIncarnation || r.sentAt > session.reportSentAt {
+		session.reportIncarnation, session.reportSentAt = heartbeat.Incarnation, r.sentAt
+		l.timekeeper.RecordReport(node.id, r.clocks, now)
+	}
+	if !l.timekeeper.IsRunning() {
 		l.sendReply(from, &reply{destination: node.id}, l.state.viewVersion) // The node's next report needs the tenure.
 	}
 	// A process that has not passed the disk check says nothing about other nodes.
@@ -105,8 +112,9 @@ func (l *leader) answerHeartbeat(received *receivedHeartbeat, outcome heartbeatO
 		answer.permittedThreshold = min(l.state.collection.permittedThreshold, node.collection.maxThreshold) // A repeated heartbeat does not raise the latter.
 		now := l.Time.ReadMonotonic()
 		answer.time = hlc.Sample{Reading: l.timekeeper.GetReading(now), SentAt: received.sentAt, Held: now.Sub(received.receivedAt)}
-		answer.time.Notice = l.timekeeper.LimitNotice(node.id, answer.time.Reading, now)
-		answer.time.Pause = l.timekeeper.GetPause(node.id, now)
+		wall := received.rawWall.Add(answer.time.Held)
+		answer.time.Notice = l.timekeeper.LimitNotice(node.id, wall, answer.time.Reading, now)
+		answer.time.Pause = l.timekeeper.GetPause(node.id, wall, now)
 	}
 	l.sendReply(received.from, &answer, received.viewVersion)
 	l.getSession(node.id).sentVersion = l.state.viewVersion

@@ -98,3 +98,27 @@ func TestDelayedReportDoesNotConfirmTheTimeOfAResumedLeader(t *testing.T) {
 		})
 	}
 }
+
+// A report that a paused relay has delayed arrives just after a newer one of the same node. Its wall clock agrees with its own outdated time.
+// A leader that took it would set that node back with a full notice, and then step to the time of another node.
+func TestOvertakenReportDoesNotConfirmTheTimeOfAResumedLeader(t *testing.T) {
+	t.Parallel()
+	for pause := 3 * time.Second; pause <= 4*time.Second; pause += 200 * time.Millisecond {
+		runScenario(t, newParameters(4), func(s *scenario) {
+			const reportDelay = 300 * time.Millisecond
+			leader, relay, reader := s.findSystemLeader().machine, s.findSystemFollower(), s.findSystemNonVoter()
+			for _, m := range s.machines {
+				if m == leader || m == relay {
+					s.suspendMachine(m, pause)
+				} else if m != reader {
+					s.isolateMachine(m, allChannels, pause+reportDelay)
+				}
+			}
+			s.runFor(2 * time.Second)
+			s.cutBothWays(reader, relay, allChannels, lastingFaultDuration)
+			s.runFor(pause + reportDelay - 2*time.Second)
+			s.isolateMachine(reader, allChannels, 4*time.Second)
+			s.runFor(5 * time.Second)
+		})
+	}
+}
