@@ -5,12 +5,12 @@
 **Cause.** [A resumed leader promises no notice](bug-resumed-leader-breaks-notice.md) until each node has reported its time. The leader had been paused for 2.1 s, and the report of the only node that had kept running was delayed by almost as much.
 So the two times seemed to agree. The leader promised a restarted node 3 s, and stepped at the next report.
 
-**Fix.** A report confirms the leader's time only if its notice ends over 3 s after the pause, which proves that its node has had an answer since.
+**Fix.** A report confirms the leader's time only if its node has agreed with an answer since the pause.
 
 A first version compared the offset between the node's wall clock and its cluster time with the leader's, which no delay changes. It cost less, but the scenario failed again when that wall clock was ahead by the length of the pause.
 
-**Cost.** After a jump of the leader's wall clock or of most, or a pause of all machines, the nodes whose clocks disagree with the cluster time get no notice for over 3 s, not for one heartbeat. They refuse a staleness below the interval between heartbeats meanwhile.
-The simulation's [counts of refusals](bug-new-leader-breaks-notice.md) at 1 s and 3 s stayed the same in those cases, and all counts did in the cases without a jump.
-But if most clocks jump and the leader dies within those 3 s, its successor has no time that it may continue, and waits up to 3 s before it extends any epoch. That about doubled the refusals of a staleness of 3 s, and [ends the other nodes' epochs](bug-leader-failure-after-clock-step.md).
+**Cost.** After a jump of the leader's wall clock or of most, or a pause of all machines, the nodes whose clocks disagree with the cluster time get no notice for up to three heartbeats, not for one. They refuse a staleness below the interval between heartbeats meanwhile.
+If most clocks jump and the leader dies in that time, its successor has no time that it may continue, and waits up to 3 s before it extends any epoch. That [ends the other nodes' epochs](bug-leader-failure-after-clock-step.md).
+A second version required a notice that ends over 3 s after the pause, so this lasted about 4 s.
 
 **Test.** `TestDelayedReportDoesNotConfirmTheTimeOfAResumedLeader`, which failed before and has a mutation.

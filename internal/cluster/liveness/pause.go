@@ -79,8 +79,8 @@ func (k *Timekeeper) mayCatchUp(present hlc.Timestamp, now hlc.Instant) bool {
 	}
 	for _, report := range k.reports {
 		lead := report.ClusterTime.Add(now.Sub(report.receivedAt)).Sub(present)
-		// A report's delay can hide its lead. Only a notice that ends over a TTL after the jump proves that the node has had an answer since.
-		if report.ClusterTime != 0 && (report.SteadyUntil.Add(-k.ttl) <= jumpTime || lead > k.maxOffset) {
+		// A report's delay can hide its lead. So the node must also have compared its time with an answer since the jump.
+		if report.ClusterTime != 0 && (report.SynchronizedAt <= jumpTime || lead > k.maxOffset) {
 			return true
 		}
 	}

@@ -154,7 +154,7 @@ func TestUnresponsiveNodeLimitsTheNoticeForTwoTTLs(t *testing.T) {
 		for _, expected := range []time.Duration{time.Nanosecond, ttl} {
 			c.now = c.now.Add(ttl + 100*time.Millisecond)
 			present := hlc.ReadTime(clock)
-			c.RecordReport(1, ClockReport{Wall: present, RawWall: c.ReadWall(), ClusterTime: present, SteadyUntil: present}, c.now)
+			c.RecordReport(1, ClockReport{Wall: present, RawWall: c.ReadWall(), ClusterTime: present, SteadyUntil: present, SynchronizedAt: present}, c.now)
 			c.Update(c.now, 3)
 			if notice := c.LimitNotice(1, c.ReadWall(), c.GetReading(c.now), c.now); notice != expected {
 				t.Errorf("with hasReported %t, the notice is %v at %v after the pause, expected %v", hasReported, notice, c.now.Sub(1), expected)

@@ -36,6 +36,8 @@ type ClockReport struct {
 	Era hlc.Era
 	// ClusterTime is zero unless the process has been synchronized. It can have missed a step only after SteadyUntil.
 	ClusterTime, SteadyUntil hlc.Timestamp
+	// SynchronizedAt is zero, or a lower bound of the leader's time when the process sent a heartbeat whose answer left it at most the clock bound ahead.
+	SynchronizedAt hlc.Timestamp
 	// Tenure is a lower bound of how long the leadership of Term had lasted when the report was made, or zero if the node knows none.
 	// It bounds the report's delay.
 	Term   meta.Term
@@ -47,7 +49,7 @@ func (r ClockReport) AppendTo(buffer []byte) []byte {
 	buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, r.Wall), r.ClusterTime), r.SteadyUntil)
 	buffer = wire.AppendInt(wire.AppendBool(buffer, r.IsWallUnfiltered), r.Era)
 	buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, r.RawWall), r.ResumedTime), r.TimeOfDayFloor)
-	buffer = wire.AppendInt(buffer, r.WallJump)
+	buffer = wire.AppendInt(wire.AppendInt(buffer, r.WallJump), r.SynchronizedAt)
 	return wire.AppendInt(wire.AppendInt(buffer, r.Term), r.Tenure)
 }
 
@@ -57,7 +59,8 @@ func DecodeClockReport(decoder *wire.Decoder) ClockReport {
 		Wall: wire.ReadInt[hlc.Timestamp](decoder), ClusterTime: wire.ReadInt[hlc.Timestamp](decoder), SteadyUntil: wire.ReadInt[hlc.Timestamp](decoder),
 		IsWallUnfiltered: decoder.ReadBool(), Era: wire.ReadInt[hlc.Era](decoder),
 		RawWall: wire.ReadInt[hlc.Timestamp](decoder), ResumedTime: wire.ReadInt[hlc.Timestamp](decoder), TimeOfDayFloor: wire.ReadInt[hlc.Timestamp](decoder),
-		WallJump: wire.ReadInt[time.Duration](decoder), Term: wire.ReadInt[meta.Term](decoder), Tenure: wire.ReadInt[time.Duration](decoder),
+		WallJump: wire.ReadInt[time.Duration](decoder), SynchronizedAt: wire.ReadInt[hlc.Timestamp](decoder),
+		Term: wire.ReadInt[meta.Term](decoder), Tenure: wire.ReadInt[time.Duration](decoder),
 	}
 }
 

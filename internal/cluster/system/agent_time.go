@@ -19,6 +19,8 @@ type timeFollower struct {
 	ages   hlc.AgeLog
 	// lastReport is the previous result of createReport.
 	lastReport liveness.ClockReport
+	// synchronizedAt is liveness.ClockReport.SynchronizedAt.
+	synchronizedAt hlc.Timestamp
 	// isWallWrong is what the log said last.
 	isWallWrong bool
 	// leaderSince is no earlier than the start of the leadership of term. term is zero unless that leader has yet to start the time.
@@ -38,7 +40,7 @@ func (f *timeFollower) createReport(now hlc.Instant) liveness.ClockReport {
 	report := liveness.ClockReport{Wall: f.source.ReadWall(), IsWallUnfiltered: true, Era: f.clock.GetLastEra(), ResumedTime: f.clock.GetResumedTime(now)}
 	report.RawWall = report.Wall.Add(f.clock.GetOneWayDelay())
 	reading := f.clock.GetReading(now)
-	report.TimeOfDayFloor = f.clock.GetSharedTimeOfDayFloor()
+	report.TimeOfDayFloor, report.SynchronizedAt = f.clock.GetSharedTimeOfDayFloor(), f.synchronizedAt
 	if reading.Quality == hlc.QualitySynchronized {
 		report.ClusterTime, report.SteadyUntil = reading.Time, max(reading.Time.Add(reading.Notice), 0)
 		// Without an era, reading.Time is only a lower bound, and the filter would take its lag for a step of the wall clock.
@@ -79,6 +81,10 @@ func (f *timeFollower) handleAnswer(r *reply) {
 		f.clock.Confirm(r.time)
 	} else {
 		f.clock.Synchronize(r.time, now)
+	}
+	// The clock can stay ahead of a sample that was slow, or that did not extend its notice.
+	if f.clock.GetReading(now).Time.Sub(r.time.Time)-f.clock.GetOneWayDelay() <= f.config.MaxClockOffset {
+		f.synchronizedAt = max(f.synchronizedAt, r.time.Time.Add(r.time.SentAt.Sub(now)))
 	}
 	// Unlike the sample's, this time is committed, so no later leader starts below it.
 	f.ages.RecordTime(r.record.Expiration.Add(-f.config.LivenessTTL), now)

@@ -8,13 +8,13 @@ import (
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
-// checkEpochsAfterLeaderFailure steps all wall clocks by wallOffset, and stops the system leader 2 s later.
+// checkEpochsAfterLeaderFailure steps all wall clocks by wallOffset, and stops the system leader failureDelay later.
 // It returns an error if another node loses its epoch.
-func (s *scenario) checkEpochsAfterLeaderFailure(wallOffset time.Duration) error {
+func (s *scenario) checkEpochsAfterLeaderFailure(wallOffset, failureDelay time.Duration) error {
 	for _, m := range s.machines {
 		s.setClockOffset(m, wallOffset)
 	}
-	s.runFor(2 * time.Second)
+	s.runFor(failureDelay)
 	leader := s.findSystemLeader().machine
 	leader.restartAfter(lastingFaultDuration)
 	s.runFor(10 * time.Second)
@@ -26,12 +26,22 @@ func (s *scenario) checkEpochsAfterLeaderFailure(wallOffset time.Duration) error
 	return nil
 }
 
+func TestLeaderFailureAfterAClockStepEndsNoOtherEpoch(t *testing.T) {
+	t.Parallel()
+	for _, failureDelay := range []time.Duration{2 * time.Second, 3 * time.Second} {
+		runScenario(t, newParameters(3), func(s *scenario) {
+			testkit.RequireNoError(t, s.checkEpochsAfterLeaderFailure(2*time.Second, failureDelay))
+		})
+	}
+}
+
 func TestKnownIssueLeaderFailureAfterAClockStepEndsOtherEpochs(t *testing.T) {
 	t.Parallel()
-	runScenario(t, newParameters(3), func(s *scenario) { testkit.RequireNoError(t, s.checkEpochsAfterLeaderFailure(0)) })
+	const failureDelay = 1200 * time.Millisecond
+	runScenario(t, newParameters(3), func(s *scenario) { testkit.RequireNoError(t, s.checkEpochsAfterLeaderFailure(0, failureDelay)) })
 	var violation error
 	runScenario(t, newParameters(3), func(s *scenario) {
-		if err := s.checkEpochsAfterLeaderFailure(2 * time.Second); err != nil {
+		if err := s.checkEpochsAfterLeaderFailure(2*time.Second, failureDelay); err != nil {
 			violation = err
 		}
 	})
