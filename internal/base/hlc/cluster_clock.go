@@ -265,6 +265,9 @@ func (c *ClusterClock) Confirm(sample Sample) {
 	c.checkWallLocked()
 	next := *c.state.Load()
 	if sample.SentAt >= c.resumedAt {
+		if next.mayLag {
+			next.steadyUntil = -Never / 2 // An earlier notice may have ended while the monotonic clock stood still.
+		}
 		next.mayLag, next.pause = false, sample.Pause
 	}
 	next.steadyUntil = max(next.steadyUntil, sample.SentAt.Add(sample.Notice))

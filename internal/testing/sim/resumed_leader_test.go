@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 )
 
 // The other voters are down during the leader's pause, so it stays the leader. It answers one of them,
@@ -116,9 +117,31 @@ func TestOvertakenReportDoesNotConfirmTheTimeOfAResumedLeader(t *testing.T) {
 			}
 			s.runFor(2 * time.Second)
 			s.cutBothWays(reader, relay, allChannels, lastingFaultDuration)
-			s.runFor(pause + reportDelay - 2*time.Second)
+			remaining := pause + reportDelay - 2*time.Second
+			expected := reader.process.readClock().Time.Add(remaining)
+			s.runFor(remaining)
+			lag := expected.Sub(reader.process.readClock().Time)
+			oracle.Require(lag < time.Second, "%v was set back by %v", reader, lag)
 			s.isolateMachine(reader, allChannels, 4*time.Second)
 			s.runFor(5 * time.Second)
 		})
 	}
+}
+
+// The resumed leader commits its own heartbeat, but gets no report. Its successor continues the time of the nodes that have kept running.
+func TestResumedLeaderDropsItsNoticeFromBeforeThePause(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newParameters(3), func(s *scenario) {
+		const pause, leadershipDuration = 2 * time.Second, 550 * time.Millisecond
+		s.runFor(300 * time.Millisecond) // Aligns the pause with the leader's heartbeats.
+		leader := s.findSystemLeader().machine
+		followers := slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m == leader })
+		s.suspendMachine(leader, pause)
+		s.isolateMachine(leader, allChannels, pause)
+		s.isolateMachine(leader, 1<<meta.ChannelSystemRequest, pause+leadershipDuration)
+		s.cutBothWays(followers[0], followers[1], allChannels, pause+leadershipDuration)
+		s.runFor(pause + leadershipDuration)
+		s.isolateMachine(leader, allChannels, 5*time.Second)
+		s.runFor(6 * time.Second)
+	})
 }

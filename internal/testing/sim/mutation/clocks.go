@@ -137,6 +137,8 @@ var clockMutations = []Mutation{
 		newEdit("cluster/system/leader_liveness.go", "r.sentAt > session.reportSentAt", "true")),
 	newMutation("The report of an earlier process confirms the time for its successor", inPackage("cluster/liveness", "TestReportOfAnEarlierProcessDoesNotConfirmTheTime"),
 		newEdit("cluster/liveness/pause.go", "wall.Sub(present).Abs()", "0")),
+	newMutation("A resumed leader keeps its notice from before the pause", inPackage("testing/sim", "TestResumedLeaderDropsItsNoticeFromBeforeThePause"),
+		newEdit("base/hlc/cluster_clock.go", "if next.mayLag {", "if false {")),
 	newMutation("A pause of all machines passes for a step of their wall clocks", inPackage("testing/sim", "TestPauseOfAllMachinesHidesNoWrite"),
 		newEdit("cluster/liveness/pause.go", "return k.pauses.pause", "return hlc.Pause{}")),
 	newMutation("An exact staleness reaches across a pause of all machines", inPackage("kv/router", "TestNoReadWithAStalenessIgnoresASuspectedPause"),
