@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
-	"github.com/tidemark-db/tidemark/internal/base/eventloop"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
@@ -123,7 +122,7 @@ func (s *Service) HoldHistory(ctx context.Context, request *tidemarkv1.HoldHisto
 	var holdID system.HoldID
 	binary.BigEndian.PutUint64(holdID[:], request.GetHoldId())
 	return newCall(s, tidemarkv1.Directory_HoldHistory_FullMethodName, request, func(ctx context.Context) (*tidemarkv1.HoldHistoryResponse, error) {
-		oldest, err := eventloop.Await(ctx, func(done func(hlc.Timestamp, error)) {
+		oldest, err := awaitCommand(ctx, func(done func(hlc.Timestamp, error)) {
 			if member, timestamp := s.config.Node.Member, hlc.Timestamp(request.GetTimestamp()); request.GetAllowPartial() {
 				member.SetPartialHistoryHold(holdID, timestamp, ttl, done)
 			} else {

@@ -72,7 +72,7 @@ func (s *Service) runHandover(ctx context.Context, request handoverRequest, memb
 }
 
 func (s *Service) setMembership(ctx context.Context, nodeID meta.NodeID, membership meta.Membership) (system.NodeSummary, error) {
-	return eventloop.Await(ctx, func(done func(system.NodeSummary, error)) {
+	return awaitCommand(ctx, func(done func(system.NodeSummary, error)) {
 		s.config.Node.Member.SetMembership(nodeID, membership, done)
 	})
 }

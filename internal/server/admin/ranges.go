@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/base/eventloop"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 	"github.com/tidemark-db/tidemark/internal/server/forward"
@@ -47,7 +46,7 @@ func (s *Service) TransferLease(ctx context.Context, request *tidemarkv1.Transfe
 
 // changeLocalRange runs a command of the store, and returns the range that holds key afterwards.
 func (s *Service) changeLocalRange(ctx context.Context, key []byte, start func(done func(*meta.Error))) (*tidemarkv1.Range, error) {
-	requestErr, err := eventloop.Await(ctx, func(done func(*meta.Error, error)) {
+	requestErr, err := awaitCommand(ctx, func(done func(*meta.Error, error)) {
 		start(func(requestErr *meta.Error) { done(requestErr, nil) })
 	})
 	switch {

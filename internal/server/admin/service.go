@@ -49,9 +49,18 @@ func newCall[Response any](s *Service, method string, request any, runLocally fu
 	return forward.Call[Response]{Forwarder: s.config.Forwarder, Method: method, Request: request, RunLocally: runLocally}
 }
 
-// awaitError is eventloop.Await for a command that has no result.
+// awaitCommand is eventloop.Await, but does not call start if ctx has ended, since the command could undo its caller's next one.
+func awaitCommand[T any](ctx context.Context, start func(done func(T, error))) (T, error) {
+	if err := ctx.Err(); err != nil {
+		var zero T
+		return zero, err
+	}
+	return eventloop.Await(ctx, start)
+}
+
+// awaitError is awaitCommand for a command that has no result.
 func awaitError(ctx context.Context, start func(done func(error))) error {
-	_, err := eventloop.Await(ctx, func(done func(struct{}, error)) {
+	_, err := awaitCommand(ctx, func(done func(struct{}, error)) {
 		start(func(err error) { done(struct{}{}, err) })
 	})
 	return err
