@@ -109,7 +109,7 @@ All voters return to copies from 80 s ago, while another node stays down on its 
 **Cause.** The restored log lacks the node's later heartbeats, and so their bounds.
 
 **Fix.** The command with which the first leader after a full restart skips range IDs now also resets each node's own bound. Until its next heartbeat, the group's bound applies to the node.
-Any node on a current disk raises that again: `TestCurrentDisksMakeRestoredVotersRefuseACollectedHold`, with a mutation.
+A node on a current disk raises that again, [unless a hold limits it](bug-restored-hold-limits-the-bound.md): `TestCurrentDisksMakeRestoredVotersRefuseACollectedHold`, with a mutation.
 
 **Cost.** While a node stays down after a full restart, holds of idle data are refused beyond the retention even if they are later than that node's stop. No message or wait is added.
 

@@ -31,11 +31,19 @@ func runNonMemberScenario(t *testing.T, script func(s *scenario, timestamp hlc.T
 }
 
 // checkHoldAfterRestore restores the system group's members, and returns an error if they confirm a hold that the stopped follower has collected.
-// The remaining nodes restart, on copies too if restoresNonMembers is true.
-func checkHoldAfterRestore(t *testing.T, restoresNonMembers bool) (violation error) {
+// The remaining nodes restart, on copies too if restoresNonMembers is true. With hasCopiedHold, the copies contain a hold that was released later.
+func checkHoldAfterRestore(t *testing.T, restoresNonMembers, hasCopiedHold bool) (violation error) {
 	t.Helper()
 	runNonMemberScenario(t, func(s *scenario, timestamp hlc.Timestamp) {
+		if hasCopiedHold {
+			oracle.Require(s.tryHold(system.HoldID{3}, timestamp), "the hold before the copies is refused")
+		}
 		backups, members := s.copyAllDisks(), s.holder.process.node.GetView().ListMembers()
+		if hasCopiedHold {
+			s.findProcess(s.holder.process.node.Member.GetLeader()).node.Member.SetHistoryHold(system.HoldID{3}, 0, 0, func(err error) {
+				oracle.Require(err == nil, "the release fails with %v", err)
+			})
+		}
 		for deadline := s.now + diskCopyAge; s.now < deadline; s.runFor(time.Second) {
 			s.startPut(s.getLeaseholder(0), 0)
 		}
@@ -64,12 +72,17 @@ func checkHoldAfterRestore(t *testing.T, restoresNonMembers bool) (violation err
 
 func TestCurrentDisksMakeRestoredVotersRefuseACollectedHold(t *testing.T) {
 	t.Parallel()
-	testkit.RequireNoError(t, checkHoldAfterRestore(t, false))
+	testkit.RequireNoError(t, checkHoldAfterRestore(t, false, false))
 }
 
 func TestKnownIssueRestoredNodesConfirmAHoldThatAStoppedNodeHasCollected(t *testing.T) {
 	t.Parallel()
-	testkit.RequireKnownIssue(t, checkHoldAfterRestore(t, true))
+	testkit.RequireKnownIssue(t, checkHoldAfterRestore(t, true, false))
+}
+
+func TestKnownIssueRestoredHoldHidesTheCollectionOfAStoppedNode(t *testing.T) {
+	t.Parallel()
+	testkit.RequireKnownIssue(t, checkHoldAfterRestore(t, false, true))
 }
 
 // The running nodes have the same disks and clocks as after the restore above, but no node has collected the timestamp.
