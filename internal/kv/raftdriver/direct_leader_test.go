@@ -158,10 +158,16 @@ func TestDirectLeaderSendsAResumedFollowerItsMissingEntries(t *testing.T) {
 	if l.group.mode != modeDirectLeader || l.sent[2] != uint64(lastIndex-1) {
 		t.Fatalf("the mode is %v and the paused follower was sent index %d, expected a direct leader and %d", l.group.mode, l.sent[2], lastIndex-1)
 	}
+	entryCount := 0
+	l.handleMessage = func(message *raftpb.Message) {
+		if message.To == 2 {
+			entryCount += len(message.Entries)
+		}
+	}
 	l.group.Step(&raftpb.Message{Type: raftpb.MsgAppResp, From: 2, Term: electedTerm, Index: l.sent[2]})
 	l.drainReadies(t)
-	if l.sent[2] != uint64(lastIndex) {
-		t.Errorf("the resumed follower was sent index %d, expected %d", l.sent[2], lastIndex)
+	if entryCount != 1 {
+		t.Errorf("the resumed follower was sent %d entries, expected 1", entryCount)
 	}
 }
 
