@@ -110,11 +110,21 @@ func (c *diskCheck) isRuledOut(nodeID meta.NodeID) bool {
 
 // listAwaited returns the witnesses that have not answered, or none if the others suffice.
 func (c *diskCheck) listAwaited(witnesses []meta.NodeID) []meta.NodeID {
-	awaited := slices.DeleteFunc(slices.Clone(witnesses), func(nodeID meta.NodeID) bool { return c.reports[nodeID] != nil })
+	awaited := slices.DeleteFunc(slices.Clone(witnesses), func(nodeID meta.NodeID) bool {
+		return c.reports[nodeID] != nil && !c.needsViewOf(c.reports[nodeID])
+	})
 	if c.isBypassed || c.areExclusionsConfirmed(witnesses) {
 		return nil
 	}
 	return awaited
+}
+
+// needsViewOf reports whether this replica is a sole voter whose log and view both lack node records that the sender of report has.
+// Those may name more witnesses. The agent gets them in the reply to a heartbeat.
+func (c *diskCheck) needsViewOf(report *memberReport) bool {
+	r := c.replica
+	return r.state != nil && slices.Equal(c.newest.voters.listAll(), []memberID{r.id}) &&
+		report.viewVersion > r.GetView().Version && report.viewVersion > r.buildLoggedState().viewVersion
 }
 
 // areExclusionsConfirmed reports whether all other voters know that the excluded ones have been so since before the disk was

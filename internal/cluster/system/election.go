@@ -106,6 +106,9 @@ func (r *replica) processElection(now hlc.Instant) hlc.Instant {
 	}
 	// A replica with a stalled disk would be a useless leader.
 	if r.voters.getRole(r.id) != roleNonVoter && r.writer.getSyncDuration(now) < r.config.TickInterval && !r.isBehindWitness() {
+		if r.checkLogBeforeCampaign(); r.err != nil {
+			return hlc.Never
+		}
 		if e.wasCandidate {
 			e.failureCount++ // The vote was split, or the voters' disks are slower than the timeout.
 			e.wasCandidate = false

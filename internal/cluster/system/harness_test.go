@@ -42,6 +42,8 @@ type testCluster struct {
 	checker   *checker    // nil in benchmarks
 	// ranges is what the ranges themselves know. It is nil unless the stores execute assignments.
 	ranges []meta.RangeInfo
+	// interceptMessage, unless nil, reports whether it has taken a message off the network.
+	interceptMessage func(from, to meta.NodeID, channel meta.Channel, payload []byte) bool
 
 	lossFraction float64
 	maxJitter    time.Duration
@@ -304,6 +306,9 @@ func (n *testNode) ReadMonotonic() hlc.Instant { return n.cluster.now }
 
 func (n *testNode) Send(to meta.NodeID, channel meta.Channel, payload []byte) {
 	c := n.cluster
+	if c.interceptMessage != nil && c.interceptMessage(n.id, to, channel, payload) {
+		return
+	}
 	if to != n.id {
 		c.messageCounts[channel]++
 		c.byteCounts[channel] += len(payload)

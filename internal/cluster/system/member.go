@@ -53,6 +53,8 @@ type host struct {
 	exclusion   exclusion
 	overrides   overrides
 	isDraining  bool
+	// witnessViewVersion is the highest view version in a report since this member last led.
+	witnessViewVersion ViewVersion
 	// err is the first fatal error. After it, the member sends nothing.
 	err error
 
@@ -74,8 +76,6 @@ type Member struct {
 	lastMemberID memberID
 	// unknownSender is the last node that AdmitSender has refused, or zero.
 	unknownSender meta.NodeID
-	// witnessViewVersion is the highest view version in a report since this member last led.
-	witnessViewVersion ViewVersion
 	// divergedNode has stopped with ErrDiverged and is not written off yet, or is zero. The members are next told at nextDivergenceNotice.
 	divergedNode         meta.NodeID
 	nextDivergenceNotice hlc.Instant
@@ -186,9 +186,10 @@ func (m *Member) HandleRequest(from meta.NodeID, payload []byte) {
 		redirect.term = meta.Term(m.replica.group.GetHardState().Term)
 		m.Network.Send(redirect.leader, meta.ChannelSystemRequest, payload)
 	}
-	if m.hasState() {
+	// A sole voter on an old disk needs the nodes that only its learner's view has; see diskCheck.needsViewOf.
+	if view := m.GetView(); m.hasState() && (len(m.replica.voters.listAll()) > 1 || m.replica.state.viewVersion >= view.Version) {
 		redirect.view = m.replica.state.getViewUpdate(request.viewVersion)
-	} else if view := m.GetView(); view.Version > request.viewVersion {
+	} else if view.Version > request.viewVersion {
 		redirect.view = view.getFullUpdate()
 	}
 	if redirect.leader != 0 || redirect.view.version != 0 {

@@ -77,12 +77,24 @@ func (m *Member) checkUnknownSender() {
 	m.unknownSender = 0
 }
 
-// checkWitnessViews stops a sole voter that leads without the node records that one of its witnesses had at its restart.
+// checkSoleVoterVersion stops a sole voter if one of its witnesses had later node records than ownVersion at its restart.
+func (r *replica) checkSoleVoterVersion(ownVersion ViewVersion) {
+	if len(r.voters.listAll()) == 1 && r.witnessViewVersion > ownVersion {
+		r.recordFatalError(fmt.Errorf(`%w; start node %d on its current disk, or name it as lost to "tidemark recover"`, errSystemLogBehind, r.config.NodeID))
+	}
+}
+
+// checkLogBeforeCampaign stops a sole voter on an old disk before it commits an entry alone and sends it to its learners.
+func (r *replica) checkLogBeforeCampaign() {
+	if r.witnessViewVersion > r.state.viewVersion {
+		r.checkSoleVoterVersion(r.buildLoggedState().viewVersion)
+	}
+}
+
+// checkWitnessViews repeats checkLogBeforeCampaign, which has only an upper bound, with the version that the leader has applied.
 func (m *Member) checkWitnessViews() {
 	if r := m.replica; m.witnessViewVersion != 0 && r != nil && r.leader != nil {
-		if len(r.voters.listAll()) == 1 && m.witnessViewVersion > r.state.viewVersion {
-			m.recordFatalError(fmt.Errorf(`%w; start node %d on its current disk, or name it as lost to "tidemark recover"`, errSystemLogBehind, m.config.NodeID))
-		}
+		r.checkSoleVoterVersion(r.state.viewVersion)
 		m.witnessViewVersion = 0
 	}
 }

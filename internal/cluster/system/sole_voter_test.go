@@ -3,6 +3,8 @@ package system
 import (
 	"testing"
 	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
 // startSoleVoterOfTwoNodes returns a cluster whose second node votes in no range, because the stores execute no assignments.
@@ -17,14 +19,15 @@ func startSoleVoterOfTwoNodes(t *testing.T) *testCluster {
 
 func TestSoleVoterStopsIfItsWitnessHasLaterNodeRecords(t *testing.T) {
 	c := startSoleVoterOfTwoNodes(t)
-	c.checker = nil // The copy applies the empty entry of its term before it stops.
 	first := c.nodes[0]
 	backup := first.copyDisk()
 	first.restartProcess()
 	c.waitUntilHealthy()
 	first.restartOn(backup)
-	agent := first.process.agent
+	agent, restored := first.process.agent, first.getReplica()
+	expectedLast := restored.group.GetLastPosition()
 	c.runFor(5 * time.Second)
+	requireEqual(t, "the copy's last log position", restored.group.GetLastPosition(), expectedLast)
 	requireEqual(t, "the epoch that the copy held", agent.GetLiveness().Epoch, 0)
 	requireErrorIs(t, first.exitError, errSystemLogBehind)
 }
@@ -38,7 +41,6 @@ func TestSoleVoterOfTwoNodesStopsAtAnUnknownSender(t *testing.T) {
 
 func TestSoleVoterStopsIfItsRestartedWitnessHasLaterNodeRecords(t *testing.T) {
 	c := startSoleVoterOfTwoNodes(t)
-	c.checker = nil // The copy applies the empty entry of its term before it stops.
 	first := c.nodes[0]
 	backup := first.copyDisk()
 	first.restartProcess()
@@ -49,4 +51,54 @@ func TestSoleVoterStopsIfItsRestartedWitnessHasLaterNodeRecords(t *testing.T) {
 	first.restartOn(backup)
 	c.runFor(5 * time.Second)
 	requireErrorIs(t, first.exitError, errSystemLogBehind)
+}
+
+// The second node's log ends before the third joined, so only its view shows that the first one's disk is old.
+func TestSoleVoterWaitsForANodeInTheViewOfItsLaggingLearner(t *testing.T) {
+	c := startTestCluster(t, 1, 1, nil)
+	first, second := c.nodes[0], c.joinNode(testRegions[1], "second:7400")
+	c.waitUntilHealthy()
+	info, _ := c.getState().directory.FindID(1)
+	info.Descriptor = info.Descriptor.CloneNextGeneration()
+	added := info.Descriptor.Replicas[0]
+	added.NodeID, added.ID = second.id, added.ID+1
+	info.Descriptor.Replicas = append(info.Descriptor.Replicas, added)
+	// The second node gets no entry after its snapshot, whose acknowledgement is delayed until the third node is a member.
+	var delayedPayloads [][]byte
+	c.interceptMessage = func(from, to meta.NodeID, channel meta.Channel, payload []byte) bool {
+		isIntercepted := channel == meta.ChannelSystemRaft && second.process.member.hasState() && (from == second.id || to == second.id)
+		if isIntercepted && to == first.id {
+			delayedPayloads = append(delayedPayloads, payload)
+		}
+		return isIntercepted
+	}
+	first.runOnStore(func(agent *Agent) { agent.PublishRange(info) })
+	c.waitUntil("the second node is a learner", 5*time.Second, second.process.member.hasState)
+	backup := first.copyDisk()
+	third := c.joinNode(testRegions[0], "third:7400")
+	c.waitUntil("the third node is a learner", 5*time.Second, third.process.member.hasState)
+	c.interceptMessage = func(_, to meta.NodeID, channel meta.Channel, _ []byte) bool {
+		return channel == meta.ChannelSystemRaft && to == second.id
+	}
+	for _, payload := range delayedPayloads {
+		second.Send(first.id, meta.ChannelSystemRaft, payload)
+	}
+	c.waitUntil("the group has three voters", 5*time.Second, func() bool { return len(c.listVoters()) == 3 })
+	requireKept := c.commitWithout()
+	c.runFor(time.Second)
+
+	third.killProcess()
+	first.killProcess()
+	second.restartProcess()
+	requireEqual(t, "the node count in the learner's log", len(second.getReplica().buildLoggedState().nodes), 2)
+	// The second node's report arrives long before its view.
+	c.interceptMessage = func(_, _ meta.NodeID, channel meta.Channel, _ []byte) bool { return channel == meta.ChannelSystemReply }
+	first.restartOn(backup)
+	c.runFor(3 * time.Second)
+	requireErrorIs(t, first.exitError, nil)
+	c.interceptMessage = nil
+	c.requireWait(first, third)
+	third.startProcess()
+	c.waitUntil("the group has a leader", 15*time.Second, func() bool { return c.findLeader() != nil })
+	requireKept()
 }
