@@ -134,14 +134,21 @@ func TestHoldSurvivesARecovery(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runScenario(t, p, func(s *scenario) {
-				timestamp := s.readClusterTime()
-				s.requireHold(timestamp, time.Minute, time.Second)
-				recoverCluster(s)
-				s.requireProgress()
-				s.writeFor(25 * time.Second)
-				s.requireReadable(timestamp)
-			})
+			// Only a partial hold has no earlier, provisional command that the survivors have applied.
+			for _, isPartial := range []bool{false, true} {
+				runScenario(t, p, func(s *scenario) {
+					timestamp := s.readClusterTime()
+					if isPartial {
+						s.requireHoldChange(timestamp, time.Minute)
+					} else {
+						s.requireHold(timestamp, time.Minute, time.Second)
+					}
+					recoverCluster(s)
+					s.requireProgress()
+					s.writeFor(25 * time.Second)
+					s.requireReadable(timestamp)
+				})
+			}
 		})
 	}
 }
