@@ -12,4 +12,8 @@ The age log assumed that no leader starts below a committed time, and on a runni
 the range's closed timestamp. So no write lands below a threshold. It affects the timestamps of the leader's first 500 ms. Only replaced versions go, holds
 still apply, and a read below the threshold gets `history_collected`. The same faults have [another effect](bug-resumed-leader-sets-time-back.md), which is a wrong answer.
 
-**Test.** `TestKnownIssueLaggingLeaderShortensTheRetention`.
+**Fix.** `Agent.GetAgedTimestamp` also subtracts the clock bound from its result. History and request records stay 500 ms longer.
+
+**A failed attempt.** Counting the age back from the last committed time too cost nothing, and the seed passed. The scenario still failed, because a step lifts that limit.
+
+**Test.** `TestLaggingLeaderShortensNoRetention`.

@@ -86,7 +86,7 @@ func (f *timeFollower) handleAnswer(r *reply) {
 	if f.clock.GetReading(now).Time.Sub(r.time.Time)-f.clock.GetOneWayDelay() <= f.config.MaxClockOffset {
 		f.synchronizedAt = max(f.synchronizedAt, r.time.Time.Add(r.time.SentAt.Sub(now)))
 	}
-	// Unlike the sample's, this time is committed, so no later leader starts below it.
+	// Unlike the sample's, this time is committed, so no later leader starts more than MaxClockOffset below it.
 	f.ages.RecordTime(r.record.Expiration.Add(-f.config.LivenessTTL), now)
 
 	switch offset, isWithinBound := f.clock.MeasureWallOffset(); {
@@ -101,7 +101,9 @@ func (f *timeFollower) handleAnswer(r *reply) {
 
 // GetAgedTimestamp implements store.Cluster. A node that has missed a step goes on writing below it until its expiration.
 func (a *Agent) GetAgedTimestamp(age time.Duration) hlc.Timestamp {
-	return a.time.ages.GetAgedTimestamp(age+a.config.LivenessTTL+a.config.MaxClockOffset, a.dependencies.Time.ReadMonotonic())
+	aged := a.time.ages.GetAgedTimestamp(age+a.config.LivenessTTL+a.config.MaxClockOffset, a.dependencies.Time.ReadMonotonic())
+	// After any delay, a leader can continue from MaxClockOffset below a committed time.
+	return max(aged.Add(-a.config.MaxClockOffset), 0)
 }
 
 // EncodeAgeLog returns what hlc.DecodeAgeLog turns into the next process's AgentDependencies.Ages.

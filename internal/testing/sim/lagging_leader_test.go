@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -63,13 +62,11 @@ func checkRetentionAfterLaggingLeader() error {
 	return nil
 }
 
-func TestKnownIssueLaggingLeaderShortensTheRetention(t *testing.T) {
+func TestLaggingLeaderShortensNoRetention(t *testing.T) {
 	t.Parallel()
-	err := checkRetentionAfterLaggingLeader()
-	if err != nil && !strings.Contains(err.Error(), "was the present") {
+	if err := checkRetentionAfterLaggingLeader(); err != nil {
 		t.Fatal(err)
 	}
-	testkit.RequireKnownIssue(t, err)
 }
 
 // The leaseholder acknowledges a write 2 s into the leader's suspension. The resumed leader's time and pause floor are both below that write.
