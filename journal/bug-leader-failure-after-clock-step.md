@@ -12,7 +12,8 @@ A report now has `SynchronizedAt`, the leader's time at the last heartbeat whose
 On real processes, the tester's case passed with a delay of 2 s (a kill with three and six nodes, and SIGTERM) and of 3.5 s, once each. No staleness was wrong in 350 simulated combinations of a leader's pause, delayed reports and wrong clocks.
 
 **Still open.** The notices return after up to three heartbeats: one is answered, the next reports that, and the third gets the notice.
-In the simulation, the epochs end with delays of 0.5 to 1.5 s, and not from 1.7 s on. With the condition from before 45cb168b, they end with none. On real processes, a delay of 1 s still fails, which passed at 0114cf0.
+In the simulation, the epochs end with delays of 0.5 to 1.5 s, and not from 1.7 s on. With the condition from before 45cb168b, they end with none.
+On real processes with the demo's round trips, the window is about 1.8 s. A delay of 1 s still fails, and 1.7 or 1.75 s failed in 4 of 4 runs at 0d5a0bca; such delays passed at 0114cf0. From 1.8 s on, 0 of 7 runs failed.
 That condition cannot return, because a read with a staleness could then miss writes: without a round trip, the leader cannot tell a step from its own pause.
 An immediate heartbeat after an answer without a notice could shorten the window. It was not tried, because it needs a rate limit and a test with hundreds of nodes.
 
