@@ -25,12 +25,21 @@ If no witness has saved a later view, only [the seeds or a later node's message]
 In both, node 2 is killed while it is a system learner, node 1 is copied, and later nodes join. Node 1 stops, node 2 runs for 6 s beside node 3, and node 1 starts from the copy. `--join` names nodes 1 and 2.
 
 - **The later nodes are down at that start** (3 of 3 runs). Nodes 1 and 2 acknowledge a put. When node 3 returns, both exit with status 7 as old copies, although node 2 was never restored, and `recover` finds no survivor of the range.
-  [`export --max-staleness`](../docs/disaster-recovery.md#a-copy-that-has-run-alone) still works on their directories, but a plain `export` does not. The case passes on node 1's current disk, or if `--join` names node 3.
+  [`export --max-staleness`](../docs/disaster-recovery.md#a-copy-that-has-run-alone) through node 2 returns the put, but a plain `export` did not end in 6 s. The case passes on node 1's current disk, or if `--join` names node 3.
 - **Node 3 runs, and node 4 is down** (2 of 2 runs). No put succeeds, but the copy exits with status 7 instead of catching up. The range, whose voters are nodes 1 and 2, was still unavailable 15 s after node 4's return.
 
 **Cause.** Node 2 sends heartbeats only to the nodes in its view, and node 3 sends it no view unasked. So the copy passes its disk check.
 In the first case it leads and promotes node 2, and node 3 is then an unknown sender to both. In the second, `checkUnknownSender` acts on node 3's message, although that node's view would name the later voters.
 
 **Tests.** `TestKnownIssueCopyAndASecondNodeThatMissedGrowthCommitAndExit` and `TestKnownIssueCopyExitsBesideASecondNodeThatMissedGrowth`. They run only the system group, so the confirmed write is a history hold. `TestSecondNodeThatMissedGrowthCatchesUp` is their control.
+
+**Tried, and not kept.** Each node that is no system member, or is one without a leader, sent its full view to every node in it once per heartbeat interval.
+Neither known issue showed in its test, and the other tests of `internal/cluster/system` passed. On real processes, once each:
+
+- In the second case, no node exited, and the range served again.
+- In the first, with three nodes, the put was refused and node 2 kept running. The copy still exited when node 3 returned, and the range stayed unavailable. In the test, no other node holds the system group, so that takes `recover`, which was not run.
+
+So the missing view is the cause. But this form sends a full view between nearly all pairs of nodes even in a healthy cluster, which is too much for hundreds of nodes. It was not run in the simulation.
+A fix should send the view only to a node that lags. It would not help if node 2 has never run beside a later node.
 
 **Not tested.** An unapplied membership change in the copy raises the upper bound, which can then hide a witness's later view.
