@@ -15,6 +15,6 @@ A *target* is a goal that the [benchmark profiles](../docs/bench.md#profiles) pr
 | Storage | [Raft log](raft-log.md), [syncs](log-syncs.md), [refusals that end](engine-overload.md), [Pebble's cost per write](storage-engine.md), [history by time](history-storage.md), [slices and pacing](background-pacing.md), [uncached reads](uncached-reads.md), [loads on small nodes](small-node-loads.md), [a full disk and long keys](full-disk.md), [memory under faults](memory-under-faults.md), [snapshots](snapshot-transfer.md), [read path](read-path.md), [row cache](row-cache.md), [a warm return](warm-return.md), [scans and memory per row](read-costs.md) |
 | Clients | [Protocol](client-protocol.md), [routing](client-routing.md), [hedging](hedging.md), [gRPC pipeline](grpc-pipeline.md), [HTTP gets](http-get.md), [unary gRPC](unary-grpc.md), [limits on clients](client-limits.md), [request IDs and write order](request-ids.md), [security](security.md), [import and export](import-export.md), [duplicate keys](import-duplicates.md), [console](console.md) |
 | Speed | [Baseline](baseline.md), [rooflines and totals](speed.md), [full scale](full-scale.md), [wake-ups](wake-ups.md), [threads](threads.md), [write path](write-path.md), [huge pages](huge-pages.md), [a third of the CPU](main-job.md), [untuned inputs](wide-inputs.md) |
-| Correctness | [Simulation](simulation.md), [the double election](double-election.md), [fault tests](fault-tests.md), [the price of safety](safety-price.md), [tests that had stopped testing](test-strictness.md), [conflicting promises](conflicting-promises.md), [history checker](checker.md), [independent check](independent-check.md) |
+| Correctness | [Simulation](simulation.md), [the double election](double-election.md), [fault tests](fault-tests.md), [the price of safety](safety-price.md), [tests that had stopped testing](test-strictness.md), [conflicting promises](conflicting-promises.md), [history checker](checker.md), [independent check](independent-check.md), [the final checks](final-checks.md) |
 | Tools | [Load generator](load-generator.md), [local cluster](local-cluster.md), [deployment files](deployment.md) |
 | Bugs | One file `bug-NAME.md` for each: who found it, how it showed, its cause, its fix and its test. [What the fixes cost together](cost-of-fixes.md) |
