@@ -18,5 +18,30 @@ and a CRLF inside a quoted cell, which `encoding/csv` turns into LF. ClickHouse,
 **Concatenation.** `a,late` and a title `Report` give the same bytes as `a,lateReport`, so every repeated header is ambiguous.
 All are now refused, and the heuristics that accepted some are deleted. `import` takes several files instead.
 
-**What stays indistinguishable.** In CSV, an empty cell may be a null, and a comma-separated file may come from a program that quotes nothing.
-Both are read as RFC 4180 says, unless `--null ''` or `--format unquoted` is passed.
+## The end of an unquoted value
+
+An exporter without quoting writes a value's final line break, CR or delimiter as it is. Read as CSV, those are a blank line, a line end and an empty cell, which were all dropped.
+At first only pipe-delimited files were checked for them without `--format`.
+
+| Option | Verdict |
+|---|---|
+| Check every delimiter as strictly as the pipe | Refuses a spreadsheet's empty rows, an editor's last blank line, and exports that end every row with a comma |
+| Store the bytes as part of the value | Alters those same files silently |
+| Guess from the column's other values | A guess that is usually right hides its errors best |
+| **Refuse every such file, unless a program that writes CSV produces it** | Chosen. Tabs and pipes, the defaults of `bcp`, `psql -A` and `sqlite3`, get all checks. Commas and semicolons get them for blank lines between rows, mixed line ends, and an extra cell in only some rows |
+
+A quoted header, or a quoted cell that contains the delimiter, proves quoting and ends these checks.
+
+## Identical files
+
+No reader can tell the two sources in a row below apart, because their bytes are equal. Refusing them would refuse the ordinary one, so `import` assumes that.
+
+| Bytes | Ordinary source | Other source |
+|---|---|---|
+| `a,"two words"` | `sqlite3 -csv` | An exporter without quoting, told to use commas, and a value in quotes |
+| `a,x` and a blank line, at the end | An editor | The same exporter, if only the table's last value ends with a line break |
+| `a,x,` in every row | A program that ends each cell with a comma | The same exporter, if every row's last value ends with its only comma |
+| `a,x` and `b,y`, or `a,x` and `,` | Two rows, or a spreadsheet's empty row | One unquoted value with a line break and a delimiter |
+| `a,` | An empty string | A null |
+
+`--format unquoted` and `--null ''` declare the other source. Only quoting can protect a value that looks like a further row.

@@ -39,6 +39,8 @@ type csvSource struct {
 	// until hasLiteralBackslash or hasQuoting rules that dialect out.
 	backslashErr, quoteErr          error
 	hasLiteralBackslash, hasQuoting bool
+	// blankLineErr becomes quoteErr if a row follows that line.
+	blankLineErr error
 	// hasEarlyBackslash is true if the first lookaheadBytes have one.
 	hasEarlyBackslash bool
 }

@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -31,13 +32,13 @@ func (s *csvSource) detectOtherDialect() {
 				p.text[bytes.IndexByte(p.text, '\\'):], escapedFormatHint))
 		}
 	}
-	if s.hasQuoting || p.delimiter != '\t' && p.delimiter != '|' || !slices.Contains(p.kinds, cellQuoted) {
+	if s.hasQuoting || !slices.Contains(p.kinds, cellQuoted) {
 		return
 	}
 	// Without quoting, a delimiter inside a cell would give the row too many cells.
 	if s.hasQuoting = bytes.Count(p.text, []byte{p.delimiter}) >= len(p.cells); s.hasQuoting {
 		s.quoteErr = nil
-	} else if s.quoteErr == nil {
+	} else if s.quoteErr == nil && !p.hasSpreadsheetDelimiter() {
 		s.quoteErr = newLineError(p.line, fmt.Errorf("the quotes around %.40q may belong to the value; pass --format csv to remove them, "+
 			"--format escaped for PostgreSQL's COPY, MySQL or ClickHouse, or --format unquoted for bcp, psql -A or sqlite3 -list",
 			p.cells[slices.Index(p.kinds, cellQuoted)]))
@@ -61,16 +62,32 @@ func (s *csvSource) findTruncatedValue(isBlank bool) error {
 	return nil
 }
 
-// checkValueEnds applies findTruncatedValue to FormatUnquoted. The pipe is the default delimiter of unquoted exports,
-// so FormatAuto reports the error for it too, at the end of an input that shows no quoting.
+// hasSpreadsheetDelimiter is false for the tab and the pipe, which are the defaults of the exporters without quoting.
+func (d dialect) hasSpreadsheetDelimiter() bool { return d.delimiter == ',' || d.delimiter == ';' }
+
+// checkValueEnds applies findTruncatedValue to FormatUnquoted. FormatAuto reports the error too, at the end of an input
+// that shows no quoting, unless programs that write CSV produce the same bytes (journal/import-dialects.md).
 func (s *csvSource) checkValueEnds(isBlank bool) error {
 	if s.options.Format == FormatUnquoted {
 		return s.findTruncatedValue(isBlank)
 	}
-	if s.options.Format == FormatAuto && s.parser.delimiter == '|' && !s.hasQuoting && s.quoteErr == nil {
-		if err := s.findTruncatedValue(isBlank); err != nil {
-			s.quoteErr = newLineError(s.parser.line, fmt.Errorf("%w; if the input is CSV, pass --format csv", err))
-		}
+	if s.options.Format != FormatAuto || s.hasQuoting || s.quoteErr != nil {
+		return nil
+	}
+	if !isBlank {
+		s.quoteErr = s.blankLineErr
+	}
+	p, err := s.parser, s.findTruncatedValue(isBlank)
+	if err == nil {
+		return nil
+	}
+	err = newLineError(p.line, fmt.Errorf("%w; if the input is CSV, pass --format csv", err))
+	switch {
+	case isBlank && len(p.cells) >= len(s.schema.names) && p.delimiter != '|': // It is an empty row of a spreadsheet.
+	case isBlank && p.hasSpreadsheetDelimiter():
+		s.blankLineErr = cmp.Or(s.blankLineErr, err)
+	case p.hasMixedLineEnd() || !p.hasSpreadsheetDelimiter(): // Otherwise checkCells accepts an extra cell only if every row has it.
+		s.quoteErr = cmp.Or(s.quoteErr, err)
 	}
 	return nil
 }

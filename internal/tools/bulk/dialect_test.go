@@ -126,6 +126,24 @@ func TestUnquotedExportIsRefusedIfAValueWouldBeTruncated(t *testing.T) {
 	}
 }
 
+func TestUnquotedExportIsRefusedWithoutAFormat(t *testing.T) {
+	for _, delimiter := range []string{"\t", ",", ";"} {
+		for _, suffix := range []string{"\n", "\n\n", "\n ", "|", "| ", "||", "\r", "\r\n"} {
+			inputs := []string{"a|x" + suffix + "\nb|y\n", "a|x\nb|y" + suffix + "\nc|z\n"}
+			// Ordinary CSV can end with blank lines.
+			if delimiter == "\t" || suffix[0] != '\n' {
+				inputs = append(inputs, "a|x\nb|y"+suffix+"\n")
+			}
+			for _, rowsText := range inputs {
+				input := strings.ReplaceAll("key|value\n"+rowsText, "|", delimiter)
+				if rows, err := readAll(strings.NewReader(input), InputOptions{}); err == nil || !strings.Contains(err.Error(), "quote") {
+					t.Errorf("input %q: rows are %q with error %v, expected an error that asks for quotes", input, rows, err)
+				}
+			}
+		}
+	}
+}
+
 func TestContentOrOptionsResolveTheDialect(t *testing.T) {
 	for _, test := range []struct {
 		input    string
@@ -140,7 +158,11 @@ func TestContentOrOptionsResolveTheDialect(t *testing.T) {
 		{"key|value|\r\na|x|\r\n", InputOptions{}, []string{"a=x"}},
 		{"key|value\na|x|\r\n\n", InputOptions{Format: FormatCSV}, []string{"a=x"}},
 		{"key|value\na|x\n\nb|\"y|z\"\n", InputOptions{}, []string{"a=x", "b=y|z"}},
-		{"key\tvalue\na\tx\n\n", InputOptions{}, []string{"a=x"}},
+		{"key\tvalue\r\na\tx\r\n\t\r\nb\ty\r\n", InputOptions{}, []string{"a=x", "b=y"}},
+		{"key,value\na,x\n,\nb,y\n\n \n", InputOptions{}, []string{"a=x", "b=y"}},
+		{"key;value\r\na;x;\r\nb;y;\r\n\n", InputOptions{}, []string{"a=x", "b=y"}},
+		{"key,value\na,x\r\n\nb,\"y,z\"\n", InputOptions{}, []string{"a=x", "b=y,z"}},
+		{"key,value\na,x\r\n\nb,y\n", InputOptions{Format: FormatCSV}, []string{"a=x", "b=y"}},
 		{"key,value\na,\"NULL\"\n", InputOptions{}, []string{"a=NULL"}},
 		{"key,x,y\na,1,NULL\n", InputOptions{ValueColumn: "x"}, []string{"a=1"}},
 		{"key,x,y\na,,\"\"\n", InputOptions{NullText: new("")}, []string{`a={"key":"a","x":null,"y":""}`}},
