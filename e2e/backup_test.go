@@ -351,6 +351,83 @@ func TestConcurrentBackupsFormOneChain(t *testing.T) {
 	c.requireRows(expected)
 }
 
+// interruptRestore empties the cluster, and kills a restore that has written a row.
+func (c backupCluster) interruptRestore(directory string) {
+	c.t.Helper()
+	// The attempt repeats if the restore was faster than the kill.
+	for isInterrupted := false; !isInterrupted; isInterrupted = strings.Contains(c.cli.requireSuccess("status"), "is unfinished") {
+		c.cli.requireSuccess("delete-range", "--all")
+		restore := c.cli.startCommand("restore", "--from", directory)
+		c.waitForFirstKey()
+		restore.stopProcess(os.Kill)
+	}
+}
+
+func (c backupCluster) waitForFirstKey() string {
+	c.t.Helper()
+	var page client.ReadResult
+	testkit.WaitUntil(c.t, clustertest.Timeout, "the first row is restored", func() bool {
+		page, _ = c.database.ScanPage(c.t.Context(), client.ScanRequest{Limit: 1}, client.ReadOptions{})
+		return len(page.Items) > 0
+	})
+	return string(page.Items[0].Key)
+}
+
+func (c backupCluster) listRestoreHoldIDs() (ids []string) {
+	c.t.Helper()
+	for line := range strings.Lines(c.cli.requireSuccess("hold", "list")) {
+		if strings.Contains(line, "unfinished restore") {
+			ids = append(ids, strings.Fields(line)[0])
+		}
+	}
+	return ids
+}
+
+func TestRestoreKeepsConcurrentWritesAndDeletions(t *testing.T) {
+	t.Parallel()
+	testkit.SkipIfShort(t)
+	// The fourth node restores rows of ranges of which it has no replica.
+	c, directory := startBackupCluster(t, 4), t.TempDir()
+	const rowCount = 10_000
+	c.putRows("a/", rowCount, 5000)
+	expected := c.readRows("", 0)
+	c.runBackup(directory)
+	c.interruptRestore(directory)
+	changeKeys := func(firstIndex int) {
+		for i := firstIndex; i < rowCount; i += 100 {
+			deletedKey, writtenKey := fmt.Sprintf("a/%05d", i), fmt.Sprintf("a/%05d", i+1)
+			clustertest.WaitUntil(t, func() error {
+				results, err := c.database.WriteBatch(t.Context(), []client.Write{{Key: []byte(deletedKey), IsDelete: true}, {Key: []byte(writtenKey)}})
+				for _, result := range results {
+					err = errors.Join(err, result.Err)
+				}
+				return err
+			})
+			delete(expected, deletedKey)
+			expected[writtenKey] = " 0"
+		}
+	}
+	restore := c.cli.startCommand("restore", "--from", directory)
+	for firstIndex := 0; firstIndex < 6; firstIndex += 2 {
+		changeKeys(firstIndex)
+	}
+	restore.waitForOutput("Restored ")
+	c.requireRows(expected)
+}
+
+func TestRestoreDoesNotResumeWithoutItsHold(t *testing.T) {
+	t.Parallel()
+	testkit.SkipIfShort(t)
+	c, directory := startBackupCluster(t, 1), t.TempDir()
+	c.putRows("a/", 1000, 50_000)
+	c.runBackup(directory)
+	c.interruptRestore(directory)
+	for _, id := range c.listRestoreHoldIDs() {
+		c.cli.runCommand("hold", "release", id) // The hold of the killed process may have expired.
+	}
+	c.cli.requireFailure(exitConditionFailed, "has no history hold", "restore", "--from", directory)
+}
+
 func TestInterruptedRestoreResumes(t *testing.T) {
 	t.Parallel()
 	testkit.SkipIfShort(t)
@@ -358,23 +435,24 @@ func TestInterruptedRestoreResumes(t *testing.T) {
 	c.putRows("a/", 1000, 50_000)
 	expected := c.readRows("", 0)
 	c.runBackup(directory)
-	// The attempt repeats if the restore was faster than the kill.
-	for isInterrupted := false; !isInterrupted; isInterrupted = strings.Contains(c.cli.requireSuccess("status"), "is unfinished") {
-		c.cli.requireSuccess("delete-range", "--all")
-		restore := c.cli.startCommand("restore", "--from", directory)
-		testkit.WaitUntil(t, clustertest.Timeout, "the first row is restored", func() bool {
-			page, _ := c.database.ScanPage(t.Context(), client.ScanRequest{Limit: 1}, client.ReadOptions{})
-			return len(page.Items) > 0
-		})
-		restore.stopProcess(os.Kill)
-	}
+	c.interruptRestore(directory)
 	c.runBackup(directory) // The resumed restore must keep its timestamp.
 	c.cli.requireFailure(exitConditionFailed, "unfinished", "restore", "--from", directory, "--prefix", "z")
-	c.cli.requireSuccess("put", "foreign", "value")
-	c.cli.requireFailure(exitUsage, "another client", "restore", "--from", directory)
-	c.cli.requireSuccess("delete", "foreign")
-	if result := decodeJSON[map[string]any](t, c.cli.requireSuccess("restore", "--from", directory, "--json")); result["is_resumed"] != true {
-		t.Errorf("the result is %v, expected is_resumed", result)
+	restoredKey := c.waitForFirstKey()
+	c.cli.requireSuccess("delete", restoredKey)
+	c.cli.requireSuccess("delete-range", "--prefix", "a/009")
+	maps.DeleteFunc(expected, func(key, _ string) bool { return key == restoredKey || strings.HasPrefix(key, "a/009") })
+	supersededCount := float64(1000 - len(expected))
+	for _, key := range []string{"a/00950", "foreign"} {
+		c.cli.requireSuccess("put", key, "value")
+		expected[key] = "value 0"
+	}
+	result := decodeJSON[map[string]any](t, c.cli.requireSuccess("restore", "--from", directory, "--json"))
+	if result["is_resumed"] != true || result["superseded_rows"] != supersededCount {
+		t.Errorf("the result is %v, expected is_resumed and %v superseded_rows", result, supersededCount)
+	}
+	if ids := c.listRestoreHoldIDs(); len(ids) > 0 {
+		t.Errorf("the restore has left the holds %v", ids)
 	}
 	c.requireRows(expected)
 	startTime := time.Now()

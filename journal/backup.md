@@ -15,12 +15,11 @@ The only backup was a full export through one process. Importing it over a bad i
 | Size of a manifest | It lists only segments with data. The command checks the coverage before it writes it | An entry per range, which makes an idle run cost as much as a busy one |
 | Segment | At most 4 MiB and one range, with its own checksum | One frame per part: a sparse incremental part would be read by every restore task |
 | Library | minio-go with static credentials, a fixed region and no default endpoint | The AWS SDK's default configuration, which probes a metadata address. It was not built |
-| Writing rows | Commits of 512 KiB that validate their interval, after splitting the empty keyspace | Ingesting tables, which needs a new log command; single puts, which can overwrite a client's write |
-| Resuming | Each batch compares its interval with the backup, and writes what is missing. The system group stores only that the restore is unfinished | Progress objects in the destination, which may be read-only |
+| Writing rows | Commits of 512 KiB that check their keys, after splitting the empty keyspace | Ingesting tables, which needs a new log command; single puts, which can overwrite a client's write |
+| Resuming | Each batch writes the keys that have not changed since the restore's start. The system group stores only that the restore is unfinished | Progress objects in the destination, which may be read-only |
 | Revert | Conditional writes of the keys that have changes | Comparing two scans, which costs the whole prefix and misses a later delete of an absent key |
 
-Validation alone would let a paused node restore rows that a client has deleted since, because the interval is empty again.
-So each commit expires 8 s after its node last confirmed that the restore is unfinished, and a restore that had an interrupted call waits that long at its end.
+Each commit expires 8 s after its node last confirmed that the restore is unfinished, and `restore --cancel` waits that long.
 
 The default `backup_hold` is 26 hours, because a daily backup would race a hold of 24.
 
@@ -39,6 +38,23 @@ a leaseholder of 846f2e48 refuses it too, and every replica applies the verdict 
 
 Reverting 100,000 deleted keys on three nodes took 3.8, 7.3 and 8.2 s, alternating with 3.9, 7.3 and 7.3 s for the first design, at a load average of about 300.
 With one commit per key it took 27.9 and 16.8 s, against 6.6 and 7.4.
+
+## Deletions during a restore
+
+The first design compared each interval with the backup and wrote what was missing. A row that a client had deleted was missing too, so it returned.
+
+| Option | Result |
+|---|---|
+| Record which intervals are finished | Not built. The record is not atomic with its commit, and a delete of a key that has not arrived yet is still undone |
+| Refuse other writes to the prefix during a restore | Not built. Every leaseholder would have to learn of the restore before it starts, and a failed one would block the prefix |
+| Write the rows at the start timestamp | Breaks closed timestamps |
+| Give every row the check of `revert`, since the timestamp at which the restore found its prefix empty | Chosen |
+
+Only the leaseholder's check is needed for safety, and it fails once the history is collected. After a conflict, the node reads the batch's changes from a replica, and leaves those keys out.
+A hold keeps that history. Its timestamp also tells a resuming command the start, so neither the system group nor the log has a new format.
+The call to the nodes has a new name, because an older node would ignore the start timestamp.
+
+The checks of a batch cost one scan and one read of changes if its interval is vacant, and the log omits them. A successful restore no longer waits for interrupted calls, because all their keys have changed.
 
 ## Measurements
 

@@ -51,6 +51,20 @@ func NewAbsenceCheck(key []byte, since hlc.Timestamp) Check {
 // GetAbsentSince returns the timestamp of NewAbsenceCheck, or zero for another check.
 func (c Check) GetAbsentSince() hlc.Timestamp { return max(-c.IfTimestamp, 0) }
 
+// IsInsertion reports whether the transaction writes ascending keys, and validates only one NewAbsenceCheck of each, with one timestamp.
+// Such a transaction needs no work per check.
+func (t *Transaction) IsInsertion() bool {
+	if len(t.Writes) == 0 || len(t.Checks) != len(t.Writes) || len(t.ReadKeys)+len(t.ReadSpans) > 0 || t.Checks[0].GetAbsentSince() == 0 {
+		return false
+	}
+	for i, check := range t.Checks {
+		if check.IfTimestamp != t.Checks[0].IfTimestamp || !bytes.Equal(check.Key, t.Writes[i].Key) || i > 0 && bytes.Compare(t.Checks[i-1].Key, check.Key) >= 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // FindOldestRead returns the lowest timestamp whose history the validation needs, or hlc.MaxTimestamp.
 func (t *Transaction) FindOldestRead() hlc.Timestamp {
 	oldest := hlc.MaxTimestamp

@@ -4,6 +4,8 @@ package backupstate
 import (
 	"bytes"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -20,6 +22,13 @@ const (
 
 // ChainHoldPrefix starts the label of the hold that keeps the history for a chain's next run.
 const ChainHoldPrefix = "backup chain "
+
+const restoreHoldPrefix = "unfinished restore "
+
+// IsHoldLabel reports whether label is that of a chain or a restore. Neither continues after a recovery.
+func IsHoldLabel(label string) bool {
+	return strings.HasPrefix(label, ChainHoldPrefix) || strings.HasPrefix(label, restoreHoldPrefix)
+}
 
 // LateWriteWindow is the time after the end of a Restore in which a paused or cut-off node can still commit its rows.
 const LateWriteWindow = 8 * time.Second
@@ -87,6 +96,9 @@ func (s *State) FindRestore(prefix []byte) Restore {
 	}
 	return Restore{}
 }
+
+// GetHoldLabel returns the label of the holds at the restore's start timestamp.
+func (r Restore) GetHoldLabel() string { return restoreHoldPrefix + strconv.FormatUint(r.ID, 16) }
 
 // NewConflictError refuses an operation that r excludes.
 func (r Restore) NewConflictError() error {

@@ -3,7 +3,6 @@ package system
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -43,7 +42,7 @@ func (m *Member) TakeInventory() Inventory {
 	}
 	s := m.replica.state
 	kept := *s
-	kept.collection = s.collection.OmitHolds(isChainHold)
+	kept.collection = s.collection.OmitHolds(isBackupHold)
 	inventory := Inventory{AppliedIndex: meta.LogIndex(s.appliedIndex), View: s.getView(), NextRangeID: s.nextRangeID, EncodedCore: kept.encodeCore()}
 	inventory.HighestExpiration = s.getHighestExpiration()
 	var collectionCommands []collection.Command
@@ -57,13 +56,11 @@ func (m *Member) TakeInventory() Inventory {
 			collectionCommands = append(collectionCommands, change.Command)
 		}
 	}
-	inventory.Holds = slices.DeleteFunc(s.collection.ListPossibleHolds(collectionCommands), isChainHold)
+	inventory.Holds = slices.DeleteFunc(s.collection.ListPossibleHolds(collectionCommands), isBackupHold)
 	return inventory
 }
 
-func isChainHold(hold collection.Hold) bool {
-	return strings.HasPrefix(hold.Label, backupstate.ChainHoldPrefix)
-}
+func isBackupHold(hold collection.Hold) bool { return backupstate.IsHoldLabel(hold.Label) }
 
 // Rebuild is the group's state at the start of a new cluster generation.
 type Rebuild struct {

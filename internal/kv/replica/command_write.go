@@ -152,7 +152,11 @@ func (w *StampedWrite) appendTo(buffer []byte) []byte {
 		buffer = wire.AppendInt(buffer, w.Delta)
 	}
 	if w.Step != nil {
-		buffer = wire.AppendInt(w.Step.AppendTo(buffer), w.Step.ValidUntil)
+		step := w.Step.Step
+		if step.Part.IsInsertion() {
+			step.Part.Checks = nil // The leaseholder has evaluated them, and the writes lock the same keys.
+		}
+		buffer = wire.AppendInt(step.AppendTo(buffer), w.Step.ValidUntil)
 	}
 	return buffer
 }

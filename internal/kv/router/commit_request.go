@@ -2,6 +2,7 @@ package router
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -45,16 +46,13 @@ type CommitRequest struct {
 	ConflictCount      int
 	FirstReadTimestamp Timestamp
 
-	absenceChecks []meta.Check
+	// absentSince, unless zero, adds a meta.NewAbsenceCheck for each write.
+	absentSince Timestamp
 }
 
 // NewCommitIfAbsentSince returns a commit of puts that fails unless their keys are absent, and have had no write of any kind after since.
 func NewCommitIfAbsentSince(puts []CommitWrite, since Timestamp) CommitRequest {
-	request := CommitRequest{Writes: puts}
-	for _, put := range puts {
-		request.absenceChecks = append(request.absenceChecks, meta.NewAbsenceCheck(bytes.Clone(put.Key), since))
-	}
-	return request
+	return CommitRequest{Writes: puts, absentSince: since}
 }
 
 // IncrementResult is the outcome of an increment.
@@ -78,7 +76,7 @@ func (r *CommitRequest) buildTransaction() (whole meta.Transaction, header meta.
 		ReadTimestamp: r.ReadTimestamp, ReadKeys: make([][]byte, len(r.ReadKeys)), ReadSpans: make([]meta.Span, len(r.ReadIntervals)),
 	}
 	for i, write := range r.Writes {
-		whole.Writes[i] = meta.Mutation{Key: bytes.Clone(write.Key), Value: write.Value, IsDelete: write.IsDelete, TTL: write.TTL, ExpiresAt: write.ExpiresAt}
+		whole.Writes[i] = meta.Mutation{Key: write.Key, Value: write.Value, IsDelete: write.IsDelete, TTL: write.TTL, ExpiresAt: write.ExpiresAt}
 	}
 	for i, check := range r.Checks {
 		if check.IfTimestamp < 0 {
@@ -86,7 +84,15 @@ func (r *CommitRequest) buildTransaction() (whole meta.Transaction, header meta.
 		}
 		whole.Checks[i] = meta.Check{Key: bytes.Clone(check.Key), IfTimestamp: check.IfTimestamp}
 	}
-	whole.Checks = append(whole.Checks, r.absenceChecks...)
+	if whole.GetSizeBytes() <= meta.MaxTransactionBytes { // Otherwise Validate fails.
+		cloneMutations(whole.Writes)
+	}
+	if r.absentSince != 0 {
+		whole.Checks = slices.Grow(whole.Checks, len(whole.Writes))
+		for i := range whole.Writes {
+			whole.Checks = append(whole.Checks, meta.NewAbsenceCheck(whole.Writes[i].Key, r.absentSince))
+		}
+	}
 	for i, key := range r.ReadKeys {
 		whole.ReadKeys[i] = bytes.Clone(key)
 	}
@@ -98,9 +104,6 @@ func (r *CommitRequest) buildTransaction() (whole meta.Transaction, header meta.
 	if err := whole.Validate(); err != nil {
 		return whole, header, err
 	}
-	for i := range whole.Writes {
-		whole.Writes[i].Value = bytes.Clone(whole.Writes[i].Value)
-	}
 	header = meta.Write{Key: whole.FindAnchor(), MinTimestamp: r.MinTimestamp, MaxTimestamp: r.MaxTimestamp}
 	if err = header.Validate(); r.RequestID == "" {
 		header.Nonce = generateNonce()
@@ -108,4 +111,20 @@ func (r *CommitRequest) buildTransaction() (whole meta.Transaction, header meta.
 		header.RequestID = meta.NewRequestID(header.Key, r.RequestID)
 	}
 	return whole, header, err
+}
+
+// cloneMutations replaces the keys and values of writes with copies in one allocation.
+func cloneMutations(writes []meta.Mutation) {
+	sizeBytes := 0
+	for i := range writes {
+		sizeBytes += len(writes[i].Key) + len(writes[i].Value)
+	}
+	buffer := make([]byte, 0, sizeBytes)
+	cloneBytes := func(content []byte) []byte {
+		buffer = append(buffer[len(buffer):], content...)
+		return slices.Clip(buffer)
+	}
+	for i := range writes {
+		writes[i].Key, writes[i].Value = cloneBytes(writes[i].Key), cloneBytes(writes[i].Value)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 	"sort"
+	"strings"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -18,13 +19,13 @@ type Lock[Owner any] struct {
 	// keys is sorted, and has each key once.
 	keys  []keyLock
 	spans []spanLock
+	// isInsertion is true if keys are several, and those of a meta.Transaction.IsInsertion. A LockTable searches them, and does not index them.
+	isInsertion bool
 }
 
 type keyLock struct {
 	key         string
 	isExclusive bool
-	// isInSpan is true if the lock's first span contains key. A LockTable finds such a key through that span, and does not index it.
-	isInSpan bool
 }
 
 // spanLock has no upper bound if end is empty.
@@ -37,10 +38,13 @@ func (s *spanLock) endsAfter(key string) bool { return s.end == "" || key < s.en
 
 // SetPart makes the lock exclusive on the writes of part, and shared on all that it validates.
 func (l *Lock[Owner]) SetPart(part *meta.Transaction) {
+	if l.isInsertion = len(part.Writes) > 1 && part.IsInsertion(); l.isInsertion {
+		l.setInsertedKeys(part.Writes)
+		return
+	}
 	l.keys = make([]keyLock, 0, part.CountItems()-len(part.ReadSpans))
 	for key := range part.VisitKeys {
-		isInSpan := len(part.ReadSpans) > 0 && part.ReadSpans[0].ContainsKey(key)
-		l.keys = append(l.keys, keyLock{string(key), len(l.keys) < len(part.Writes), isInSpan})
+		l.keys = append(l.keys, keyLock{string(key), len(l.keys) < len(part.Writes)})
 	}
 	slices.SortStableFunc(l.keys, func(a, b keyLock) int { return cmp.Compare(a.key, b.key) })
 	l.keys = slices.CompactFunc(l.keys, func(a, b keyLock) bool { return a.key == b.key })
@@ -48,6 +52,28 @@ func (l *Lock[Owner]) SetPart(part *meta.Transaction) {
 		l.spans = append(l.spans, spanLock{start: string(span.Start), end: string(span.End)})
 	}
 }
+
+// setInsertedKeys copies the ascending keys of writes into few allocations.
+func (l *Lock[Owner]) setInsertedKeys(writes []meta.Mutation) {
+	var keys strings.Builder
+	keys.Grow(len(writes) * len(writes[0].Key))
+	l.keys = make([]keyLock, len(writes))
+	for i := range writes {
+		keys.Write(writes[i].Key)
+		l.keys[i] = keyLock{keys.String()[keys.Len()-len(writes[i].Key):], true}
+	}
+}
+
+// getIndexedKeys returns the keys that a LockTable has in byKey.
+func (l *Lock[Owner]) getIndexedKeys() []keyLock {
+	if l.isInsertion {
+		return nil
+	}
+	return l.keys
+}
+
+// isIndexed reports whether getIndexedKeys returns all that the lock covers.
+func (l *Lock[Owner]) isIndexed() bool { return len(l.spans) == 0 && !l.isInsertion }
 
 // SetWrite makes the lock exclusive on what a write outside a transaction changes.
 func (l *Lock[Owner]) SetWrite(write *meta.Write) {
@@ -91,15 +117,14 @@ func (l *Lock[Owner]) conflictsWithSpan(span spanLock) bool {
 	})
 }
 
-// conflictsWithUnindexedKeys reports whether the lock has a key that other, within its first span, has exclusively.
+// conflictsWithUnindexedKeys reports whether other is an insertion of a key that the lock has.
 func (l *Lock[Owner]) conflictsWithUnindexedKeys(other *Lock[Owner]) bool {
-	if len(other.spans) == 0 {
+	if !other.isInsertion {
 		return false
 	}
-	span := &other.spans[0]
-	first, _ := l.findKey(span.start)
-	for i := first; i < len(l.keys) && span.endsAfter(l.keys[i].key); i++ {
-		if index, isFound := other.findKey(l.keys[i].key); isFound && other.keys[index].isExclusive {
+	first, _ := l.findKey(other.keys[0].key)
+	for i := first; i < len(l.keys) && l.keys[i].key <= other.keys[len(other.keys)-1].key; i++ {
+		if _, isFound := other.findKey(l.keys[i].key); isFound {
 			return true
 		}
 	}
@@ -114,8 +139,8 @@ func (l *Lock[Owner]) findKey(key string) (index int, isFound bool) {
 // LockTable finds the conflicts of a lock among a set of others, which may conflict with each other. The zero value is empty.
 type LockTable[Owner any] struct {
 	// All lists are in ascending order of Priority.
-	byKey            map[string][]tableEntry[Owner]
-	all, havingSpans []tableEntry[Owner]
+	byKey          map[string][]tableEntry[Owner]
+	all, unindexed []tableEntry[Owner]
 }
 
 type tableEntry[Owner any] struct {
@@ -145,30 +170,25 @@ func (t *LockTable[Owner]) AddLock(lock *Lock[Owner]) {
 	if t.byKey == nil {
 		t.byKey = map[string][]tableEntry[Owner]{}
 	}
-	for _, key := range lock.keys {
-		if !key.isInSpan {
-			t.byKey[key.key] = insertEntry(t.byKey[key.key], lock, key.isExclusive)
-		}
+	for _, key := range lock.getIndexedKeys() {
+		t.byKey[key.key] = insertEntry(t.byKey[key.key], lock, key.isExclusive)
 	}
-	if t.all = insertEntry(t.all, lock, false); len(lock.spans) > 0 {
-		t.havingSpans = insertEntry(t.havingSpans, lock, false)
+	if t.all = insertEntry(t.all, lock, false); !lock.isIndexed() {
+		t.unindexed = insertEntry(t.unindexed, lock, false)
 	}
 }
 
 // RemoveLock removes a lock that is in the table.
 func (t *LockTable[Owner]) RemoveLock(lock *Lock[Owner]) {
-	for _, key := range lock.keys {
-		if key.isInSpan {
-			continue
-		}
+	for _, key := range lock.getIndexedKeys() {
 		if entries := t.byKey[key.key]; len(entries) == 1 {
 			delete(t.byKey, key.key)
 		} else {
 			t.byKey[key.key] = removeEntry(entries, lock)
 		}
 	}
-	if t.all = removeEntry(t.all, lock); len(lock.spans) > 0 {
-		t.havingSpans = removeEntry(t.havingSpans, lock)
+	if t.all = removeEntry(t.all, lock); !lock.isIndexed() {
+		t.unindexed = removeEntry(t.unindexed, lock)
 	}
 }
 
@@ -177,7 +197,7 @@ func (t *LockTable[Owner]) IsEmpty() bool { return len(t.all) == 0 }
 
 // CoversWrite reports whether any lock has a key that write changes.
 func (t *LockTable[Owner]) CoversWrite(write *meta.Write) bool {
-	candidates := t.havingSpans
+	candidates := t.unindexed
 	if write.IsRangeDelete {
 		candidates = t.all
 	}
@@ -201,7 +221,7 @@ func (t *LockTable[Owner]) VisitConflicts(lock *Lock[Owner], priorityLimit hlc.T
 				return
 			}
 		}
-		candidates := t.havingSpans
+		candidates := t.unindexed
 		if len(lock.spans) > 0 {
 			candidates = t.all
 		}

@@ -43,6 +43,13 @@ func drawLock(t *rapid.T) *Lock[lockMasks] {
 		part.Writes, lock.Owner.exclusive = append(part.Writes, meta.Mutation{Key: key}), lock.Owner.exclusive|mask
 	}
 	lock.Owner.covered = lock.Owner.exclusive
+	if rapid.Bool().Draw(t, "checksAbsence") {
+		for _, write := range part.Writes {
+			part.Checks = append(part.Checks, meta.NewAbsenceCheck(write.Key, 1))
+		}
+		lock.SetPart(&part)
+		return lock
+	}
 	for range rapid.IntRange(0, 2).Draw(t, "readKeyCount") {
 		key, mask := drawLockKey(t)
 		part.ReadKeys, lock.Owner.covered = append(part.ReadKeys, key), lock.Owner.covered|mask
@@ -85,7 +92,7 @@ func TestLockTableMatchesModel(t *testing.T) {
 		for _, lock := range locks {
 			table.RemoveLock(lock)
 		}
-		if !table.IsEmpty() || len(table.byKey)+len(table.havingSpans) > 0 {
+		if !table.IsEmpty() || len(table.byKey)+len(table.unindexed) > 0 {
 			t.Fatalf("the table is %+v after the removal of all locks, expected no entry", table)
 		}
 	})

@@ -1,6 +1,7 @@
 package transaction
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -11,6 +12,9 @@ import (
 // validationPageRows is the number of rows of a span that are compared at a time.
 const validationPageRows = 1024
 
+// changePageBytes lets one page of changes pass hundreds of unchanged keys.
+const changePageBytes = 4 << 10
+
 // Rows reads a range's versions, with the methods of an mvcc.Store and a history.Store.
 type Rows struct {
 	Get  func(keys [][]byte, at hlc.Timestamp, rows meta.RowWriter) error
@@ -19,9 +23,9 @@ type Rows struct {
 	ReadChanges func(query meta.ChangeQuery) (meta.ChangePage, error)
 }
 
-// hasChange reports whether key has a version or a range tombstone in (after, through].
-func (r Rows) hasChange(key []byte, after, through hlc.Timestamp) (bool, error) {
-	query := meta.ChangeQuery{Span: meta.Span{Start: key, End: slices.Concat(key, []byte{0})}, After: after, Through: through}
+// hasChange reports whether a key from first through last has a version or a range tombstone in (after, through].
+func (r Rows) hasChange(first, last []byte, after, through hlc.Timestamp) (bool, error) {
+	query := meta.ChangeQuery{Span: newClosedSpan(first, last), After: after, Through: through, MaxBytes: changePageBytes}
 	for {
 		page, err := r.ReadChanges(query)
 		if err != nil || page.IsLast || len(page.Changes) > 0 {
@@ -29,6 +33,35 @@ func (r Rows) hasChange(key []byte, after, through hlc.Timestamp) (bool, error) 
 		}
 		query.Position = page.Next
 	}
+}
+
+func newClosedSpan(first, last []byte) meta.Span {
+	return meta.Span{Start: first, End: slices.Concat(last, []byte{0})}
+}
+
+// isVacant reports whether checks are several absence checks, which all hold because the span from their lowest to their highest key
+// has no row at the timestamp at, and no change since the oldest of them.
+func (r Rows) isVacant(checks []meta.Check, at hlc.Timestamp) (bool, error) {
+	if len(checks) < 2 || r.Scan == nil {
+		return false, nil
+	}
+	first, last, since := checks[0].Key, checks[0].Key, hlc.MaxTimestamp
+	for _, check := range checks {
+		switch since = min(since, check.GetAbsentSince()); {
+		case since == 0:
+			return false, nil
+		case bytes.Compare(check.Key, last) > 0:
+			last = check.Key
+		case bytes.Compare(check.Key, first) < 0:
+			first = check.Key
+		}
+	}
+	var found versionList
+	if resumeKey, err := r.Scan(newClosedSpan(first, last), at, 1, 0, &found); err != nil || len(found) > 0 || resumeKey != nil {
+		return false, err
+	}
+	isChanged, err := r.hasChange(first, last, since, at)
+	return !isChanged, err
 }
 
 // Verdict is the outcome of a validation.
@@ -43,8 +76,8 @@ type Verdict struct {
 // The caller's lock keeps those from changing.
 func Validate(part *meta.Transaction, at hlc.Timestamp, rows Rows) (Verdict, error) {
 	v := &validator{verdict: Verdict{ValidUntil: hlc.MaxTimestamp}}
-	var err error
-	for i := 0; i < len(part.Checks) && v.verdict.Failure == nil && err == nil; i++ {
+	isVacant, err := rows.isVacant(part.Checks, at)
+	for i := 0; i < len(part.Checks) && !isVacant && v.verdict.Failure == nil && err == nil; i++ {
 		check := part.Checks[i]
 		if check.IfTimestamp > 0 {
 			v.expected.WriteRow(check.Key, nil, check.IfTimestamp, 0)
@@ -53,7 +86,7 @@ func Validate(part *meta.Transaction, at hlc.Timestamp, rows Rows) (Verdict, err
 		v.compareRows()
 		if since := check.GetAbsentSince(); since != 0 && v.verdict.Failure == nil && err == nil {
 			var isChanged bool
-			if isChanged, err = rows.hasChange(check.Key, since, at); isChanged {
+			if isChanged, err = rows.hasChange(check.Key, check.Key, since, at); isChanged {
 				v.verdict.Failure = meta.NewConflict(check.Key, 0)
 			}
 		}

@@ -5,6 +5,8 @@ import (
 	"reflect"
 	"testing"
 
+	"pgregory.net/rapid"
+
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
@@ -63,4 +65,43 @@ func TestAbsenceCheckFailsAfterAnyLaterChange(t *testing.T) {
 			t.Errorf("delete at %d: failure %+v and error %v, expected %+v", changedAt, verdict.Failure, err, expected)
 		}
 	}
+}
+
+func TestAbsenceChecksFailOnlyForTheirOwnKeys(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		rowKey, _ := drawLockKey(t)
+		deletedKey, _ := drawLockKey(t)
+		const deletedAt, present = 2, 3
+		part, expectsFailure := &meta.Transaction{}, false
+		for range rapid.IntRange(2, 3).Draw(t, "checkCount") {
+			key, _ := drawLockKey(t)
+			since := hlc.Timestamp(rapid.IntRange(1, deletedAt).Draw(t, "since"))
+			part.Checks = append(part.Checks, meta.NewAbsenceCheck(key, since))
+			expectsFailure = expectsFailure || key[0] == rowKey[0] || key[0] == deletedKey[0] && since < deletedAt
+		}
+		writeRow := func(span meta.Span, rows meta.RowWriter) {
+			if span.ContainsKey(rowKey) {
+				rows.WriteRow(rowKey, nil, 1, 0)
+			}
+		}
+		verdict, err := Validate(part, present, Rows{
+			Scan: func(span meta.Span, _ hlc.Timestamp, _, _ int, rows meta.RowWriter) ([]byte, error) {
+				writeRow(span, rows)
+				return nil, nil
+			},
+			Get: func(keys [][]byte, _ hlc.Timestamp, rows meta.RowWriter) error {
+				writeRow(newClosedSpan(keys[0], keys[0]), rows)
+				return nil
+			},
+			ReadChanges: func(query meta.ChangeQuery) (page meta.ChangePage, _ error) {
+				if page.IsLast = true; query.Span.ContainsKey(deletedKey) && query.After < deletedAt {
+					page.Changes = []meta.Change{{Kind: meta.ChangeDelete, Key: deletedKey, Timestamp: deletedAt}}
+				}
+				return page, nil
+			},
+		})
+		if err != nil || (verdict.Failure != nil) != expectsFailure {
+			t.Fatalf("failure %+v and error %v, expected a failure: %t", verdict.Failure, err, expectsFailure)
+		}
+	})
 }

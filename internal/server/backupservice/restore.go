@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -30,24 +29,27 @@ const (
 
 var errRestoreEnded = meta.NewError(meta.CodeInvalidArgument, "the restore was canceled, or another command has finished it")
 
-// spanRestore is one call of RestoreSpan.
+// spanRestore is one call of RestoreRows.
 type spanRestore struct {
 	service *Service
 	gateway *router.Client
-	request *controlv1.RestoreSpanRequest
+	request *controlv1.RestoreRowsRequest
 
 	mutex    sync.Mutex
-	response *controlv1.RestoreSpanResponse
+	response *controlv1.RestoreRowsResponse
 	// confirmedAt precedes the last confirmation that the restore is unfinished.
 	confirmedAt hlc.Timestamp
 }
 
-// RestoreSpan implements controlv1.BackupServer.
-func (s *Service) RestoreSpan(ctx context.Context, request *controlv1.RestoreSpanRequest) (*controlv1.RestoreSpanResponse, error) {
+// RestoreRows implements controlv1.BackupServer.
+func (s *Service) RestoreRows(ctx context.Context, request *controlv1.RestoreRowsRequest) (*controlv1.RestoreRowsResponse, error) {
 	if err := s.checkCluster(request.GetCluster()); err != nil {
 		return nil, err
 	}
-	r := &spanRestore{service: s, gateway: s.config.Gateway, request: request, response: &controlv1.RestoreSpanResponse{}}
+	if request.GetStartTimestamp() <= 0 {
+		return nil, meta.NewError(meta.CodeInvalidArgument, "start_timestamp is %d, expected a positive timestamp", request.GetStartTimestamp())
+	}
+	r := &spanRestore{service: s, gateway: s.config.Gateway, request: request, response: &controlv1.RestoreRowsResponse{}}
 	return r.response, s.useArchive(ctx, request.GetSource(), func(archive backupformat.Archive) error {
 		set := rowSet{span: backupformat.ParseSpan(request.GetSpan()), timestamp: hlc.Timestamp(request.GetTimestamp()), maxBytes: s.bufferBytes}
 		var recordCount int64
@@ -70,13 +72,14 @@ func (r *spanRestore) writeRows(ctx context.Context, span meta.Span, rows []meta
 	if err != nil {
 		return err
 	}
+	first, err := r.readFirstRow(ctx, span)
+	if err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(batchConcurrency)
 	for _, next := range planBatches(ranges, rows) {
-		group.Go(func() error {
-			canRetry := func(err error) bool { return !errors.Is(err, router.ErrInvalidArgument) }
-			return retry.RepeatAttempt(ctx, canRetry, func() error { return r.writeBatch(ctx, next) })
-		})
+		group.Go(func() error { return r.writeBatch(ctx, next, first.ReadTimestamp, len(first.Items) > 0) })
 	}
 	return group.Wait()
 }
@@ -108,63 +111,55 @@ func planBatches(ranges []router.Range, rows []meta.Change) (batches []batch) {
 	return batches
 }
 
-// writeBatch commits the rows that the span lacks, unless the span changes meanwhile. So it overwrites nothing, and may be repeated.
-func (r *spanRestore) writeBatch(ctx context.Context, b batch) error {
-	isPresent, readTimestamp, err := r.findPresentRows(ctx, b)
-	if err != nil {
+// writeBatch commits the rows that have not expired at now, and whose keys have not changed since the restore's start.
+// The leaseholder checks the latter. So the changes need to be read only after a failure, or if expectsChanges.
+func (r *spanRestore) writeBatch(ctx context.Context, b batch, now hlc.Timestamp, expectsChanges bool) error {
+	states := make([]rowState, len(b.rows))
+	canRetry := func(err error) bool {
+		return !errors.Is(err, router.ErrInvalidArgument) && !errors.Is(err, router.ErrHistoryCollected)
+	}
+	if err := retry.RepeatAttempt(ctx, canRetry, func() error {
+		if expectsChanges {
+			if err := r.updateRowStates(ctx, b, states); err != nil {
+				return err
+			}
+		}
+		expectsChanges = true
+		return r.commitUnchangedRows(ctx, b.rows, states, now)
+	}); err != nil {
 		return err
-	}
-	commit := router.CommitRequest{
-		Writes:        make([]router.CommitWrite, 0, len(b.rows)),
-		ReadTimestamp: readTimestamp, ReadIntervals: []router.Interval{{Start: b.span.Start, End: b.span.End}},
-	}
-	var expiredCount, sizeBytes int
-	for i := range b.rows {
-		row := &b.rows[i]
-		if hasExpired(row, readTimestamp) {
-			expiredCount++
-			continue
-		}
-		if sizeBytes += len(row.Key) + len(row.Value); !isPresent[i] {
-			commit.Writes = append(commit.Writes, router.CommitWrite{Key: row.Key, Value: row.Value, ExpiresAt: row.ExpiresAt})
-		}
-	}
-	if len(commit.Writes) > 0 {
-		if commit.MaxTimestamp, err = r.getMaxTimestamp(ctx); err != nil {
-			return err
-		}
-		if _, err := r.gateway.Commit(ctx, commit); err != nil {
-			return err
-		}
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.response.RowCount += int64(len(b.rows) - expiredCount)
-	r.response.ExpiredRowCount += int64(expiredCount)
-	r.response.RowBytes += int64(sizeBytes)
+	for i := range b.rows {
+		switch row := &b.rows[i]; {
+		case hasExpired(row, now):
+			r.response.ExpiredRowCount++
+		case states[i] == rowSuperseded:
+			r.response.SupersededRowCount++
+		default:
+			r.response.RowCount++
+			r.response.RowBytes += int64(len(row.Key) + len(row.Value))
+		}
+	}
 	return nil
 }
 
-// findPresentRows marks the rows that an earlier attempt has written. It fails at any other row in the span.
-func (r *spanRestore) findPresentRows(ctx context.Context, b batch) (isPresent []bool, readTimestamp hlc.Timestamp, _ error) {
-	isPresent = make([]bool, len(b.rows))
-	for request := (router.ScanRequest{Start: b.span.Start, End: b.span.End, Limit: maxBatchRows}); ; {
-		result, err := r.gateway.ScanPage(ctx, request, router.ReadOptions{})
-		if err != nil {
-			return nil, 0, err
-		}
-		for _, item := range result.Items {
-			index, isFound := slices.BinarySearchFunc(b.rows, item.Key, compareKey)
-			if !isFound || !bytes.Equal(b.rows[index].Value, item.Value) || b.rows[index].ExpiresAt != item.ExpiresAt {
-				return nil, 0, meta.NewError(meta.CodeInvalidArgument, "another client has written key %.64q during the restore; "+
-					"stop that client, delete its keys, and repeat the command", item.Key)
-			}
-			isPresent[index] = true
-		}
-		if request.Cursor = result.Cursor; result.Cursor == "" {
-			return isPresent, result.ReadTimestamp, nil
+func (r *spanRestore) commitUnchangedRows(ctx context.Context, rows []meta.Change, states []rowState, now hlc.Timestamp) (err error) {
+	puts := make([]router.CommitWrite, 0, len(rows))
+	for i := range rows {
+		if row := &rows[i]; states[i] == rowUnchanged && !hasExpired(row, now) {
+			puts = append(puts, router.CommitWrite{Key: row.Key, Value: row.Value, ExpiresAt: row.ExpiresAt})
 		}
 	}
+	if len(puts) == 0 {
+		return nil
+	}
+	commit := router.NewCommitIfAbsentSince(puts, hlc.Timestamp(r.request.GetStartTimestamp()))
+	if commit.MaxTimestamp, err = r.getMaxTimestamp(ctx); err == nil {
+		_, err = r.gateway.Commit(ctx, commit)
+	}
+	return err
 }
 
 // getMaxTimestamp returns the bound that keeps a commit within backupstate.LateWriteWindow of the restore's end.

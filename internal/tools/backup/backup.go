@@ -112,7 +112,7 @@ func (c *Cluster) completeRun(ctx context.Context, archive backupformat.Archive,
 	if run.HoldDuration, err = c.fetchHoldDuration(ctx); err != nil {
 		return Run{}, err
 	}
-	if run.HoldID, err = c.createChainHold(ctx, run); err != nil {
+	if run.HoldID, err = c.createLastingHold(ctx, run.Timestamp, run.getHoldLabel(), run.HoldDuration); err != nil {
 		return Run{}, err
 	}
 	err = retry.RepeatAttempt(ctx, IsTransient, func() error { return archive.CreateManifest(ctx, manifest) })
@@ -124,7 +124,7 @@ func (c *Cluster) completeRun(ctx context.Context, archive backupformat.Archive,
 	}
 	_, err = c.updateState(ctx, backupstate.Command{LastBackup: run.Timestamp})
 	if err == nil {
-		err = c.releaseEarlierHolds(ctx, run)
+		err = c.releaseHolds(ctx, run.getHoldLabel(), run.Timestamp)
 	}
 	if err != nil {
 		return Run{}, fmt.Errorf("run %d is complete, but the cluster has not recorded it: %w", run.Sequence, err)

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/backupstate"
 	"github.com/tidemark-db/tidemark/internal/cluster/settings"
@@ -33,32 +34,37 @@ func (c *Cluster) fetchHoldDuration(ctx context.Context) (time.Duration, error) 
 	return time.ParseDuration(response.GetSettings()[index].GetValue())
 }
 
-// createChainHold adds the hold that outlasts the command.
-func (c *Cluster) createChainHold(ctx context.Context, run Run) (holdID uint64, _ error) {
+// createLastingHold adds a hold that outlasts the command.
+func (c *Cluster) createLastingHold(ctx context.Context, timestamp hlc.Timestamp, label string, ttl time.Duration) (holdID uint64, _ error) {
 	return callAnyNode(ctx, c, func(ctx context.Context, node *rpcclient.Client) (uint64, error) {
-		created, err := node.Directory.CreateHold(ctx, &tidemarkv1.CreateHoldRequest{Timestamp: int64(run.Timestamp), Label: run.getHoldLabel()})
+		created, err := node.Directory.CreateHold(ctx, &tidemarkv1.CreateHoldRequest{Timestamp: int64(timestamp), Label: label})
 		if err != nil {
 			return 0, err
 		}
 		id := created.GetHold().GetId()
-		switch renewed, err := node.Directory.RenewHold(ctx, &tidemarkv1.RenewHoldRequest{HoldId: id, Ttl: durationpb.New(run.HoldDuration)}); {
+		switch renewed, err := node.Directory.RenewHold(ctx, &tidemarkv1.RenewHoldRequest{HoldId: id, Ttl: durationpb.New(ttl)}); {
 		case errors.Is(err, router.ErrConditionFailed):
 			return 0, meta.NewError(meta.CodeUnavailable, "hold %d has expired before its first renewal", id)
 		case renewed.GetHold().GetIsPartial():
-			return 0, meta.NewError(meta.CodeHistoryCollected, "a replica may have collected the history at timestamp %s", run.Timestamp)
+			return 0, meta.NewError(meta.CodeHistoryCollected, "a replica may have collected the history at timestamp %s", timestamp)
 		default:
 			return id, err
 		}
 	})
 }
 
-// releaseEarlierHolds also finds those of interrupted runs.
-func (c *Cluster) releaseEarlierHolds(ctx context.Context, run Run) error {
+func (c *Cluster) listHolds(ctx context.Context, label string) ([]*tidemarkv1.Hold, error) {
 	response, err := callAnyNode(ctx, c, func(ctx context.Context, node *rpcclient.Client) (*tidemarkv1.ListHoldsResponse, error) {
 		return node.ListHolds(ctx, &tidemarkv1.ListHoldsRequest{})
 	})
-	for _, hold := range response.GetHolds() {
-		if err == nil && hold.GetLabel() == run.getHoldLabel() && hold.GetTimestamp() < int64(run.Timestamp) {
+	return slices.DeleteFunc(response.GetHolds(), func(hold *tidemarkv1.Hold) bool { return hold.GetLabel() != label }), err
+}
+
+// releaseHolds ends the holds with label below limit, also those of interrupted commands.
+func (c *Cluster) releaseHolds(ctx context.Context, label string, limit hlc.Timestamp) error {
+	holds, err := c.listHolds(ctx, label)
+	for _, hold := range holds {
+		if err == nil && hold.GetTimestamp() < int64(limit) {
 			err = c.releaseHold(ctx, hold.GetId())
 		}
 	}

@@ -36,10 +36,13 @@ type RestoreResult struct {
 	RowCount, RowBytes int64
 	// ExpiredRowCount counts the rows that existed at Timestamp, and are not restored because they have expired since.
 	ExpiredRowCount int64
-	IsResumed       bool
+	// SupersededRowCount counts the rows that are not restored because a client has written or deleted their keys since the restore's start.
+	SupersededRowCount int64
+	IsResumed          bool
 }
 
 // RunRestore writes the selected rows into an empty interval, or resumes an unfinished restore with the same options.
+// It undoes no write or deletion that follows its check of the interval.
 func (c *Cluster) RunRestore(ctx context.Context, options RestoreOptions) (RestoreResult, error) {
 	state, err := c.updateState(ctx, backupstate.Command{})
 	if err != nil {
@@ -49,37 +52,38 @@ func (c *Cluster) RunRestore(ctx context.Context, options RestoreOptions) (Resto
 	if err != nil {
 		return RestoreResult{}, err
 	}
-	record := state.FindRestore(options.Prefix)
-	isResumed := record.ID != 0
-	switch {
-	case !isResumed:
-		err = c.checkEmpty(ctx, options.Prefix)
+	r := &restoreRun{cluster: c, record: state.FindRestore(options.Prefix)}
+	switch record := r.record; {
+	case record.ID == 0:
+		r.record = backupstate.Restore{ID: rand.Uint64() | 1, ChainID: snapshot.Chain.GetId(), Prefix: options.Prefix}
+		r.startTimestamp, err = c.checkEmpty(ctx, options.Prefix)
 	case record.ChainID == snapshot.Chain.GetId() && bytes.Equal(record.Prefix, options.Prefix) &&
 		(options.Timestamp == 0 || options.Timestamp == record.Timestamp):
-		snapshot.Timestamp = record.Timestamp
+		snapshot.Timestamp, r.result.IsResumed = record.Timestamp, true
+		r.startTimestamp, err = c.findStartTimestamp(ctx, record)
 	default:
 		err = record.NewConflictError()
-	}
-	if err == nil {
-		err = snapshot.readManifests(ctx)
 	}
 	if err != nil {
 		return RestoreResult{}, err
 	}
-	if !isResumed {
-		record = backupstate.Restore{ID: rand.Uint64() | 1, ChainID: snapshot.Chain.GetId(), Timestamp: snapshot.Timestamp, Prefix: options.Prefix}
+	release, err := c.holdHistory(ctx, r.startTimestamp, r.record.GetHoldLabel())
+	if err != nil {
+		return RestoreResult{}, err
 	}
-	r := &restoreRun{
-		cluster: c, record: record, tasks: planRestoreTasks(snapshot.span, snapshot.segments, taskBytes),
-		source: &controlv1.BackupSource{Location: backupformat.ConvertLocation(options.Location), ChainId: record.ChainID},
-		result: RestoreResult{Timestamp: record.Timestamp, IsResumed: isResumed},
+	defer release()
+	if err := snapshot.readManifests(ctx); err != nil {
+		return RestoreResult{}, err
 	}
-	for _, runStep := range []func(context.Context) error{r.verifySegments, r.beginRecord, r.splitRanges, r.writeRows, r.unsplitRanges, r.endRecord} {
+	r.record.Timestamp, r.result.Timestamp = snapshot.Timestamp, snapshot.Timestamp
+	r.tasks = planRestoreTasks(snapshot.span, snapshot.segments, taskBytes)
+	r.source = &controlv1.BackupSource{Location: backupformat.ConvertLocation(options.Location), ChainId: r.record.ChainID}
+	for _, runStep := range []func(context.Context) error{r.verifySegments, r.beginRecord, r.splitRanges, r.writeRows, r.unsplitRanges} {
 		if err := runStep(ctx); err != nil {
 			return RestoreResult{}, err
 		}
 	}
-	return r.result, nil
+	return r.result, c.endRestore(ctx, r.record)
 }
 
 // CancelRestore ends the unfinished restore of prefix, and returns once it can write no more. It deletes no row.
@@ -96,7 +100,7 @@ func (c *Cluster) CancelRestore(ctx context.Context, prefix []byte) error {
 	if !bytes.Equal(record.Prefix, prefix) {
 		return record.NewConflictError()
 	}
-	if _, err := c.updateState(ctx, backupstate.Command{EndRestoreID: record.ID}); err != nil {
+	if err := c.endRestore(ctx, record); err != nil {
 		return err
 	}
 	return c.waitForLateWrites(ctx)
@@ -107,13 +111,14 @@ func (c *Cluster) waitForLateWrites(ctx context.Context) error {
 	return retry.SleepFor(ctx, backupstate.LateWriteWindow+clockMargin)
 }
 
-func (c *Cluster) checkEmpty(ctx context.Context, prefix []byte) error {
+// checkEmpty returns a timestamp at which no key has prefix.
+func (c *Cluster) checkEmpty(ctx context.Context, prefix []byte) (hlc.Timestamp, error) {
 	first, err := c.readFirstRow(ctx, prefix)
 	if err == nil && len(first.Items) > 0 {
-		return meta.NewError(meta.CodeConditionFailed, "the interval of prefix %.64q is not empty, because it has key %.64q; "+
+		return 0, meta.NewError(meta.CodeConditionFailed, "the interval of prefix %.64q is not empty, because it has key %.64q; "+
 			"restore into another cluster, or clear it with 'tidemark delete-range'", prefix, first.Items[0].Key)
 	}
-	return err
+	return first.ReadTimestamp, err
 }
 
 type restoreRun struct {
@@ -121,6 +126,8 @@ type restoreRun struct {
 	source  *controlv1.BackupSource
 	record  backupstate.Restore
 	tasks   []restoreTask
+	// startTimestamp is that of the first attempt's checkEmpty.
+	startTimestamp hlc.Timestamp
 
 	mutex  sync.Mutex
 	result RestoreResult
@@ -154,11 +161,16 @@ func (r *restoreRun) verifySegments(ctx context.Context) error {
 	})
 }
 
+// beginRecord lets a later command resume the restore.
 func (r *restoreRun) beginRecord(ctx context.Context) error {
-	if r.result.IsResumed {
-		return nil
+	c := r.cluster
+	ttl, err := c.fetchHoldDuration(ctx)
+	if err == nil && !r.result.IsResumed {
+		_, err = c.updateState(ctx, backupstate.Command{BeginRestore: r.record})
 	}
-	_, err := r.cluster.updateState(ctx, backupstate.Command{BeginRestore: r.record})
+	if err == nil {
+		_, err = c.createLastingHold(ctx, r.startTimestamp, r.record.GetHoldLabel(), ttl)
+	}
 	return err
 }
 
@@ -204,18 +216,18 @@ func (r *restoreRun) writeRows(ctx context.Context) error {
 
 // restoreSpan returns the key at which the task continues, or nil.
 func (r *restoreRun) restoreSpan(ctx context.Context, task restoreTask) (resumeKey []byte, _ error) {
-	request := &controlv1.RestoreSpanRequest{
+	request := &controlv1.RestoreRowsRequest{
 		Cluster: r.cluster.identity, Source: r.source, RestoreId: r.record.ID,
-		Span: backupformat.ConvertSpan(task.span), Timestamp: int64(r.record.Timestamp),
+		Span: backupformat.ConvertSpan(task.span), Timestamp: int64(r.record.Timestamp), StartTimestamp: int64(r.startTimestamp),
 	}
 	for _, segment := range task.segments {
 		if backupformat.ParseSpan(segment.GetSpan()).Overlaps(task.span) {
 			request.Segments = append(request.Segments, segment)
 		}
 	}
-	var response *controlv1.RestoreSpanResponse
+	var response *controlv1.RestoreRowsResponse
 	err := r.cluster.runTask(ctx, func(node *rpcclient.Client) (err error) {
-		response, err = node.Backup.RestoreSpan(ctx, request)
+		response, err = node.Backup.RestoreRows(ctx, request)
 		return err
 	})
 	r.mutex.Lock()
@@ -223,17 +235,6 @@ func (r *restoreRun) restoreSpan(ctx context.Context, task restoreTask) (resumeK
 	r.result.RowCount += response.GetRowCount()
 	r.result.RowBytes += response.GetRowBytes()
 	r.result.ExpiredRowCount += response.GetExpiredRowCount()
+	r.result.SupersededRowCount += response.GetSupersededRowCount()
 	return response.GetResumeKey(), err
-}
-
-// endRecord outlasts the calls that may still run on a node, so that none restores a row that a client deletes afterwards.
-func (r *restoreRun) endRecord(ctx context.Context) error {
-	c := r.cluster
-	c.mutex.Lock()
-	hasInterruptedCalls := r.result.IsResumed || c.failureCount > 0
-	c.mutex.Unlock()
-	if _, err := c.updateState(ctx, backupstate.Command{EndRestoreID: r.record.ID}); err != nil || !hasInterruptedCalls {
-		return err
-	}
-	return c.waitForLateWrites(ctx)
 }

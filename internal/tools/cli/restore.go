@@ -20,12 +20,13 @@ type restoreRun struct {
 }
 
 type restoreOutput struct {
-	Timestamp       int64   `json:"timestamp,string"`
-	RowCount        int64   `json:"rows"`
-	RowBytes        int64   `json:"bytes"`
-	ExpiredRowCount int64   `json:"expired_rows"`
-	IsResumed       bool    `json:"is_resumed"`
-	Seconds         float64 `json:"seconds"`
+	Timestamp          int64   `json:"timestamp,string"`
+	RowCount           int64   `json:"rows"`
+	RowBytes           int64   `json:"bytes"`
+	ExpiredRowCount    int64   `json:"expired_rows"`
+	SupersededRowCount int64   `json:"superseded_rows"`
+	IsResumed          bool    `json:"is_resumed"`
+	Seconds            float64 `json:"seconds"`
 }
 
 type verificationOutput struct {
@@ -44,7 +45,7 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore --from URL",
 		Short: "Load the rows of a backup, as of any timestamp that it covers",
 		Long: `Verify a backup, and write its rows into an empty cluster, or into an empty --prefix. The rows get new timestamps, and keep their expiry.
-Readers see rows as they arrive, and no client may write those keys until the command ends. To resume after a failure, repeat the command.
+Readers see rows as they arrive. A key that a client writes or deletes meanwhile keeps that change. To resume after a failure, repeat the command.
 
 ` + locationHelp,
 		Example: `  tidemark restore --from /mnt/backups/week-2
@@ -123,14 +124,17 @@ func (r *restoreRun) restoreRows(cluster *backup.Cluster, options backup.Restore
 	if err != nil {
 		return fmt.Errorf("the restore from %s has failed: %w", options.Location, err)
 	}
-	duration, expiryNote := time.Since(startedAt), ""
+	duration, notes := time.Since(startedAt), ""
 	if result.ExpiredRowCount > 0 {
-		expiryNote = fmt.Sprintf(" The TTL of another %s has ended since.", formatQuantity(int(result.ExpiredRowCount), "row"))
+		notes = fmt.Sprintf(" The TTL of another %s has ended since.", formatQuantity(int(result.ExpiredRowCount), "row"))
+	}
+	if result.SupersededRowCount > 0 {
+		notes += fmt.Sprintf(" Clients have written or deleted the keys of another %s during the restore.", formatQuantity(int(result.SupersededRowCount), "row"))
 	}
 	document := restoreOutput{
 		Timestamp: int64(result.Timestamp), RowCount: result.RowCount, RowBytes: result.RowBytes,
-		ExpiredRowCount: result.ExpiredRowCount, IsResumed: result.IsResumed, Seconds: duration.Seconds(),
+		ExpiredRowCount: result.ExpiredRowCount, SupersededRowCount: result.SupersededRowCount, IsResumed: result.IsResumed, Seconds: duration.Seconds(),
 	}
 	return r.printResult(document, "Restored %s (%s) as of timestamp %s in %s.%s", formatQuantity(int(result.RowCount), "row"),
-		humanize.IBytes(uint64(result.RowBytes)), formatTimestamp(document.Timestamp), formatDuration(duration), expiryNote)
+		humanize.IBytes(uint64(result.RowBytes)), formatTimestamp(document.Timestamp), formatDuration(duration), notes)
 }

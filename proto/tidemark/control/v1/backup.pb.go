@@ -982,7 +982,7 @@ func (*VerifySegmentsResponse) Descriptor() ([]byte, []int) {
 	return file_tidemark_control_v1_backup_proto_rawDescGZIP(), []int{14}
 }
 
-type RestoreSpanRequest struct {
+type RestoreRowsRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Cluster   *BackupCluster         `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Source    *BackupSource          `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
@@ -991,25 +991,27 @@ type RestoreSpanRequest struct {
 	// All that overlap the span, in any order.
 	Segments []*BackupSegment `protobuf:"bytes,5,rep,name=segments,proto3" json:"segments,omitempty"`
 	// The node writes only while the system group has this RestoreRecord.
-	RestoreId     uint64 `protobuf:"varint,6,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RestoreId uint64 `protobuf:"varint,6,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	// The span had no row at this timestamp.
+	StartTimestamp int64 `protobuf:"fixed64,7,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
-func (x *RestoreSpanRequest) Reset() {
-	*x = RestoreSpanRequest{}
+func (x *RestoreRowsRequest) Reset() {
+	*x = RestoreRowsRequest{}
 	mi := &file_tidemark_control_v1_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RestoreSpanRequest) String() string {
+func (x *RestoreRowsRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RestoreSpanRequest) ProtoMessage() {}
+func (*RestoreRowsRequest) ProtoMessage() {}
 
-func (x *RestoreSpanRequest) ProtoReflect() protoreflect.Message {
+func (x *RestoreRowsRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_tidemark_control_v1_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1021,54 +1023,61 @@ func (x *RestoreSpanRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RestoreSpanRequest.ProtoReflect.Descriptor instead.
-func (*RestoreSpanRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use RestoreRowsRequest.ProtoReflect.Descriptor instead.
+func (*RestoreRowsRequest) Descriptor() ([]byte, []int) {
 	return file_tidemark_control_v1_backup_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *RestoreSpanRequest) GetCluster() *BackupCluster {
+func (x *RestoreRowsRequest) GetCluster() *BackupCluster {
 	if x != nil {
 		return x.Cluster
 	}
 	return nil
 }
 
-func (x *RestoreSpanRequest) GetSource() *BackupSource {
+func (x *RestoreRowsRequest) GetSource() *BackupSource {
 	if x != nil {
 		return x.Source
 	}
 	return nil
 }
 
-func (x *RestoreSpanRequest) GetSpan() *BackupSpan {
+func (x *RestoreRowsRequest) GetSpan() *BackupSpan {
 	if x != nil {
 		return x.Span
 	}
 	return nil
 }
 
-func (x *RestoreSpanRequest) GetTimestamp() int64 {
+func (x *RestoreRowsRequest) GetTimestamp() int64 {
 	if x != nil {
 		return x.Timestamp
 	}
 	return 0
 }
 
-func (x *RestoreSpanRequest) GetSegments() []*BackupSegment {
+func (x *RestoreRowsRequest) GetSegments() []*BackupSegment {
 	if x != nil {
 		return x.Segments
 	}
 	return nil
 }
 
-func (x *RestoreSpanRequest) GetRestoreId() uint64 {
+func (x *RestoreRowsRequest) GetRestoreId() uint64 {
 	if x != nil {
 		return x.RestoreId
 	}
 	return 0
 }
 
-type RestoreSpanResponse struct {
+func (x *RestoreRowsRequest) GetStartTimestamp() int64 {
+	if x != nil {
+		return x.StartTimestamp
+	}
+	return 0
+}
+
+type RestoreRowsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// These include the rows that an earlier attempt has written.
 	RowCount int64 `protobuf:"varint,1,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
@@ -1076,25 +1085,27 @@ type RestoreSpanResponse struct {
 	// Rows that existed at the timestamp, and have expired since.
 	ExpiredRowCount int64 `protobuf:"varint,3,opt,name=expired_row_count,json=expiredRowCount,proto3" json:"expired_row_count,omitempty"`
 	// If not empty, the memory limit has ended the call before this key.
-	ResumeKey     []byte `protobuf:"bytes,4,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ResumeKey []byte `protobuf:"bytes,4,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
+	// Rows that are left out because a client has written or deleted their keys.
+	SupersededRowCount int64 `protobuf:"varint,5,opt,name=superseded_row_count,json=supersededRowCount,proto3" json:"superseded_row_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
-func (x *RestoreSpanResponse) Reset() {
-	*x = RestoreSpanResponse{}
+func (x *RestoreRowsResponse) Reset() {
+	*x = RestoreRowsResponse{}
 	mi := &file_tidemark_control_v1_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RestoreSpanResponse) String() string {
+func (x *RestoreRowsResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RestoreSpanResponse) ProtoMessage() {}
+func (*RestoreRowsResponse) ProtoMessage() {}
 
-func (x *RestoreSpanResponse) ProtoReflect() protoreflect.Message {
+func (x *RestoreRowsResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_tidemark_control_v1_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1106,37 +1117,44 @@ func (x *RestoreSpanResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RestoreSpanResponse.ProtoReflect.Descriptor instead.
-func (*RestoreSpanResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use RestoreRowsResponse.ProtoReflect.Descriptor instead.
+func (*RestoreRowsResponse) Descriptor() ([]byte, []int) {
 	return file_tidemark_control_v1_backup_proto_rawDescGZIP(), []int{16}
 }
 
-func (x *RestoreSpanResponse) GetRowCount() int64 {
+func (x *RestoreRowsResponse) GetRowCount() int64 {
 	if x != nil {
 		return x.RowCount
 	}
 	return 0
 }
 
-func (x *RestoreSpanResponse) GetRowBytes() int64 {
+func (x *RestoreRowsResponse) GetRowBytes() int64 {
 	if x != nil {
 		return x.RowBytes
 	}
 	return 0
 }
 
-func (x *RestoreSpanResponse) GetExpiredRowCount() int64 {
+func (x *RestoreRowsResponse) GetExpiredRowCount() int64 {
 	if x != nil {
 		return x.ExpiredRowCount
 	}
 	return 0
 }
 
-func (x *RestoreSpanResponse) GetResumeKey() []byte {
+func (x *RestoreRowsResponse) GetResumeKey() []byte {
 	if x != nil {
 		return x.ResumeKey
 	}
 	return nil
+}
+
+func (x *RestoreRowsResponse) GetSupersededRowCount() int64 {
+	if x != nil {
+		return x.SupersededRowCount
+	}
+	return 0
 }
 
 // RestoreRecord describes a restore that has begun and not ended.
@@ -1495,21 +1513,23 @@ const file_tidemark_control_v1_backup_proto_rawDesc = "" +
 	"\x15VerifySegmentsRequest\x129\n" +
 	"\x06source\x18\x01 \x01(\v2!.tidemark.control.v1.BackupSourceR\x06source\x12>\n" +
 	"\bsegments\x18\x02 \x03(\v2\".tidemark.control.v1.BackupSegmentR\bsegments\"\x18\n" +
-	"\x16VerifySegmentsResponse\"\xbf\x02\n" +
-	"\x12RestoreSpanRequest\x12<\n" +
+	"\x16VerifySegmentsResponse\"\xe8\x02\n" +
+	"\x12RestoreRowsRequest\x12<\n" +
 	"\acluster\x18\x01 \x01(\v2\".tidemark.control.v1.BackupClusterR\acluster\x129\n" +
 	"\x06source\x18\x02 \x01(\v2!.tidemark.control.v1.BackupSourceR\x06source\x123\n" +
 	"\x04span\x18\x03 \x01(\v2\x1f.tidemark.control.v1.BackupSpanR\x04span\x12\x1c\n" +
 	"\ttimestamp\x18\x04 \x01(\x10R\ttimestamp\x12>\n" +
 	"\bsegments\x18\x05 \x03(\v2\".tidemark.control.v1.BackupSegmentR\bsegments\x12\x1d\n" +
 	"\n" +
-	"restore_id\x18\x06 \x01(\x04R\trestoreId\"\x9a\x01\n" +
-	"\x13RestoreSpanResponse\x12\x1b\n" +
+	"restore_id\x18\x06 \x01(\x04R\trestoreId\x12'\n" +
+	"\x0fstart_timestamp\x18\a \x01(\x10R\x0estartTimestamp\"\xcc\x01\n" +
+	"\x13RestoreRowsResponse\x12\x1b\n" +
 	"\trow_count\x18\x01 \x01(\x03R\browCount\x12\x1b\n" +
 	"\trow_bytes\x18\x02 \x01(\x03R\browBytes\x12*\n" +
 	"\x11expired_row_count\x18\x03 \x01(\x03R\x0fexpiredRowCount\x12\x1d\n" +
 	"\n" +
-	"resume_key\x18\x04 \x01(\fR\tresumeKey\"p\n" +
+	"resume_key\x18\x04 \x01(\fR\tresumeKey\x120\n" +
+	"\x14superseded_row_count\x18\x05 \x01(\x03R\x12supersededRowCount\"p\n" +
 	"\rRestoreRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bchain_id\x18\x02 \x01(\tR\achainId\x12\x1c\n" +
@@ -1533,7 +1553,7 @@ const file_tidemark_control_v1_backup_proto_rawDesc = "" +
 	"\tWritePart\x12%.tidemark.control.v1.WritePartRequest\x1a&.tidemark.control.v1.WritePartResponse\x12`\n" +
 	"\vReadChanges\x12'.tidemark.control.v1.ReadChangesRequest\x1a(.tidemark.control.v1.ReadChangesResponse\x12i\n" +
 	"\x0eVerifySegments\x12*.tidemark.control.v1.VerifySegmentsRequest\x1a+.tidemark.control.v1.VerifySegmentsResponse\x12`\n" +
-	"\vRestoreSpan\x12'.tidemark.control.v1.RestoreSpanRequest\x1a(.tidemark.control.v1.RestoreSpanResponse\x12r\n" +
+	"\vRestoreRows\x12'.tidemark.control.v1.RestoreRowsRequest\x1a(.tidemark.control.v1.RestoreRowsResponse\x12r\n" +
 	"\x11UpdateBackupState\x12-.tidemark.control.v1.UpdateBackupStateRequest\x1a..tidemark.control.v1.UpdateBackupStateResponseBEZCgithub.com/tidemark-db/tidemark/proto/tidemark/control/v1;controlv1b\x06proto3"
 
 var (
@@ -1565,8 +1585,8 @@ var file_tidemark_control_v1_backup_proto_goTypes = []any{
 	(*ReadChangesResponse)(nil),       // 12: tidemark.control.v1.ReadChangesResponse
 	(*VerifySegmentsRequest)(nil),     // 13: tidemark.control.v1.VerifySegmentsRequest
 	(*VerifySegmentsResponse)(nil),    // 14: tidemark.control.v1.VerifySegmentsResponse
-	(*RestoreSpanRequest)(nil),        // 15: tidemark.control.v1.RestoreSpanRequest
-	(*RestoreSpanResponse)(nil),       // 16: tidemark.control.v1.RestoreSpanResponse
+	(*RestoreRowsRequest)(nil),        // 15: tidemark.control.v1.RestoreRowsRequest
+	(*RestoreRowsResponse)(nil),       // 16: tidemark.control.v1.RestoreRowsResponse
 	(*RestoreRecord)(nil),             // 17: tidemark.control.v1.RestoreRecord
 	(*BackupState)(nil),               // 18: tidemark.control.v1.BackupState
 	(*BackupCommand)(nil),             // 19: tidemark.control.v1.BackupCommand
@@ -1589,10 +1609,10 @@ var file_tidemark_control_v1_backup_proto_depIdxs = []int32{
 	8,  // 12: tidemark.control.v1.ReadChangesResponse.next:type_name -> tidemark.control.v1.BackupCursor
 	6,  // 13: tidemark.control.v1.VerifySegmentsRequest.source:type_name -> tidemark.control.v1.BackupSource
 	4,  // 14: tidemark.control.v1.VerifySegmentsRequest.segments:type_name -> tidemark.control.v1.BackupSegment
-	7,  // 15: tidemark.control.v1.RestoreSpanRequest.cluster:type_name -> tidemark.control.v1.BackupCluster
-	6,  // 16: tidemark.control.v1.RestoreSpanRequest.source:type_name -> tidemark.control.v1.BackupSource
-	0,  // 17: tidemark.control.v1.RestoreSpanRequest.span:type_name -> tidemark.control.v1.BackupSpan
-	4,  // 18: tidemark.control.v1.RestoreSpanRequest.segments:type_name -> tidemark.control.v1.BackupSegment
+	7,  // 15: tidemark.control.v1.RestoreRowsRequest.cluster:type_name -> tidemark.control.v1.BackupCluster
+	6,  // 16: tidemark.control.v1.RestoreRowsRequest.source:type_name -> tidemark.control.v1.BackupSource
+	0,  // 17: tidemark.control.v1.RestoreRowsRequest.span:type_name -> tidemark.control.v1.BackupSpan
+	4,  // 18: tidemark.control.v1.RestoreRowsRequest.segments:type_name -> tidemark.control.v1.BackupSegment
 	17, // 19: tidemark.control.v1.BackupState.restores:type_name -> tidemark.control.v1.RestoreRecord
 	17, // 20: tidemark.control.v1.BackupCommand.begin_restore:type_name -> tidemark.control.v1.RestoreRecord
 	7,  // 21: tidemark.control.v1.UpdateBackupStateRequest.cluster:type_name -> tidemark.control.v1.BackupCluster
@@ -1601,12 +1621,12 @@ var file_tidemark_control_v1_backup_proto_depIdxs = []int32{
 	9,  // 24: tidemark.control.v1.Backup.WritePart:input_type -> tidemark.control.v1.WritePartRequest
 	11, // 25: tidemark.control.v1.Backup.ReadChanges:input_type -> tidemark.control.v1.ReadChangesRequest
 	13, // 26: tidemark.control.v1.Backup.VerifySegments:input_type -> tidemark.control.v1.VerifySegmentsRequest
-	15, // 27: tidemark.control.v1.Backup.RestoreSpan:input_type -> tidemark.control.v1.RestoreSpanRequest
+	15, // 27: tidemark.control.v1.Backup.RestoreRows:input_type -> tidemark.control.v1.RestoreRowsRequest
 	20, // 28: tidemark.control.v1.Backup.UpdateBackupState:input_type -> tidemark.control.v1.UpdateBackupStateRequest
 	10, // 29: tidemark.control.v1.Backup.WritePart:output_type -> tidemark.control.v1.WritePartResponse
 	12, // 30: tidemark.control.v1.Backup.ReadChanges:output_type -> tidemark.control.v1.ReadChangesResponse
 	14, // 31: tidemark.control.v1.Backup.VerifySegments:output_type -> tidemark.control.v1.VerifySegmentsResponse
-	16, // 32: tidemark.control.v1.Backup.RestoreSpan:output_type -> tidemark.control.v1.RestoreSpanResponse
+	16, // 32: tidemark.control.v1.Backup.RestoreRows:output_type -> tidemark.control.v1.RestoreRowsResponse
 	21, // 33: tidemark.control.v1.Backup.UpdateBackupState:output_type -> tidemark.control.v1.UpdateBackupStateResponse
 	29, // [29:34] is the sub-list for method output_type
 	24, // [24:29] is the sub-list for method input_type

@@ -22,7 +22,7 @@ const (
 	Backup_WritePart_FullMethodName         = "/tidemark.control.v1.Backup/WritePart"
 	Backup_ReadChanges_FullMethodName       = "/tidemark.control.v1.Backup/ReadChanges"
 	Backup_VerifySegments_FullMethodName    = "/tidemark.control.v1.Backup/VerifySegments"
-	Backup_RestoreSpan_FullMethodName       = "/tidemark.control.v1.Backup/RestoreSpan"
+	Backup_RestoreRows_FullMethodName       = "/tidemark.control.v1.Backup/RestoreRows"
 	Backup_UpdateBackupState_FullMethodName = "/tidemark.control.v1.Backup/UpdateBackupState"
 )
 
@@ -39,8 +39,8 @@ type BackupClient interface {
 	ReadChanges(ctx context.Context, in *ReadChangesRequest, opts ...grpc.CallOption) (*ReadChangesResponse, error)
 	// VerifySegments reads segments, and compares their checksums.
 	VerifySegments(ctx context.Context, in *VerifySegmentsRequest, opts ...grpc.CallOption) (*VerifySegmentsResponse, error)
-	// RestoreSpan writes the rows of a span that the cluster lacks. It fails if the span has any other row.
-	RestoreSpan(ctx context.Context, in *RestoreSpanRequest, opts ...grpc.CallOption) (*RestoreSpanResponse, error)
+	// RestoreRows writes the rows of a span whose keys have not changed since start_timestamp.
+	RestoreRows(ctx context.Context, in *RestoreRowsRequest, opts ...grpc.CallOption) (*RestoreRowsResponse, error)
 	// UpdateBackupState runs on the leader of the system group.
 	UpdateBackupState(ctx context.Context, in *UpdateBackupStateRequest, opts ...grpc.CallOption) (*UpdateBackupStateResponse, error)
 }
@@ -83,10 +83,10 @@ func (c *backupClient) VerifySegments(ctx context.Context, in *VerifySegmentsReq
 	return out, nil
 }
 
-func (c *backupClient) RestoreSpan(ctx context.Context, in *RestoreSpanRequest, opts ...grpc.CallOption) (*RestoreSpanResponse, error) {
+func (c *backupClient) RestoreRows(ctx context.Context, in *RestoreRowsRequest, opts ...grpc.CallOption) (*RestoreRowsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(RestoreSpanResponse)
-	err := c.cc.Invoke(ctx, Backup_RestoreSpan_FullMethodName, in, out, cOpts...)
+	out := new(RestoreRowsResponse)
+	err := c.cc.Invoke(ctx, Backup_RestoreRows_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -116,8 +116,8 @@ type BackupServer interface {
 	ReadChanges(context.Context, *ReadChangesRequest) (*ReadChangesResponse, error)
 	// VerifySegments reads segments, and compares their checksums.
 	VerifySegments(context.Context, *VerifySegmentsRequest) (*VerifySegmentsResponse, error)
-	// RestoreSpan writes the rows of a span that the cluster lacks. It fails if the span has any other row.
-	RestoreSpan(context.Context, *RestoreSpanRequest) (*RestoreSpanResponse, error)
+	// RestoreRows writes the rows of a span whose keys have not changed since start_timestamp.
+	RestoreRows(context.Context, *RestoreRowsRequest) (*RestoreRowsResponse, error)
 	// UpdateBackupState runs on the leader of the system group.
 	UpdateBackupState(context.Context, *UpdateBackupStateRequest) (*UpdateBackupStateResponse, error)
 	mustEmbedUnimplementedBackupServer()
@@ -139,8 +139,8 @@ func (UnimplementedBackupServer) ReadChanges(context.Context, *ReadChangesReques
 func (UnimplementedBackupServer) VerifySegments(context.Context, *VerifySegmentsRequest) (*VerifySegmentsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method VerifySegments not implemented")
 }
-func (UnimplementedBackupServer) RestoreSpan(context.Context, *RestoreSpanRequest) (*RestoreSpanResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method RestoreSpan not implemented")
+func (UnimplementedBackupServer) RestoreRows(context.Context, *RestoreRowsRequest) (*RestoreRowsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RestoreRows not implemented")
 }
 func (UnimplementedBackupServer) UpdateBackupState(context.Context, *UpdateBackupStateRequest) (*UpdateBackupStateResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method UpdateBackupState not implemented")
@@ -220,20 +220,20 @@ func _Backup_VerifySegments_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Backup_RestoreSpan_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(RestoreSpanRequest)
+func _Backup_RestoreRows_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RestoreRowsRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(BackupServer).RestoreSpan(ctx, in)
+		return srv.(BackupServer).RestoreRows(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Backup_RestoreSpan_FullMethodName,
+		FullMethod: Backup_RestoreRows_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(BackupServer).RestoreSpan(ctx, req.(*RestoreSpanRequest))
+		return srv.(BackupServer).RestoreRows(ctx, req.(*RestoreRowsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -276,8 +276,8 @@ var Backup_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Backup_VerifySegments_Handler,
 		},
 		{
-			MethodName: "RestoreSpan",
-			Handler:    _Backup_RestoreSpan_Handler,
+			MethodName: "RestoreRows",
+			Handler:    _Backup_RestoreRows_Handler,
 		},
 		{
 			MethodName: "UpdateBackupState",

@@ -896,7 +896,7 @@ func (m *VerifySegmentsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	return len(dAtA) - i, nil
 }
 
-func (m *RestoreSpanRequest) MarshalVT() (dAtA []byte, err error) {
+func (m *RestoreRowsRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -909,12 +909,12 @@ func (m *RestoreSpanRequest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *RestoreSpanRequest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *RestoreRowsRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *RestoreSpanRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *RestoreRowsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -925,6 +925,12 @@ func (m *RestoreSpanRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StartTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StartTimestamp))
+		i--
+		dAtA[i] = 0x39
 	}
 	if m.RestoreId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreId))
@@ -982,7 +988,7 @@ func (m *RestoreSpanRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *RestoreSpanResponse) MarshalVT() (dAtA []byte, err error) {
+func (m *RestoreRowsResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -995,12 +1001,12 @@ func (m *RestoreSpanResponse) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *RestoreSpanResponse) MarshalToVT(dAtA []byte) (int, error) {
+func (m *RestoreRowsResponse) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *RestoreSpanResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *RestoreRowsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1011,6 +1017,11 @@ func (m *RestoreSpanResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SupersededRowCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupersededRowCount))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.ResumeKey) > 0 {
 		i -= len(m.ResumeKey)
@@ -1642,7 +1653,7 @@ func (m *VerifySegmentsResponse) SizeVT() (n int) {
 	return n
 }
 
-func (m *RestoreSpanRequest) SizeVT() (n int) {
+func (m *RestoreRowsRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1672,11 +1683,14 @@ func (m *RestoreSpanRequest) SizeVT() (n int) {
 	if m.RestoreId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoreId))
 	}
+	if m.StartTimestamp != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *RestoreSpanResponse) SizeVT() (n int) {
+func (m *RestoreRowsResponse) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1694,6 +1708,9 @@ func (m *RestoreSpanResponse) SizeVT() (n int) {
 	l = len(m.ResumeKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SupersededRowCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SupersededRowCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3944,7 +3961,7 @@ func (m *VerifySegmentsResponse) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *RestoreSpanRequest) UnmarshalVT(dAtA []byte) error {
+func (m *RestoreRowsRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3967,10 +3984,10 @@ func (m *RestoreSpanRequest) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: RestoreSpanRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: RestoreRowsRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: RestoreSpanRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RestoreRowsRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4144,6 +4161,16 @@ func (m *RestoreSpanRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartTimestamp", wireType)
+			}
+			m.StartTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StartTimestamp = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4166,7 +4193,7 @@ func (m *RestoreSpanRequest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *RestoreSpanResponse) UnmarshalVT(dAtA []byte) error {
+func (m *RestoreRowsResponse) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4189,10 +4216,10 @@ func (m *RestoreSpanResponse) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: RestoreSpanResponse: wiretype end group for non-group")
+			return fmt.Errorf("proto: RestoreRowsResponse: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: RestoreSpanResponse: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RestoreRowsResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4286,6 +4313,25 @@ func (m *RestoreSpanResponse) UnmarshalVT(dAtA []byte) error {
 				m.ResumeKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupersededRowCount", wireType)
+			}
+			m.SupersededRowCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupersededRowCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
