@@ -15,11 +15,13 @@ type Version uint32
 const (
 	// First is the first version that can be upgraded node by node. Lower numbers are only those of data directories.
 	First Version = 6
+	// FlushToBase lets a checkpoint write series of new keys to the base, and store their timestamp bounds.
+	FlushToBase Version = 7
 
 	// Oldest is the lowest version that this binary can write. It is at most the Latest of the previous release.
 	Oldest = First
 	// latestReleased is the highest version in this table.
-	latestReleased = First
+	latestReleased = FlushToBase
 )
 
 // Range is the versions that a process can use. The Min of a node is the version that it has stored.

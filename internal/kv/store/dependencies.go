@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/eventloop"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -24,6 +25,8 @@ type Dependencies struct {
 	Cluster  Cluster
 	Executor eventloop.Executor
 	Logger   *slog.Logger
+	// Versions tells which formats the store may write.
+	Versions *clusterversion.Tracker
 	// BootMarker is that of Log, or nil.
 	BootMarker *restartcheck.BootMarker
 	// IsGenerationNew means that this process has received the recovery plan that it has rebuilt Log from, so no replica needs a restart check.
