@@ -53,12 +53,18 @@ type Pool struct {
 	isContended    atomic.Bool
 	// waitingShareCount is the number of shares that hold bytes of classWaiting.
 	waitingShareCount atomic.Int64
+	// scanCount is the number of scans between BeginRead and EndRead.
+	scanCount atomic.Int64
+	// firstRowSizes is from the latest replies that were the first of their connections.
+	firstRowSizes rowSizes
+	// released has a token after a large request has released memory.
+	released chan struct{}
 }
 
 // NewPool returns a pool in which each class holds up to limitBytes, a connection up to a third of that,
 // and the oversized requests up to three quarters, which holds the largest get in base64 at a --memory of 1 GiB.
 func NewPool(limitBytes int) *Pool {
-	p := &Pool{limitBytes: int64(limitBytes)}
+	p := &Pool{limitBytes: int64(limitBytes), released: make(chan struct{}, 1)}
 	p.SetSoftLimit(limitBytes)
 	return p
 }
@@ -82,6 +88,7 @@ type Share struct {
 	// usedBytes and largeBytes are parts of the pool's.
 	usedBytes, largeBytes [classCount]atomic.Int64
 	oversizedBytes        atomic.Int64
+	rowSizes              rowSizes
 }
 
 // NewShare returns an empty share.

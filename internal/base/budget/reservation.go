@@ -11,7 +11,7 @@ import (
 var ErrExhausted = meta.NewError(meta.CodeOverloaded, "the request or its reply exceeds this connection's share of the node's --memory")
 
 // Reservation is the memory of one request, from its first byte to the last byte of its reply.
-// It is safe for concurrent use, and never waits.
+// It is safe for concurrent use. Only ReserveSpare waits.
 type Reservation struct {
 	mutex sync.Mutex
 	// share is nil after Close.
@@ -21,6 +21,11 @@ type Reservation struct {
 	isOversized bool
 	// isUnrestricted is true for the oversized request that has set Pool.hasOversized.
 	isUnrestricted bool
+	// isReading is true from BeginRead to EndRead. spareBytes is the part of heldBytes that is not in use.
+	isReading  bool
+	spareBytes int64
+	// scanPool is the pool in whose scanCount the request is, also after Close, or nil.
+	scanPool *Pool
 }
 
 // NewReservation returns an empty reservation. It is a value, so that a request can embed it.
@@ -42,7 +47,12 @@ func (r *Reservation) GetShare() *Share {
 func (r *Reservation) Reserve(byteCount int) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.reserveLocked(int64(byteCount))
+	takenBytes := min(int64(byteCount), r.spareBytes)
+	if missingBytes := int64(byteCount) - takenBytes; (missingBytes > 0 || takenBytes == 0) && !r.reserveLocked(missingBytes) {
+		return false
+	}
+	r.spareBytes -= takenBytes
+	return true
 }
 
 func (r *Reservation) reserveLocked(byteCount int64) bool {
@@ -112,6 +122,9 @@ func (r *Reservation) releaseLocked(byteCount int64) {
 	if r.share == nil {
 		return
 	}
+	if min(byteCount, r.heldBytes) > GuaranteedBytes {
+		defer r.share.pool.signalRelease()
+	}
 	if r.addLocked(-min(byteCount, r.heldBytes)); r.isOversized && r.heldBytes == 0 {
 		if r.isUnrestricted {
 			r.share.pool.hasOversized.Store(false)
@@ -127,14 +140,21 @@ func (r *Reservation) Charge(byteCount int) { r.Release(-byteCount) }
 func (r *Reservation) Release(byteCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.releaseLocked(int64(byteCount))
+	releasedBytes := int64(byteCount)
+	if r.isReading {
+		spareBytes := r.spareBytes + releasedBytes
+		r.spareBytes, releasedBytes = min(max(spareBytes, 0), r.heldBytes), min(spareBytes, 0)
+	}
+	if releasedBytes != 0 {
+		r.releaseLocked(releasedBytes)
+	}
 }
 
-// Resize makes the reservation hold byteCount bytes, or changes nothing and returns false. Shrinking succeeds.
+// Resize makes the reservation hold byteCount bytes, none of them spare, or keeps its size and returns false. Shrinking succeeds.
 func (r *Reservation) Resize(byteCount int) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if int64(byteCount) > r.heldBytes {
+	if r.spareBytes = 0; int64(byteCount) > r.heldBytes {
 		return r.reserveLocked(int64(byteCount) - r.heldBytes)
 	}
 	r.releaseLocked(r.heldBytes - int64(byteCount))
@@ -163,7 +183,7 @@ func (r *Reservation) Reset() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.releaseLocked(r.heldBytes)
-	r.class = classImmediate
+	r.class, r.spareBytes = classImmediate, 0
 }
 
 // Close releases all bytes. Afterwards Reserve fails, and the other methods have no effect.
@@ -171,7 +191,7 @@ func (r *Reservation) Close() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.releaseLocked(r.heldBytes)
-	r.share = nil
+	r.share, r.spareBytes = nil, 0
 }
 
 type reservationKey struct{}

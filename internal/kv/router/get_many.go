@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/rangecache"
 )
@@ -37,6 +38,9 @@ func (c *Client) readOneKey(ctx context.Context, key []byte, options *ReadOption
 	single, err := c.Get(ctx, key, *options)
 	if err != nil {
 		return ReadResult{}, err
+	}
+	if caller := c.findReservation(ctx); caller != nil && len(single.Value) > maxLocalValueBytes && !caller.ReserveSpare(ctx, len(single.Value), 0) {
+		return ReadResult{}, exportError(budget.ErrExhausted)
 	}
 	answer.timestamp, answer.items[0], answer.servedBy[0] = single.ReadTimestamp, single.Item, single.ServedBy
 	return answer.getResult(), nil
@@ -92,16 +96,29 @@ func (c *Client) readKeys(ctx context.Context, keys [][]byte, options *ReadOptio
 	if err != nil {
 		return ReadResult{}, err
 	}
-	read := &keyRead{multiRead: multi, result: ReadResult{Items: make([]Item, len(keys))}, maxPartCount: len(keys)}
-	defer func() { read.memory.Release(read.heldBytes) }()
-	read.sortKeys(keys)
-	for groups := []keyGroup{{end: len(keys)}}; len(groups) > 0; read.isRetried = true {
-		if groups, err = read.readGroups(groups); err != nil {
-			return ReadResult{}, err
+	reply, err := multi.beginReply(budget.ReplyToGet, len(keys))
+	if err != nil {
+		return ReadResult{}, err
+	}
+	read := &keyRead{multiRead: multi, maxPartCount: len(keys)}
+	if err = multi.reserveKeys(&reply, keys, options); err == nil {
+		err = read.readAllGroups(keys)
+	}
+	reply.endReply(&read.result, read.responseBytes, err)
+	return read.result, err
+}
+
+func (r *keyRead) readAllGroups(keys [][]byte) (err *Error) {
+	defer func() { r.memory.Release(r.heldBytes) }()
+	r.result.Items = make([]Item, len(keys))
+	r.sortKeys(keys)
+	for groups := []keyGroup{{end: len(keys)}}; len(groups) > 0; r.isRetried = true {
+		if groups, err = r.readGroups(groups); err != nil {
+			return err
 		}
 	}
-	read.result.Items = slices.DeleteFunc(read.result.Items, func(item Item) bool { return item.Key == nil })
-	return read.result, nil
+	r.result.Items = slices.DeleteFunc(r.result.Items, func(item Item) bool { return item.Key == nil })
+	return nil
 }
 
 // sortKeys copies the keys, because calls in flight may outlive a failed GetMany.

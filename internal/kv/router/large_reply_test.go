@@ -27,7 +27,7 @@ func TestGatewayFetchesALargeReplyOnlyWithinItsCallersMemory(t *testing.T) {
 				share := budget.NewPool(poolBytes).NewShare()
 				reservation := share.NewReservation()
 				result, err := cluster.GetNode(nodeID+1).GetGateway().GetMany(budget.WithReservation(newContext(t), &reservation), keys, strong)
-				expectEqual(t, "bytes that remain reserved", share.GetUsedBytes(), 0)
+				expectEqual(t, "bytes that remain in use", share.GetUsedBytes()-reservation.GetSpareBytes(), 0)
 				return result, err
 			}
 			_, err := getKeys(keys, 1<<20)

@@ -311,7 +311,7 @@ func (p *readPart) mayFitSmallerBatch(cause *Error) bool {
 		cause = p.retry.LastError
 	}
 	isCallerExhausted := cause == budget.ErrExhausted || p.isChargedToCaller && p.target != nil && p.target.isInProcess
-	isReplicaExhausted := cause.Message == budget.ErrExhausted.Message && !isCallerExhausted
+	isReplicaExhausted := isMemoryExhausted(cause) && !isCallerExhausted
 	return cause.Code == meta.CodeOverloaded && (p.request.IsScan || isReplicaExhausted)
 }
 

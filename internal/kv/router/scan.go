@@ -7,6 +7,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
@@ -103,7 +104,8 @@ type pageRead struct {
 	isReverse bool
 	output    meta.ScanOutput
 	result    ReadResult
-	byteCount int
+	// byteCount is the size of the keys and values in result. Only the first item may take it beyond maxBytes.
+	byteCount, maxBytes int
 	// rangeCount counts the ranges that were read to their end.
 	rangeCount int
 	isComplete bool
@@ -166,18 +168,49 @@ func (c *Client) beginPage(ctx context.Context, request *ScanRequest, options *R
 	return page, nil
 }
 
+// readWithinLimit limits the scans of a gateway's callers by their memory, and all others by their number.
 func (p *pageRead) readWithinLimit() *Error {
+	reply, err := p.beginReply(budget.ReplyToScan, p.limit)
+	if err != nil {
+		return err
+	}
+	if p.maxBytes = reply.reservePage(); reply.caller != nil {
+		err = p.readOrShorten()
+		reply.endReply(&p.result, p.byteCount, err)
+		return err
+	}
 	c, ticket := p.client, scanTicket{rowCount: min(p.limit, DefaultScanLimit)}
 	ticket.group = scanGroup{needsLeaseholder: p.plan.needsLeaseholder(), isSmall: p.limit <= maxSmallScanRows}
-	if reservation := c.findReservation(p.ctx); reservation != nil {
-		ticket.caller = reservation.GetShare()
-	}
-	err := c.scans.beginScan(ticket, c.time.ReadMonotonic())
+	err = c.scans.beginScan(ticket, c.time.ReadMonotonic())
 	if err == nil {
 		err = p.readRanges()
 		c.scans.endScan(ticket, c.time.ReadMonotonic(), err)
 	}
 	return err
+}
+
+// readOrShorten is readRanges, except that a page whose rows exceed the memory ends with those that it has, or with a few.
+func (p *pageRead) readOrShorten() *Error {
+	err := p.readRanges()
+	switch {
+	case err == nil || !isMemoryExhausted(err):
+		return err
+	case len(p.result.Items) > 0:
+		p.endBefore(p.span.Start)
+		return nil
+	case p.maxBytes > minPageBytes:
+		p.maxBytes = minPageBytes
+		return p.readOrShorten()
+	}
+	return err
+}
+
+// getFreeBytes returns how many more bytes of keys and values the page may take. A shortened one also counts the overhead of its items.
+func (p *pageRead) getFreeBytes() int {
+	if p.maxBytes < maxPageBytes {
+		return p.maxBytes - p.byteCount - itemOverheadBytes*len(p.result.Items)
+	}
+	return p.maxBytes - p.byteCount
 }
 
 // readRanges fills the page. It starts with one range, and then reads as many at once as the rows so far suggest.
@@ -198,8 +231,8 @@ func (p *pageRead) readRanges() *Error {
 		}
 		// The row after the last one of the page shows that more remain, and where.
 		// A part that stops early wastes those after it, so each may take twice its share of the bytes.
-		missingBytes := maxPageBytes - p.byteCount
-		parts := newScanParts(spans, p.limit+1-len(p.result.Items), max(min(2*missingBytes/len(spans), missingBytes), minPartBytes))
+		missingBytes := p.getFreeBytes()
+		parts := newScanParts(spans, p.limit+1-len(p.result.Items), max(min(2*missingBytes/len(spans), missingBytes), min(minPartBytes, p.maxBytes)))
 		for i := range parts {
 			parts[i].isOptional = len(parts) > 1
 			parts[i].request.IsReverse, parts[i].request.Output = p.isReverse, p.output
@@ -250,7 +283,7 @@ func (p *pageRead) estimateWidth() int {
 	// The mean part sets the width for the row limit, since each underestimate costs a round trip.
 	// The largest sets that for the byte limit, since a part that exceeds its share of the bytes stops early.
 	widthForRows := (p.limit-rowCount)*sample.partCount/sample.rowCount + 1
-	widthForBytes := (maxPageBytes-p.byteCount)*rowCount/p.byteCount/sample.maxPartRowCount + 1
+	widthForBytes := p.getFreeBytes()*rowCount/p.byteCount/sample.maxPartRowCount + 1
 	return min(widthForRows, widthForBytes, maxWidth)
 }
 
@@ -295,7 +328,7 @@ func (p *pageRead) collectParts(parts []readPart) *Error {
 			return nil
 		}
 	}
-	if p.isComplete = !p.span.EndsAfter(p.span.Start); !p.isComplete && (p.byteCount >= maxPageBytes || p.rangeCount >= maxPageRanges) {
+	if p.isComplete = !p.span.EndsAfter(p.span.Start); !p.isComplete && (p.getFreeBytes() <= 0 || p.rangeCount >= maxPageRanges) {
 		p.endBefore(p.span.Start)
 	}
 	return nil
@@ -318,7 +351,7 @@ func (p *pageRead) collectItems(part *readPart) *Error {
 		if err != nil {
 			return err
 		}
-		if len(p.result.Items) == p.limit || p.byteCount+len(item.Key)+len(item.Value) > maxPageBytes {
+		if len(p.result.Items) == p.limit || len(p.result.Items) > 0 && len(item.Key)+len(item.Value) > p.getFreeBytes() {
 			p.endBefore(item.Key)
 			return nil
 		}

@@ -4,7 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
@@ -58,53 +57,30 @@ type scanGroup struct {
 
 // scanTicket describes one scan in progress.
 type scanTicket struct {
-	group scanGroup
-	// caller identifies the connection of a gateway's caller, and is otherwise nil.
-	caller   *budget.Share
+	group    scanGroup
 	rowCount int
-}
-
-// groupLimiter is a scanLimiter that knows the callers of its scans.
-type groupLimiter struct {
-	scanLimiter
-	// callerRows sums to activeRows, and has no zero.
-	callerRows map[*budget.Share]int
 }
 
 // scanLimiters has a limiter for each group. The zero value is ready for use. It is safe for concurrent use.
 type scanLimiters struct {
 	mutex    sync.Mutex
-	limiters map[scanGroup]*groupLimiter
+	limiters map[scanGroup]*scanLimiter
 }
 
-// beginScan exempts a caller from the limit while it stays within half of the callers' mean, as budget.Share.IsBelowFairShare does.
 func (s *scanLimiters) beginScan(ticket scanTicket, now hlc.Instant) *Error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.limiters == nil {
-		s.limiters = map[scanGroup]*groupLimiter{}
+		s.limiters = map[scanGroup]*scanLimiter{}
 	}
-	limiter := s.limiters[ticket.group]
-	if limiter == nil {
-		limiter = &groupLimiter{callerRows: map[*budget.Share]int{}}
-		s.limiters[ticket.group] = limiter
+	if s.limiters[ticket.group] == nil {
+		s.limiters[ticket.group] = &scanLimiter{}
 	}
-	callerRows := limiter.callerRows[ticket.caller] + ticket.rowCount
-	if 2*callerRows*max(len(limiter.callerRows), 1) <= limiter.activeRows {
-		limiter.activeRows += ticket.rowCount
-	} else if err := limiter.beginScan(now, ticket.rowCount); err != nil {
-		return err
-	}
-	limiter.callerRows[ticket.caller] = callerRows
-	return nil
+	return s.limiters[ticket.group].beginScan(now, ticket.rowCount)
 }
 
 func (s *scanLimiters) endScan(ticket scanTicket, now hlc.Instant, result *Error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	limiter := s.limiters[ticket.group]
-	limiter.endScan(now, ticket.rowCount, result)
-	if limiter.callerRows[ticket.caller] -= ticket.rowCount; limiter.callerRows[ticket.caller] == 0 {
-		delete(limiter.callerRows, ticket.caller)
-	}
+	s.limiters[ticket.group].endScan(now, ticket.rowCount, result)
 }

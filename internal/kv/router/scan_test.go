@@ -163,10 +163,12 @@ func TestRowsOfEarlierRangesStayCharged(t *testing.T) {
 		page, err := gateway.ScanPage(ctx, router.ScanRequest{}, stale)
 		expectEqual(t, "error of a gateway's scan", err, nil)
 		expectEqual(t, "item count", len(page.Items), 2)
-		expectEqual(t, "bytes charged afterwards", pool.GetUsedBytes(), 0)
+		expectEqual(t, "bytes in use afterwards", pool.GetUsedBytes()-reservation.GetSpareBytes(), 0)
+		reservation.Reset()
 		reservation.Charge(1 << 20)
-		_, err = gateway.ScanPage(ctx, router.ScanRequest{}, stale)
-		expectError(t, err, router.ErrOverloaded)
+		page, err = gateway.ScanPage(ctx, router.ScanRequest{}, stale)
+		expectEqual(t, "error with less memory", err, nil)
+		expectEqual(t, "item count with less memory", len(page.Items), 1)
 	})
 }
 

@@ -9,7 +9,7 @@ func TestScanWidthFollowsTheMeanRangeForRowsAndTheLargestForBytes(t *testing.T) 
 		"100 rows remain":              {200, 1000, 51},
 		"the bytes of 100 rows remain": {MaxScanLimit, maxPageBytes / 2, 11},
 	} {
-		page := pageRead{limit: test.limit, byteCount: test.byteCount, rangeCount: 50, lastBatch: sample}
+		page := pageRead{limit: test.limit, byteCount: test.byteCount, maxBytes: maxPageBytes, rangeCount: 50, lastBatch: sample}
 		page.result.Items = make([]Item, sample.rowCount)
 		if width := page.estimateWidth(); width != test.expectedWidth {
 			t.Errorf("%s: the width is %d, expected %d", name, width, test.expectedWidth)

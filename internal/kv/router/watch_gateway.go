@@ -110,6 +110,10 @@ func (c *Client) sendSnapshot(ctx context.Context, position *watchCursor, hasRow
 	if !hasRows {
 		scan.Limit = 1
 	}
+	if caller := c.findReservation(ctx); caller != nil {
+		// The watch outlasts its last page.
+		defer caller.ReleaseSpare()
+	}
 	for isDone := false; !isDone; {
 		page, err := c.ScanPage(WithTimeout(ctx, min(c.GetTimeout(ctx, 0), time.Minute)), scan, ReadOptions{Timestamp: position.timestamp})
 		if err != nil {

@@ -147,13 +147,18 @@ func startUnary[Request any, Pointer requestPointer[Request], Response encodable
 			}
 		}
 		response, err := handle(&c.unary, ctx, request)
-		c.memory.Close()
+		// A read keeps the memory of a large reply until the queue has charged it.
+		spareBytes := c.memory.GetSpareBytes()
+		isReserved := err == nil && spareBytes > budget.GuaranteedBytes && response.SizeVT() <= spareBytes
+		if !isReserved {
+			c.memory.Close()
+		}
 		if err != nil {
 			c.replies.addError(c.id, err)
 			return
 		}
 		// Only a call without effects may fail after its handler has succeeded.
-		c.replies.addResponse(c.id, c.requestField, response, !c.operation.isWrite)
+		c.replies.addResponse(c.id, c.requestField, response, !c.operation.isWrite && !isReserved)
 	})
 	return nil
 }

@@ -86,10 +86,6 @@ func (h *handler) writeReadResult(w http.ResponseWriter, result *router.ReadResu
 	size := overheadBytes + dataBytes*4/3
 	isLarge := size > maxUngatedBytes
 	if isLarge {
-		// The gateway has released its charge for the rows, and the wait can take seconds.
-		if !reserveResponse(w, dataBytes) {
-			return budget.ErrExhausted
-		}
 		h.encodingGate.Enter()
 		size = overheadBytes
 		for _, item := range result.Items {

@@ -63,8 +63,12 @@ func runClientLimits(s *session) {
 	})
 	s.requireNoError(err)
 	s.sleepFor(localcluster.FollowerReadStaleness)
+	s.verifyClientLoads(target, clientLoads)
+}
+
+func (s *session) verifyClientLoads(target *process, loads []clientLoad) {
 	verifyEpochs := s.watchEpochs(s.listMembers())
-	for _, load := range clientLoads {
+	for _, load := range loads {
 		s.logger.Print(load.name)
 		s.verifyClientLoad(load, target)
 	}
@@ -77,6 +81,7 @@ func (s *session) verifyClientLoad(load clientLoad, target *process) {
 	defer cancel()
 	var peakBytes, peakDescriptors float64
 	var probeCount int
+	var longestProbe time.Duration
 	failures := map[string]int{}
 	probes := s.newProbes(ctx, target)
 	stopSampling := s.startRepeating(pollInterval, func(context.Context) {
@@ -89,11 +94,13 @@ func (s *session) verifyClientLoad(load clientLoad, target *process) {
 		for name, probe := range probes {
 			probeCtx, cancelProbe := context.WithTimeout(ctx, callTimeout)
 			probeCount++
+			start := time.Now()
 			if err := probe(probeCtx); err != nil {
 				if failures[name]++; failures[name] == 1 {
 					s.logger.Printf("%s failed: %.200s", name, err)
 				}
 			}
+			longestProbe = max(longestProbe, time.Since(start))
 			cancelProbe()
 		}
 	})
@@ -108,7 +115,7 @@ func (s *session) verifyClientLoad(load clientLoad, target *process) {
 	stopSampling()
 	s.expectMeasurement(peakBytes > 0 && peakBytes <= maxResidentBytes && peakDescriptors < maxOpenDescriptors,
 		"peak: %.0f MiB with --memory %d MiB, %.0f descriptors", peakBytes/mebibyte, nodeMemoryBytes/mebibyte, peakDescriptors)
-	s.expectMeasurement(len(failures) == 0, "failures in %d requests of other clients: %v", probeCount, failures)
+	s.expectMeasurement(len(failures) == 0, "failures in %d requests of other clients: %v; the longest took %s", probeCount, failures, longestProbe.Round(time.Millisecond))
 }
 
 // newProbes returns the requests of the other clients, by name. Their connections close when ctx ends.

@@ -118,4 +118,8 @@ var Scenarios = []Scenario{
 		Name: "client-limits", Summary: "paused clients, large requests and thousands of connections cost bounded memory, and fail no other client's read",
 		scale: Scale{NodeCount: 3, RangeCount: 10}, run: runClientLimits,
 	},
+	{
+		Name: "large-replies", Summary: "the same holds for 900 connections that scan or get megabytes, and none of those times out",
+		scale: Scale{NodeCount: 3, RangeCount: 100, KeyCount: 110_000}, run: runLargeReplies,
+	},
 }
