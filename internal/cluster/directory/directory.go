@@ -36,6 +36,8 @@ type Directory struct {
 	freePages     []pageNumber
 	pageNumbers   meta.RangeTable[pageNumber]
 	leaseRevision LeaseRevision
+	// sharedRevision is leaseRevision at the last GetSnapshot. No Snapshot has the slots of a page with a higher one.
+	sharedRevision LeaseRevision
 	// unlistedLeases holds the hints that have arrived before their descriptors.
 	unlistedLeases map[meta.RangeID]LeaseHint
 }
@@ -143,7 +145,9 @@ func (d *Directory) storeEntry(info meta.RangeInfo) (Change, bool) {
 	case previous.Descriptor.RangeID != rangeID || current == previous:
 		return Change{}, false
 	case current.Descriptor == previous.Descriptor:
-		d.storePage(p.replaceLease(index, NewLeaseHint(current)))
+		p = p.cloneSlots()
+		p.slots[index].setLease(NewLeaseHint(current))
+		d.storePage(p)
 	default:
 		d.storePage(p.replaceEntries(index, index+1, current))
 	}
@@ -196,6 +200,7 @@ func (d *Directory) locateEntry(rangeID meta.RangeID) (_ *page, index int, _ met
 
 // GetSnapshot returns the current contents in O(1). Later merges copy the tree nodes that they modify.
 func (d *Directory) GetSnapshot() Snapshot {
+	d.sharedRevision = d.leaseRevision
 	return Snapshot{tree: d.tree.Clone(), rangeCount: d.rangeCount}
 }
 

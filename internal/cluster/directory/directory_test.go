@@ -135,6 +135,53 @@ func TestResultDoesNotDependOnOrder(t *testing.T) {
 	}
 }
 
+func TestMergeAllEqualsSingleMerges(t *testing.T) {
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		history, final := generateHistory(random)
+		// Outdated values cause overlaps and duplicates, and omitted ones cause gaps.
+		infos := slices.DeleteFunc(final, func(meta.RangeInfo) bool { return random.IntN(20) == 0 })
+		for range seed * seed {
+			infos = append(infos, history[random.IntN(len(history))])
+		}
+		slices.SortFunc(infos, func(a, b meta.RangeInfo) int { return bytes.Compare(a.Descriptor.Span.Start, b.Descriptor.Span.Start) })
+		model, d, counts := New(), New(), NewCounts()
+		for _, info := range infos {
+			model.Merge(info)
+		}
+		for chunk := range slices.Chunk(infos, 1+random.IntN(100)) {
+			d.MergeAll(chunk, counts.ApplyChange)
+		}
+		expected, _ := model.ListPage(nil, len(infos))
+		if actual, _ := d.ListPage(nil, len(infos)); !slices.EqualFunc(actual, expected, isSameEntry) || d.CountRanges() != len(expected) {
+			t.Fatalf("seed %d: MergeAll listed %d of %d ranges, which differ from the expected %d", seed, len(actual), d.CountRanges(), len(expected))
+		}
+		for _, info := range expected {
+			requireKey(t, d.Snapshot, string(info.Descriptor.Span.Start), info.Descriptor.RangeID, true)
+			if byID, _ := d.FindID(info.Descriptor.RangeID); !isSameEntry(byID, info) {
+				t.Fatalf("seed %d: FindID returned %+v, expected %+v", seed, byID, info)
+			}
+		}
+		requireCounts(t, counts, expected)
+	}
+}
+
+func TestSnapshotIgnoresLaterLeases(t *testing.T) {
+	d := New()
+	d.Merge(newRange(1, 1, "", ""))
+	snapshots := map[meta.LeaseSequence]Snapshot{}
+	for sequence := range meta.LeaseSequence(10) {
+		if d.MergeLease(LeaseHint{RangeID: 1, Leaseholder: 1, Sequence: sequence}); sequence%3 != 2 {
+			snapshots[sequence] = d.GetSnapshot()
+		}
+	}
+	for expected, snapshot := range snapshots {
+		if info, _ := snapshot.FindKey(nil); info.LeaseSequence != expected {
+			t.Errorf("a snapshot has lease sequence %d, expected %d", info.LeaseSequence, expected)
+		}
+	}
+}
+
 // requireCounts compares incremental counts with a recount in which node 1 is not live.
 func requireCounts(t *testing.T, counts *Counts, ranges []meta.RangeInfo) {
 	t.Helper()
@@ -221,9 +268,7 @@ func BenchmarkMerge(b *testing.B) {
 	}
 	loadDirectory := func() *Directory {
 		d := New()
-		for _, info := range ranges {
-			d.Merge(info)
-		}
+		d.MergeAll(ranges, func(Change) {})
 		return d
 	}
 	b.Run("load", func(b *testing.B) {

@@ -43,11 +43,14 @@ func (d *Directory) MergeLease(hint LeaseHint) (previous meta.NodeID, isChanged 
 	if hint.Sequence <= p.slots[index].leaseSequence {
 		return 0, false
 	}
+	if p.leaseRevision <= d.sharedRevision {
+		p = p.cloneSlots()
+		d.storePage(p)
+	}
 	d.leaseRevision++
-	changed := p.replaceLease(index, hint)
-	changed.leaseRevision = d.leaseRevision
-	d.storePage(changed)
-	return p.slots[index].leaseholder, true
+	previous, p.leaseRevision = p.slots[index].leaseholder, d.leaseRevision
+	p.slots[index].setLease(hint)
+	return previous, true
 }
 
 // takeUnlistedLease returns info with the hint that has preceded it, if that is newer.

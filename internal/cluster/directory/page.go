@@ -14,13 +14,15 @@ const (
 	maxPageBytes = 1 << 10
 	// typicalEncodingBytes is the size up to which an encoding stays on the stack.
 	typicalEncodingBytes = 192
+	// typicalSlotCount covers the entries of a half-full page.
+	typicalSlotCount = 32
 )
 
 // pageNumber identifies a page across its versions, from 1. Zero means none.
 type pageNumber uint32
 
 // page holds the entries of an interval of start keys, in key order and without pointers.
-// It is immutable: a change returns a new version, which shares what it does not modify.
+// It is immutable once a Snapshot has it: a change returns a new version, which shares what it does not modify.
 type page struct {
 	number pageNumber
 	// lowerBound is empty in the first page, and at or below the start key of the first entry in all others.
@@ -115,11 +117,14 @@ func (p page) removeEntry(index int) *page {
 	return &p
 }
 
-// replaceLease returns a version in which the entry at index has the lease of hint.
-func (p page) replaceLease(index int, hint LeaseHint) *page {
+// cloneSlots returns a version whose slots can be modified.
+func (p page) cloneSlots() *page {
 	p.slots = slices.Clone(p.slots)
-	p.slots[index].leaseholder, p.slots[index].leaseSequence = hint.Leaseholder, hint.Sequence
 	return &p
+}
+
+func (s *slot) setLease(hint LeaseHint) {
+	s.leaseholder, s.leaseSequence = hint.Leaseholder, hint.Sequence
 }
 
 // replaceEntries returns a version in which info replaces the entries in [first, end).

@@ -23,6 +23,7 @@ func BenchmarkGroup(b *testing.B) {
 				measureRepublication(b, c)
 				measureIdle(b, c)
 				measureFailover(b, c)
+				measureRestart(b, c)
 			}
 		})
 	}
@@ -106,6 +107,24 @@ func measureFailover(b *testing.B, c *testCluster) {
 	c.getLeaderNode()
 	b.ReportMetric(c.now.Sub(killedAt).Seconds(), "s-to-new-leader")
 	c.requireContinuousLiveness(5*time.Second, former)
+}
+
+// measureRestart reboots all nodes at once. The leader then starts all epochs in one entry.
+func measureRestart(b *testing.B, c *testCluster) {
+	for _, node := range c.nodes {
+		node.killProcess()
+	}
+	c.runFor(10 * time.Second)
+	start := time.Now()
+	c.nodes[0].startProcess()
+	b.ReportMetric(time.Since(start).Seconds()*1000, "member-open-ms")
+	c.startAll()
+	elapsed := c.waitUntil("all nodes are live", time.Minute, func() bool {
+		return !slices.ContainsFunc(c.nodes, func(node *testNode) bool { return !node.process.agent.IsLive() })
+	})
+	b.ReportMetric(elapsed.Seconds(), "s-to-restart")
+	c.runFor(2 * time.Second)
+	b.ReportMetric(c.getLeaderNode().process.systemLoop.longestStep.Seconds()*1000, "restart-step-ms")
 }
 
 // BenchmarkEncodeInitialRanges is the leader's work for one node that joins a new cluster.

@@ -92,11 +92,9 @@ func (d *snapshotDecoder) decodeChunk(chunk []byte) error {
 	}
 	for _, info := range initial {
 		d.state.initialRanges.addRange(info)
-		d.state.mergeRange(info)
 	}
-	for _, info := range entries {
-		d.state.mergeRange(info)
-	}
+	d.state.directory.MergeAll(initial, d.state.counts.ApplyChange)
+	d.state.directory.MergeAll(entries, d.state.counts.ApplyChange)
 	d.chunkCount++
 	d.isComplete = isLast
 	return nil
