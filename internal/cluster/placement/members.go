@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
@@ -13,7 +14,7 @@ import (
 const maxSystemMembers = 5
 
 // ChooseSystemMembers returns the sorted nodes that should vote in the system group: five, or
-// three in a cluster of three or four, or all, spread evenly over the regions, and then over their zones. It returns three
+// three in a cluster of three or four, or all, spread evenly over the regions, and then over their zones and hosts. It returns three
 // where five would give one region or zone a majority and three do not. It keeps as many
 // of the current voters as it can. current is empty for a new cluster, whose nodes must be
 // marked as live.
@@ -34,11 +35,13 @@ func ChooseSystemMembers(nodes []Node, current []meta.NodeID) []meta.NodeID {
 	}
 	var members []meta.NodeID
 	countByRegion, countByZone := make(map[meta.Region]int), make(map[meta.ZoneID]int)
+	countByHost := make(map[string]int)
 	for range memberCount {
 		best := slices.MinFunc(candidates, func(a, b Node) int {
 			return cmp.Or(
 				cmp.Compare(countByRegion[a.Record.Region], countByRegion[b.Record.Region]),
 				cmp.Compare(countByZone[a.Record.GetZoneID()], countByZone[b.Record.GetZoneID()]),
+				cmp.Compare(countByHost[getHost(a.Record)], countByHost[getHost(b.Record)]),
 				compareTrueFirst(slices.Contains(current, a.Record.ID), slices.Contains(current, b.Record.ID)),
 				compareTrueFirst(a.isAvailable(), b.isAvailable()),
 				cmp.Compare(a.Record.ID, b.Record.ID))
@@ -46,6 +49,7 @@ func ChooseSystemMembers(nodes []Node, current []meta.NodeID) []meta.NodeID {
 		members = append(members, best.ID)
 		countByRegion[best.Region]++
 		countByZone[best.GetZoneID()]++
+		countByHost[getHost(best)]++
 		candidates = slices.DeleteFunc(candidates, func(node Node) bool { return node.Record.ID == best.ID })
 	}
 	// The first three members are in as many regions and zones as possible.
@@ -54,6 +58,11 @@ func ChooseSystemMembers(nodes []Node, current []meta.NodeID) []meta.NodeID {
 	}
 	slices.Sort(members)
 	return members
+}
+
+// getHost returns the host of the node's address, or "" if it has none.
+func getHost(record meta.NodeRecord) string {
+	return record.Address[:max(strings.LastIndexByte(record.Address, ':'), 0)]
 }
 
 // hasAvoidableMajority reports whether one of at least ReplicationFactor failure domains has most of memberCount.

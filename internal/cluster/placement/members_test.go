@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -64,5 +65,15 @@ func TestCheckDecommission(t *testing.T) {
 		if (err == nil) != (test.expectedMessage == "") || err != nil && !strings.Contains(err.Error(), test.expectedMessage) {
 			t.Errorf("%+v: error is %v", test, err)
 		}
+	}
+}
+
+func TestSystemMembersAreOnDifferentHosts(t *testing.T) {
+	c := newEmptyCluster(t, 4, 4, 4)
+	for i := range c.nodes {
+		c.nodes[i].Record.Address = fmt.Sprintf("host-%d:%d", i/2, 7400+i%2)
+	}
+	if actual, expected := ChooseSystemMembers(c.nodes, []meta.NodeID{1, 2, 5, 6, 9}), []meta.NodeID{1, 3, 5, 7, 9}; !slices.Equal(actual, expected) {
+		t.Errorf("the members are %v, expected %v", actual, expected)
 	}
 }
