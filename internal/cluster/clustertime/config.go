@@ -4,7 +4,7 @@
 // A read with a staleness D at the timestamp now-D includes every write that is older than D, for three reasons:
 //
 //   - Between two steps the time is continuous. A leader continues only its own clock, and only while that is trusted.
-//   - Before a step, the leader answers no heartbeat for one liveness TTL. A reader that misses the step serves no timestamp
+//   - Before a step, no leader grants an expiration for one liveness TTL. A reader that misses the step serves no timestamp
 //     above its last expiration, and that has passed before the first write after the step.
 //   - The time continues above every expiration ever granted, and so above every write. If elapsed time may have gone
 //     uncounted, that expiration becomes the MinStalenessTimestamp, below which no read with a staleness is served.

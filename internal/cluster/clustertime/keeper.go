@@ -54,6 +54,8 @@ type Keeper struct {
 	mayHaveMissedStep bool
 	stopReason        stopReason
 	stoppedAt         hlc.Instant
+	// lastGrantAt is no earlier than the last expiration that any leader has granted. It is valid while the keeper is stopped.
+	lastGrantAt hlc.Instant
 	// wallLead is the smallest lead of most wall clocks since wallLeadSince, or zero while they are within the clock bound.
 	// It is negative if they are behind.
 	wallLead      time.Duration
@@ -67,7 +69,8 @@ type receivedReport struct {
 }
 
 // NewKeeper returns the keeper of a new leader. highestExpiration covers all nodes, also removed ones.
-func NewKeeper(config Config, clock *hlc.ClusterClock, highestExpiration hlc.Timestamp, logger *slog.Logger) *Keeper {
+// All earlier leaders have granted their committed expirations before lastGrantAt.
+func NewKeeper(config Config, clock *hlc.ClusterClock, highestExpiration hlc.Timestamp, lastGrantAt hlc.Instant, logger *slog.Logger) *Keeper {
 	now := clock.ReadMonotonic()
 	k := &Keeper{
 		config: config, clock: clock, logger: logger, highestExpiration: highestExpiration,
@@ -77,6 +80,7 @@ func NewKeeper(config Config, clock *hlc.ClusterClock, highestExpiration hlc.Tim
 	k.reading = clock.GetReading(now)
 	if k.mayHaveMissedStep = !k.canContinue(k.reading.Time, k.reading.Expiration); k.mayHaveMissedStep || k.reading.MayLag {
 		k.stopTime(stoppedForOwnClock, now)
+		k.lastGrantAt = lastGrantAt
 	}
 	return k
 }
@@ -88,10 +92,13 @@ func (k *Keeper) canContinue(present, expiration hlc.Timestamp) bool {
 	return expiration > lastHeartbeat && present >= lastHeartbeat.Add(-k.config.MaxClockOffset)
 }
 
-// CanHandOverTo reports whether nodeID could continue the time although this leader cannot, which would save a step.
-// A second machine must confirm that time, because both clocks of nodeID may have stood still in a pause that this leader has seen.
+// CanHandOverTo reports whether nodeID could continue the time without a step.
+// If this leader cannot, a second machine must confirm that time, because both clocks of nodeID may have stood still in a pause that this leader has seen.
 func (k *Keeper) CanHandOverTo(nodeID meta.NodeID) bool {
 	candidate := k.reports[nodeID]
+	if k.stopReason == notStopped {
+		return k.canContinue(candidate.Time.Add(k.clock.ReadMonotonic().Sub(candidate.receivedAt)), candidate.Expiration)
+	}
 	if k.stopReason != stoppedForOwnClock || !k.canContinueFrom(candidate) {
 		return false
 	}
@@ -114,7 +121,7 @@ func (k *Keeper) canContinueFrom(report receivedReport) bool {
 
 func (k *Keeper) stopTime(reason stopReason, now hlc.Instant) {
 	if k.stopReason == notStopped {
-		if k.stoppedAt = now; k.highestExpiration != 0 {
+		if k.stoppedAt, k.lastGrantAt = now, now; k.highestExpiration != 0 {
 			k.logger.Info("stopped serving the cluster time", "reason", stopMessages[reason])
 		}
 	}
@@ -161,14 +168,14 @@ func (k *Keeper) RecordReport(nodeID meta.NodeID, report Report, now hlc.Instant
 	}
 }
 
-// UpdateTime runs on every tick. nodeCount includes the nodes that have not reported.
-func (k *Keeper) UpdateTime(now hlc.Instant, nodeCount int) {
+// UpdateTime runs on every tick. nodeCount includes the nodes that have not reported, and voters are those of the system group.
+func (k *Keeper) UpdateTime(now hlc.Instant, nodeCount int, voters []meta.NodeID) {
 	elapsed := min(now.Sub(k.updatedAt), k.config.LivenessTTL)
 	k.reading.Time, k.updatedAt = k.getTime(now), now
 	if k.IsRunning() {
 		k.followWallClocks(now, elapsed, nodeCount)
 	} else {
-		k.tryStep(now, nodeCount)
+		k.tryStep(now, nodeCount, voters)
 	}
 }
 
@@ -203,14 +210,26 @@ func (k *Keeper) followWallClocks(now hlc.Instant, elapsed time.Duration, nodeCo
 }
 
 // tryStep is the only place at which the cluster time is not continuous.
-func (k *Keeper) tryStep(now hlc.Instant, nodeCount int) {
+func (k *Keeper) tryStep(now hlc.Instant, nodeCount int, voters []meta.NodeID) {
 	start, isNewCluster := k.highestExpiration+1, k.highestExpiration == 0
-	// A node that has rebooted reports its wall clock as its time.
-	lead, hasQuorum := k.findMajorityLead(now, min(nodeCount, maxStartNodeCount), func(r receivedReport) (time.Duration, bool) {
-		return r.Time.Add(now.Sub(r.receivedAt)).Sub(start), true
-	})
-	if now.Sub(k.stoppedAt) < k.config.LivenessTTL && (!isNewCluster || !hasQuorum) {
+	// Safety depends only on this wait.
+	if !isNewCluster && now.Sub(k.lastGrantAt) < k.config.LivenessTTL {
 		return
+	}
+	// A node that has rebooted reports its wall clock as its time.
+	getLead := func(r receivedReport) (time.Duration, bool) {
+		return r.Time.Add(now.Sub(r.receivedAt)).Sub(start), true
+	}
+	lead, hasQuorum := k.findMajorityLead(now, min(nodeCount, maxStartNodeCount), getLead)
+	// The keeper waits for further reports while they could avoid the step, or change its size.
+	if now < k.stoppedAt.Add(k.config.LivenessTTL) && (!isNewCluster || !hasQuorum) {
+		_, isConfirmed := k.findMajorityLead(now, nodeCount, func(r receivedReport) (time.Duration, bool) {
+			reported, _ := getLead(r)
+			return reported, !k.isCorrection(reported - lead)
+		})
+		if !isConfirmed || slices.ContainsFunc(voters, k.mayHaveTrustedClock) {
+			return
+		}
 	}
 	if k.stopReason == stoppedForWallClocks {
 		start = max(start, k.reading.Time.Add(max(min(k.measureWallLead(now, nodeCount), k.wallLead), 0)))
@@ -228,6 +247,11 @@ func (k *Keeper) tryStep(now hlc.Instant, nodeCount int) {
 	}
 	k.reading.Time, k.reading.StepID = start, hlc.StepID(start)
 	k.startedAt, k.stopReason, k.wallLead, k.mayHaveMissedStep = now, notStopped, 0, false
+}
+
+func (k *Keeper) mayHaveTrustedClock(nodeID meta.NodeID) bool {
+	report, hasReported := k.reports[nodeID]
+	return !hasReported || report.Expiration != 0
 }
 
 // measureWallLead compares the two times of each report, so that its delay does not count.

@@ -35,7 +35,7 @@ func (l *testLeader) ReadMonotonic() hlc.Instant { return l.now }
 
 func (l *testLeader) startKeeper(lastHeartbeat hlc.Timestamp) *Keeper {
 	config := Config{LivenessTTL: testTTL, MaxClockOffset: hlc.MaxSampleError, StepDelay: time.Minute}
-	l.keeper = NewKeeper(config, l.clock, lastHeartbeat.Add(testTTL), slog.New(slog.DiscardHandler))
+	l.keeper = NewKeeper(config, l.clock, lastHeartbeat.Add(testTTL), 0, slog.New(slog.DiscardHandler))
 	return l.keeper
 }
 
@@ -48,7 +48,7 @@ func (l *testLeader) runFor(duration time.Duration, wallOffsets ...time.Duration
 			report := Report{Wall: testOrigin.Add(l.now.Sub(0) + offset), Time: reading.Time, StepID: reading.StepID, Expiration: 1}
 			l.keeper.RecordReport(meta.NodeID(i+1), report, l.now)
 		}
-		l.keeper.UpdateTime(l.now, 3)
+		l.keeper.UpdateTime(l.now, 3, []meta.NodeID{1, 2, 3})
 	}
 	return l.keeper.GetReading(0, l.now)
 }
@@ -93,6 +93,32 @@ func TestResumedLeaderWaitsATTLAndStepsAboveEveryExpiration(t *testing.T) {
 	reading := l.runFor(testTick)
 	if !l.keeper.IsRunning() || reading.StepID <= hlc.StepID(expiration) || reading.MinStalenessTimestamp != expiration {
 		t.Errorf("the reading is %+v, expected a step above the MinStalenessTimestamp %d", reading, expiration)
+	}
+}
+
+// All five nodes have rebooted a minute after the last heartbeat. Nodes 1 to 3 are the voters.
+func TestWaitAfterARebootCountsFromTheLastGrant(t *testing.T) {
+	const electedAt, hour = 2 * time.Second, time.Hour
+	for name, test := range map[string]struct {
+		offsets  map[meta.NodeID]time.Duration
+		expected time.Duration
+	}{
+		"all voters and a majority agree": {map[meta.NodeID]time.Duration{1: 0, 2: 0, 3: 0}, testTTL},
+		"a voter has not reported":        {map[meta.NodeID]time.Duration{1: 0, 2: 0, 4: 0, 5: 0}, electedAt + testTTL},
+		"only a minority agrees":          {map[meta.NodeID]time.Duration{1: 0, 2: hour, 3: hour}, electedAt + testTTL},
+	} {
+		l := &testLeader{now: hlc.Instant(electedAt)}
+		l.clock = hlc.NewClusterClock(l, hlc.MaxSampleError, 0)
+		for l.startKeeper(testOrigin.Add(-time.Minute)); !l.keeper.IsRunning() && l.now.Sub(0) < time.Minute; {
+			l.now = l.now.Add(testTick)
+			for nodeID, offset := range test.offsets {
+				l.keeper.RecordReport(nodeID, Report{Time: l.ReadWall().Add(offset)}, l.now)
+			}
+			l.keeper.UpdateTime(l.now, 5, []meta.NodeID{1, 2, 3})
+		}
+		if l.now.Sub(0) != test.expected {
+			t.Errorf("%s: the time stepped %v after lastGrantAt, expected %v", name, l.now.Sub(0), test.expected)
+		}
 	}
 }
 

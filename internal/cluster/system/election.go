@@ -1,6 +1,7 @@
 package system
 
 import (
+	"fmt"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -28,37 +29,14 @@ type election struct {
 	lastLeader memberID
 	// leaderContactAt is the time of its last message as leader.
 	leaderContactAt hlc.Instant
-	// leaderHeartbeat is the last heartbeat of lastLeader's node that was seen in the applied state.
-	leaderHeartbeat observedHeartbeat
-	receivedAt      map[memberID]hlc.Instant
+	// campaignReason is why this replica last campaigned, for the log.
+	campaignReason string
+	receivedAt     map[memberID]hlc.Instant
 	// nextTick and unpausedSince are zero unless this replica is the Raft leader.
 	nextTick hlc.Instant
 	// unpausedSince is the start of the time in which the leader has run without a pause.
 	// A missing message before it says nothing about other nodes.
 	unpausedSince hlc.Instant
-}
-
-// observedHeartbeat identifies a heartbeat that was sent before observedAt.
-type observedHeartbeat struct {
-	nodeID     meta.NodeID
-	counter    meta.DiskCounter
-	observedAt hlc.Instant
-}
-
-// observeHeartbeat returns an instant after the sending of the heartbeat in the record of lastLeader's node.
-func (e *election) observeHeartbeat(node *nodeState, now hlc.Instant) hlc.Instant {
-	if observed := &e.leaderHeartbeat; observed.nodeID != node.id || observed.counter != node.liveness.Counter {
-		*observed = observedHeartbeat{nodeID: node.id, counter: node.liveness.Counter, observedAt: now}
-	}
-	return e.leaderHeartbeat.observedAt
-}
-
-// findLastLeader returns the node of the last other replica that was seen to lead, or nil.
-func (r *replica) findLastLeader() *nodeState {
-	if r.state == nil {
-		return nil
-	}
-	return r.state.getNode(r.election.lastLeader.getNodeID())
 }
 
 // resetFailures ends the backoff once the group has a leader.
@@ -68,9 +46,6 @@ func (r *replica) recordContact(message *raftpb.Message, now hlc.Instant) {
 	r.election.receivedAt[memberID(message.From)] = now
 	if (message.Type == raftpb.MsgApp || message.Type == raftpb.MsgHeartbeat) && message.Term >= r.group.GetHardState().Term {
 		r.election.lastLeader, r.election.leaderContactAt = memberID(message.From), now
-		if node := r.findLastLeader(); node != nil {
-			r.election.observeHeartbeat(node, now)
-		}
 		r.election.resetFailures()
 		r.scheduleElection(now, r.config.ElectionTimeout)
 	}
@@ -121,6 +96,9 @@ func (r *replica) processElection(now hlc.Instant) hlc.Instant {
 			e.failureCount++ // The vote was split, or the voters' disks are slower than the timeout.
 			e.wasCandidate = false
 		}
+		if e.campaignReason = "the group had no leader"; e.lastLeader != 0 {
+			e.campaignReason = fmt.Sprintf("no message from the leader, node %d, for %v", e.lastLeader.getNodeID(), now.Sub(e.leaderContactAt).Round(time.Millisecond))
+		}
 		r.group.Campaign()
 	}
 	r.scheduleElection(now, r.config.ElectionTimeout*time.Duration(min(1+e.failureCount, maxElectionBackoff)))
@@ -130,7 +108,9 @@ func (r *replica) processElection(now hlc.Instant) hlc.Instant {
 func (r *replica) tickLeader(now hlc.Instant) {
 	e := &r.election
 	if e.nextTick == 0 || now.Sub(e.nextTick) > r.config.HeartbeatInterval {
-		e.unpausedSince = now
+		if e.unpausedSince = now; e.nextTick != 0 {
+			r.Logger.Warn("the system leader's thread was delayed, which can cause an election", "delay", now.Sub(e.nextTick))
+		}
 	}
 	e.nextTick = now.Add(r.config.TickInterval)
 	e.resetFailures()

@@ -13,10 +13,10 @@ type heartbeatAges struct {
 	nextUpdate hlc.Instant
 }
 
-// lastHeartbeat says that the heartbeat with counter was a node's last one at observedAt, and that its epoch has ended since.
+// lastHeartbeat says that the heartbeat with counter was a node's last one from firstObservedAt on, and that its epoch has ended since observedAt.
 type lastHeartbeat struct {
-	counter    meta.DiskCounter
-	observedAt hlc.Instant
+	counter                     meta.DiskCounter
+	firstObservedAt, observedAt hlc.Instant
 }
 
 // updateHeartbeatAges costs O(nodes) per TickInterval. A live node's age stays zero, so a time without a leader does not count against it.
@@ -27,13 +27,23 @@ func (r *replica) updateHeartbeatAges(now hlc.Instant) {
 	}
 	ages.nextUpdate = now.Add(r.config.TickInterval)
 	for i, node := range r.state.nodes {
-		observed := lastHeartbeat{counter: node.liveness.Counter, observedAt: now}
+		observed := lastHeartbeat{counter: node.liveness.Counter, firstObservedAt: now, observedAt: now}
 		if i == len(ages.nodes) {
 			ages.nodes = append(ages.nodes, observed)
-		} else if node.liveness.IsLive || ages.nodes[i].counter != observed.counter {
+		} else if ages.nodes[i].counter != observed.counter {
 			ages.nodes[i] = observed
+		} else if node.liveness.IsLive {
+			ages.nodes[i].observedAt = now
 		}
 	}
+}
+
+// getHeartbeatUpperBound returns an instant after the sending of the heartbeat in the record of node.
+func (r *replica) getHeartbeatUpperBound(node *nodeState) hlc.Instant {
+	if observed := r.heartbeatAges.nodes; int(node.id) <= len(observed) && observed[node.id-1].counter == node.liveness.Counter {
+		return min(r.logChangedAt, observed[node.id-1].firstObservedAt)
+	}
+	return r.logChangedAt
 }
 
 // measureOutage returns a lower bound on the time since the last heartbeat of a node that is not live.

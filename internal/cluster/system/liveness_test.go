@@ -219,15 +219,37 @@ func TestLossOfTheLeadersRegionInterruptsNoOtherRegion(t *testing.T) {
 	}
 }
 
-func TestNewLeaderWaitsAFullTTL(t *testing.T) {
+func TestNewLeaderWaitsAFullTTLAfterAnOutageOfTheGroup(t *testing.T) {
 	c := startTestCluster(t, 9, 10, nil)
 	target := c.listNonMembers()[0]
 	target.killProcess()
 	c.runFor(2 * time.Second)
 	c.getLeaderNode().killProcess()
+	c.isBlocked = func(_, _ meta.NodeID) bool { return true }
+	c.runFor(4 * time.Second)
+	c.isBlocked = nil
 	c.getLeaderNode()
 	if elapsed := c.waitUntil("the epoch ends", 4*time.Second, func() bool { return target.getEpoch() == 2 }); elapsed < 2990*time.Millisecond {
 		t.Fatalf("the epoch ended %v after the election, expected a full TTL", elapsed)
+	}
+}
+
+func TestEpochEndsATTLAfterItsLastHeartbeatAcrossAFailover(t *testing.T) {
+	for delay := time.Duration(0); delay <= 2*time.Second; delay += 250 * time.Millisecond {
+		c := startTestCluster(t, 9, 10, nil)
+		c.runFor(time.Second + delay/4)
+		target, isolatedAt := c.listNonMembers()[0], c.now
+		c.isolateNodes(target)
+		c.runFor(delay)
+		c.getLeaderNode().killProcess()
+		c.getLeaderNode()
+		graceEnd := c.findLeader().startedAt.Add(1500 * time.Millisecond)
+		c.waitUntil("the epoch ends", 4*time.Second, func() bool { return target.getEpoch() == 2 })
+		earliest := max(target.process.agent.GetLiveness().ValidUntil.Add(100*time.Millisecond), graceEnd)
+		latest := max(isolatedAt.Add(3300*time.Millisecond), graceEnd).Add(200 * time.Millisecond)
+		if c.now < earliest || c.now > latest {
+			t.Errorf("with a leader that fails %v later, the epoch ended after %v, expected %v to %v", delay, c.now.Sub(isolatedAt), earliest.Sub(isolatedAt), latest.Sub(isolatedAt))
+		}
 	}
 }
 

@@ -154,6 +154,7 @@ func (r *replica) handleRaftMessage(message raftpb.Message, now hlc.Instant) {
 		if r.getLastIndex() < message.Index || r.isBehindVerifier() {
 			return
 		}
+		r.election.campaignReason = fmt.Sprintf("node %d handed over", memberID(message.From).getNodeID())
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		if r.writer.isFull() || message.Type == raftpb.MsgPreVote && r.hasWorkingLeader(&message, now) {
 			return
