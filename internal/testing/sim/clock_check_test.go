@@ -144,8 +144,11 @@ func TestRestartWithAllClocksSetBackHidesNoWrite(t *testing.T) {
 			s.stepAllClocks(-time.Hour)
 			s.restartAll(10 * time.Second)
 			s.requireAllLive()
-			timestamp, written := s.holder.process.readClock().Time.Add(-followerReadAge), s.model.GetVersionTimestamp(0)
+			// A max_staleness is raised to the MinStalenessTimestamp, and an exact staleness waits for it.
+			reading, written := s.holder.process.readClock(), s.model.GetVersionTimestamp(0)
+			timestamp := max(reading.Time.Add(-followerReadAge), reading.MinStalenessTimestamp)
 			oracle.Require(timestamp >= written, "a read at %d misses the write at %d", timestamp, written)
+			s.requireEvent(followerReadAge+hlc.MaxSampleError, "a measurable staleness", func() bool { return s.holder.process.canMeasureStaleness(followerReadAge) })
 			s.requireProgress()
 		})
 	}
