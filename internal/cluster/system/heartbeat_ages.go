@@ -28,11 +28,12 @@ func (r *replica) updateHeartbeatAges(now hlc.Instant) {
 	ages.nextUpdate = now.Add(r.config.TickInterval)
 	for i, node := range r.state.nodes {
 		observed := lastHeartbeat{counter: node.liveness.Counter, firstObservedAt: now, observedAt: now}
-		if i == len(ages.nodes) {
+		switch {
+		case i == len(ages.nodes):
 			ages.nodes = append(ages.nodes, observed)
-		} else if ages.nodes[i].counter != observed.counter {
+		case ages.nodes[i].counter != observed.counter:
 			ages.nodes[i] = observed
-		} else if node.liveness.IsLive {
+		case node.liveness.IsLive:
 			ages.nodes[i].observedAt = now
 		}
 	}

@@ -219,11 +219,6 @@ func (n *nodeState) markReplaced() {
 	}
 }
 
-// isAvailable reports whether the node can take a new role now.
-func (n *nodeState) isAvailable() bool {
-	return n.liveness.IsLive && n.membership == meta.MembershipActive
-}
-
 func (n *nodeState) getRecord() meta.NodeRecord {
 	return meta.NodeRecord{
 		ID:              n.id,
