@@ -37,6 +37,7 @@ type monitor struct {
 	versions   *clusterversion.Tracker
 	startTime  time.Time
 	setServing func(bool)
+	onStarted  func()
 	disk       *diskMonitor
 	files      *diskspace.FS
 	limiter    *heapLimiter
@@ -110,6 +111,7 @@ func (m *monitor) runChecks(ctx context.Context) {
 			m.catchUp.Store(newCatchUpProgress(time.Now()))
 		case m.getCondition().findStartupWork() == "":
 			m.hasStarted.Store(true)
+			m.onStarted()
 			m.running.storeLoop.Post(func() { m.running.node.Store.SetStarting(false) })
 			m.logger.Info("serving", "replica_count", status.ReplicaCount, "startup_duration", time.Since(m.startTime).Round(time.Millisecond))
 		}

@@ -53,6 +53,8 @@ type runningNode struct {
 func (p *process) runNode(ctx context.Context, front *frontend, view *system.View) (err error) {
 	nodeCtx, stopNode := context.WithCancelCause(context.Background())
 	defer stopNode(nil)
+	restoreGCPercent := raiseGCPercent()
+	defer restoreGCPercent()
 	markers, closeMarkers := p.openBootMarkers()
 	defer closeMarkers()
 	disks, err := p.openStorage(stopNode)
@@ -64,6 +66,7 @@ func (p *process) runNode(ctx context.Context, front *frontend, view *system.Vie
 	if err != nil {
 		return err
 	}
+	r.monitor.onStarted = restoreGCPercent
 	p.restoreClock(r.node.Clock)
 	p.createServices(r, front)
 	if p.unknownNodeID != 0 {

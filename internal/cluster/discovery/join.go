@@ -161,7 +161,9 @@ func (s *Service) Join(ctx context.Context, request *tidemarkv1.JoinRequest) (*t
 	if err = cmp.Or(err, s.checkVersions(candidate.Address, request.GetVersions())); err != nil {
 		return nil, err
 	}
-	s.waitWhileInitializing(ctx)
+	if candidate != s.config.Self { // This node's own call comes from JoinCluster, which has to create the cluster.
+		s.waitWhileInitializing(ctx)
+	}
 	clusterID, running := s.getState()
 	if running == nil {
 		s.mutex.Lock()

@@ -1,6 +1,8 @@
 package closedts
 
 import (
+	"slices"
+
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
@@ -96,7 +98,9 @@ func DecodeRecord(decoder *wire.Decoder) (r Record) {
 	for range decoder.ReadCount() {
 		r.Streams = append(r.Streams, StreamTimestamp{ID: decodeStreamID(decoder), Closed: wire.ReadInt[hlc.Timestamp](decoder)})
 	}
-	for range decoder.ReadCount() {
+	replicaCount := decoder.ReadCount()
+	r.Replicas = slices.Grow(r.Replicas, replicaCount)
+	for range replicaCount {
 		r.Replicas = append(r.Replicas, ReplicaWatermark{
 			RangeID:   wire.ReadInt[meta.RangeID](decoder),
 			ReplicaID: wire.ReadInt[meta.ReplicaID](decoder),

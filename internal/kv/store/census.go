@@ -29,6 +29,8 @@ type censusSweep struct {
 	// partial covers the replicas below nextKey. complete is the result of the previous pass over the keys, or nil.
 	partial, complete *census
 	nextKey           []byte
+	// coversMassElection is true if a step has run while more than Config.CensusStepSize replicas were unserved.
+	coversMassElection bool
 }
 
 func newCensus() *census {
@@ -48,7 +50,12 @@ func (dg *diagnostics) takeCensus() *census {
 }
 
 func (dg *diagnostics) advanceSweep() *census {
-	sweep := &dg.sweep
+	sweep, unservedCount := &dg.sweep, dg.countUnserved()
+	if unservedCount > dg.config.CensusStepSize {
+		sweep.coversMassElection = true
+	} else if unservedCount == 0 && sweep.coversMassElection {
+		*sweep = censusSweep{} // The timers of the elections outlast them by seconds, and so would the lags and faults of that time.
+	}
 	if sweep.nextKey == nil {
 		sweep.partial = newCensus()
 	}
@@ -87,7 +94,7 @@ func (dg *diagnostics) listSuspectReplicas() (suspects []*localReplica, isComple
 	dg.scheduler.visitPending(add)
 	for _, p := range dg.peers.all {
 		for _, rangeID := range slices.Sorted(maps.Keys(p.waits.ranges)) {
-			add(p.replicas[rangeID])
+			add(dg.replicas.findShared(p, rangeID))
 		}
 	}
 	return suspects, true

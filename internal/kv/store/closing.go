@@ -48,7 +48,7 @@ func (cl *closer) closeInterval() {
 
 	for _, p := range cl.peers.all {
 		isRequested := p.Status.SharesRanges && cl.peers.hasRecentUpdate(p)
-		if p != cl.peers.self && len(p.replicas) == 0 && !p.sender.HasChanges() && !isRequested {
+		if p != cl.peers.self && p.sharedRanges.GetCount() == 0 && !p.sender.HasChanges() && !isRequested {
 			continue
 		}
 		update := p.sender.BuildUpdate(cl.health.liveness.Epoch, cl.sequence, closed)

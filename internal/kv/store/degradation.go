@@ -95,7 +95,7 @@ func (fd *failureDetector) evaluateNode() {
 	for _, p := range fd.peers.all {
 		record, _ := fd.deps.Cluster.GetNode(p.id)
 		// A read-only node can take no lease, so its health must not decide whether this node gives up its own.
-		if p.Region, p.isReadOnly = record.Region, record.IsReadOnly; len(p.replicas) > 0 && !p.isReadOnly {
+		if p.Region, p.isReadOnly = record.Region, record.IsReadOnly; p.sharedRanges.GetCount() > 0 && !p.isReadOnly {
 			fd.evaluatedPeers = append(fd.evaluatedPeers, &p.Peer)
 		}
 	}

@@ -58,7 +58,7 @@ func (dg *diagnostics) describeStore() Status {
 		if p == dg.peers.self {
 			continue
 		}
-		if len(p.replicas) > 0 {
+		if p.sharedRanges.GetCount() > 0 {
 			status.PeerCount++
 			status.LivePeerCount += getDelta(false, p.IsLive())
 			record, _ := dg.deps.Cluster.GetNode(p.id)

@@ -46,7 +46,7 @@ func (fd *failureDetector) detectFailures() {
 			p.ExcludePause(stoppedFor, fd.now)
 		}
 		fd.refreshPeer(p)
-		isUnused := len(p.replicas) == 0 && p.followerCount == 0 && !p.sender.HasChanges() && fd.now.Sub(p.ReceivedAt) > peerRetention
+		isUnused := p.sharedRanges.GetCount() == 0 && p.followerCount == 0 && !p.sender.HasChanges() && fd.now.Sub(p.ReceivedAt) > peerRetention
 		if isUnused {
 			fd.peers.forgetPeer(p.id)
 		}
@@ -78,7 +78,7 @@ func (fd *failureDetector) refreshPeer(p *peer) {
 	case state == peerhealth.StateFailed:
 		fd.incoming.AbandonTransfers(p.id)
 	case previous == peerhealth.StateFailed:
-		fd.scheduler.pace.ExpectExchanges(fd.now, len(p.replicas))
+		fd.scheduler.pace.ExpectExchanges(fd.now, p.sharedRanges.GetCount())
 	}
 	// The peer's own leases come first, because their closed timestamps stand still.
 	var others []*localReplica

@@ -59,8 +59,8 @@ func (ps *peerSet) hasQuorumWithout(descriptor *meta.Descriptor, nodeID meta.Nod
 // recordFullDisk precedes the update of p.Status.
 func (rp *replicator) recordFullDisk(p *peer, isFull bool) {
 	if isFull != p.Status.IsDiskFull {
-		for _, rangeID := range slices.Sorted(maps.Keys(p.replicas)) {
-			rp.scheduler.requestReconcile(p.replicas[rangeID])
+		for _, r := range rp.replicas.listShared(p) {
+			rp.scheduler.requestReconcile(r)
 		}
 	}
 }

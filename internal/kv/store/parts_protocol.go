@@ -94,7 +94,7 @@ func (p *parts) connectReplicationParts(env *environment) {
 		outgoing: &p.outgoing, proposer: &p.proposer, splitter: &p.splitter,
 	}
 	p.replicator = replicator{
-		environment: env, scheduler: &p.scheduler, peers: &p.peers, outboxes: &p.outboxes, compactor: &p.compactor,
+		environment: env, replicas: &p.replicas, scheduler: &p.scheduler, peers: &p.peers, outboxes: &p.outboxes, compactor: &p.compactor,
 		proposer: &p.proposer, elector: &p.elector, sources: &p.sources,
 	}
 }

@@ -1,9 +1,6 @@
 package store
 
 import (
-	"maps"
-	"slices"
-
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 )
@@ -93,10 +90,17 @@ func (ps *peerSet) chooseSuccessor(r *localReplica, accept func(meta.NodeID) boo
 	return best
 }
 
+// findShared returns the replica of a range that this node shares with p, or nil.
+func (ix *replicaIndex) findShared(p *peer, rangeID meta.RangeID) *localReplica {
+	if !p.sharedRanges.ContainsRange(rangeID) {
+		return nil
+	}
+	return ix.GetReplica(rangeID)
+}
+
 // listShared returns the replicas that this node shares with p, in ascending order of range ID.
 func (ix *replicaIndex) listShared(p *peer) []*localReplica {
-	rangeIDs := slices.AppendSeq(make([]meta.RangeID, 0, len(p.replicas)), maps.Keys(p.replicas))
-	slices.Sort(rangeIDs)
+	rangeIDs := p.sharedRanges.ListRanges()
 	replicas := make([]*localReplica, len(rangeIDs))
 	for i, rangeID := range rangeIDs {
 		replicas[i] = ix.GetReplica(rangeID)

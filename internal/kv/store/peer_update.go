@@ -40,7 +40,7 @@ func (cl *closer) sendPeerUpdate(p *peer, update closedts.Update) {
 		IsStarting:      cl.health.detector.IsStarting,
 		IsImpaired:      cl.health.detector.IsImpaired(),
 		IsSuspect:       cl.health.detector.IsSuspect(),
-		SharesRanges:    len(p.replicas) > 0,
+		SharesRanges:    p.sharedRanges.GetCount() > 0,
 		NeedsFullUpdate: p.stream != nil && p.stream.HasGap(),
 		Timeout:         cl.config.PeerTimeout,
 		SentAt:          cl.deps.Time.ReadMonotonic(),

@@ -17,8 +17,8 @@ type peer struct {
 	id meta.NodeID
 	// isReadOnly and Region are those of the last interval.
 	isReadOnly bool
-	// replicas are the local replicas of the shared ranges. It stays empty for this node.
-	replicas map[meta.RangeID]*localReplica
+	// sharedRanges have a replica both here and on the peer. It stays empty for this node.
+	sharedRanges meta.RangeSet
 
 	peerhealth.Peer
 	// startEpoch is the highest health.startEpoch that the peer has reported.
@@ -73,7 +73,7 @@ func (ps *peerSet) forgetPeer(id meta.NodeID) {
 func (ps *peerSet) getOrCreate(id meta.NodeID) *peer {
 	p := ps.getPeer(id)
 	if p == nil {
-		p = &peer{id: id, replicas: map[meta.RangeID]*localReplica{}}
+		p = &peer{id: id}
 		ps.byID[id] = p
 		ps.all = append(ps.all, p)
 		slices.SortFunc(ps.all, func(a, b *peer) int { return cmp.Compare(a.id, b.id) })
@@ -100,7 +100,7 @@ func (ps *peerSet) areAllLive(descriptor *meta.Descriptor) bool {
 // countUnreachable returns the number of peers outside read-only regions that share a range and are not live.
 func (ps *peerSet) countUnreachable() (count int) {
 	for _, p := range ps.all {
-		if !p.IsLive() && len(p.replicas) > 0 && !p.isReadOnly {
+		if !p.IsLive() && p.sharedRanges.GetCount() > 0 && !p.isReadOnly {
 			count++
 		}
 	}
@@ -108,17 +108,17 @@ func (ps *peerSet) countUnreachable() (count int) {
 }
 
 // linkReplica records that r is shared with the nodes of descriptor.
-func (ps *peerSet) linkReplica(r *localReplica, descriptor *meta.Descriptor) {
+func (ps *peerSet) linkReplica(descriptor *meta.Descriptor) {
 	for _, member := range descriptor.Replicas {
 		if member.NodeID != ps.self.id {
-			ps.getOrCreate(member.NodeID).replicas[descriptor.RangeID] = r
+			ps.getOrCreate(member.NodeID).sharedRanges.AddRange(descriptor.RangeID)
 		}
 	}
 }
 
 func (ps *peerSet) unlinkReplica(descriptor *meta.Descriptor) {
 	for _, member := range descriptor.Replicas {
-		delete(ps.byID[member.NodeID].replicas, descriptor.RangeID)
+		ps.byID[member.NodeID].sharedRanges.RemoveRange(descriptor.RangeID)
 	}
 }
 

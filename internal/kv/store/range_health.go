@@ -17,7 +17,7 @@ const stalledProposalAge = 5 * time.Second
 // buildHealthReport costs O(peers) and one takeCensus.
 func (dg *diagnostics) buildHealthReport() (report meta.HealthReport) {
 	for _, p := range dg.peers.all {
-		if len(p.replicas) > 0 && (!p.IsLive() || !dg.health.isVerified()) {
+		if p.sharedRanges.GetCount() > 0 && (!p.IsLive() || !dg.health.isVerified()) {
 			report.SilentPeers = append(report.SilentPeers, p.id)
 		}
 	}

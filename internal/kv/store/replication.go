@@ -19,6 +19,7 @@ const maxCaughtUpEntries = 1024
 // replicator sends a replica's Raft messages, and tracks the progress of a leader's followers.
 type replicator struct {
 	*environment
+	replicas  *replicaIndex
 	scheduler *scheduler
 	peers     *peerSet
 	outboxes  *outboxSet

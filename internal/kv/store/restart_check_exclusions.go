@@ -30,7 +30,7 @@ func (wc *restartChecks) updateExclusions() {
 		return
 	}
 	for _, p := range wc.peers.all {
-		if record, isKnown := wc.deps.Cluster.GetNode(p.id); isKnown && len(p.replicas) > 0 && !p.IsLive() {
+		if record, isKnown := wc.deps.Cluster.GetNode(p.id); isKnown && p.sharedRanges.GetCount() > 0 && !p.IsLive() {
 			wc.exclusions.ExcludeIfAbsent(record)
 		}
 	}

@@ -75,7 +75,7 @@ func (rp *replicator) recordWaitVersion(p *peer, version waitVersion) {
 // resetWaits has all of a peer's waiting replicas contacted again.
 func (rp *replicator) resetWaits(p *peer, version waitVersion) {
 	for _, rangeID := range slices.Sorted(maps.Keys(p.waits.ranges)) {
-		if r := p.replicas[rangeID]; r != nil {
+		if r := rp.replicas.findShared(p, rangeID); r != nil {
 			rp.scheduler.requestReconcile(r)
 		}
 	}

@@ -57,6 +57,9 @@ func (ws *watermarkSaver) logWatermarks(mustAppend bool) {
 		r.loggedWatermark.isChanged = false
 		if v := r.view.Load(); v != nil && !v.Closed.Load().IsSavedAs(r.loggedWatermark.value, r.state.LastWrite) {
 			ws.setLoggedWatermark(r, v.Closed.Load().Save())
+			if record.Replicas == nil {
+				record.Replicas = make([]closedts.ReplicaWatermark, 0, len(ws.changed))
+			}
 			record.Replicas = append(record.Replicas, closedts.ReplicaWatermark{
 				RangeID: r.getRangeID(), ReplicaID: r.group.GetID(), Watermark: r.loggedWatermark.value,
 			})

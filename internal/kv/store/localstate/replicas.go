@@ -53,12 +53,14 @@ type Destination struct {
 
 // LoadReplicas calls add with the state of each replica, and then loads their request records and closed timestamps.
 func (s *Store) LoadReplicas(add func(meta.ReplicaID, raftpb.HardState, replica.State) (Destination, error)) error {
-	destinations := map[meta.RangeID]Destination{}
+	var destinations meta.RangeTable[Destination]
 	err := s.scanRangeKeys(keyReplica, rangeKeyBytes, func(rangeID meta.RangeID, _, value []byte) (err error) {
 		decoder := wire.NewDecoder(value)
 		id, hardState, state := wire.ReadInt[meta.ReplicaID](decoder), raftutil.DecodeHardState(decoder), replica.DecodeState(decoder)
 		if err = decoder.Finish(); err == nil {
-			destinations[rangeID], err = add(id, hardState, state)
+			var destination Destination
+			destination, err = add(id, hardState, state)
+			destinations.SetValue(rangeID, destination)
 		}
 		return err
 	})
@@ -67,7 +69,7 @@ func (s *Store) LoadReplicas(add func(meta.ReplicaID, raftpb.HardState, replica.
 	}
 	loadKeys := func(prefix byte, keyBytes int, load func(d Destination, suffix, value []byte) error) error {
 		return s.scanRangeKeys(prefix, keyBytes, func(rangeID meta.RangeID, suffix, value []byte) error {
-			if d, exists := destinations[rangeID]; exists {
+			if d := destinations.GetValue(rangeID); d != (Destination{}) {
 				return load(d, suffix, value)
 			}
 			return fmt.Errorf("range %d has no replica", rangeID)

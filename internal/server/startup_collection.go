@@ -1,0 +1,25 @@
+package server
+
+import (
+	"runtime/debug"
+	"sync"
+)
+
+// startupGCPercent applies while a node loads its replicas. Most of what it then allocates stays live,
+// so a collection at every doubling of the heap frees little. The heapLimiter's soft limit still applies.
+const startupGCPercent = 800
+
+// gcPercentMutex is held while startupGCPercent applies. Tests start several nodes in one process.
+var gcPercentMutex sync.Mutex
+
+// raiseGCPercent makes collections rare until restoreGCPercent is called.
+func raiseGCPercent() (restoreGCPercent func()) {
+	if !gcPercentMutex.TryLock() {
+		return func() {}
+	}
+	previous := debug.SetGCPercent(startupGCPercent)
+	return sync.OnceFunc(func() {
+		debug.SetGCPercent(previous)
+		gcPercentMutex.Unlock()
+	})
+}
