@@ -27,7 +27,7 @@ type election struct {
 	wasCandidate bool
 	// lastLeader is the last other replica that was seen to lead.
 	lastLeader memberID
-	// leaderContactAt is the time of its last message as leader.
+	// leaderContactAt is the time of its last message as leader, or zero if this replica has led since.
 	leaderContactAt hlc.Instant
 	// campaignReason is why this replica last campaigned, for the log.
 	campaignReason string
@@ -96,7 +96,7 @@ func (r *replica) processElection(now hlc.Instant) hlc.Instant {
 			e.failureCount++ // The vote was split, or the voters' disks are slower than the timeout.
 			e.wasCandidate = false
 		}
-		if e.campaignReason = "the group had no leader"; e.lastLeader != 0 {
+		if e.campaignReason = "the group had no leader"; e.leaderContactAt != 0 {
 			e.campaignReason = fmt.Sprintf("no message from the leader, node %d, for %v", e.lastLeader.getNodeID(), now.Sub(e.leaderContactAt).Round(time.Millisecond))
 		}
 		r.group.Campaign()
@@ -112,7 +112,7 @@ func (r *replica) tickLeader(now hlc.Instant) {
 			r.Logger.Warn("the system leader's thread was delayed, which can cause an election", "delay", now.Sub(e.nextTick))
 		}
 	}
-	e.nextTick = now.Add(r.config.TickInterval)
+	e.nextTick, e.leaderContactAt = now.Add(r.config.TickInterval), 0
 	e.resetFailures()
 	r.scheduleElection(now, r.config.ElectionTimeout)
 	r.group.SendHeartbeats()

@@ -89,6 +89,7 @@ type Member struct {
 // OpenMember recovers a member from its log.
 func OpenMember(config Config, dependencies MemberDependencies) (*Member, error) {
 	var recovered recovery
+	openedAt := dependencies.Time.ReadMonotonic()
 	err := dependencies.Log.Replay(dependencies.Log.GetOldestSegment(), recovered.replayRecord)
 	if err == nil {
 		err = errors.Join(recovered.checkOwner(config.NodeID), recovered.checkConsistency())
@@ -113,6 +114,7 @@ func OpenMember(config Config, dependencies MemberDependencies) (*Member, error)
 	if m.replica = newReplica(h, &recovered); h.err != nil {
 		return nil, h.err
 	}
+	m.replica.logChangedAt = openedAt
 	// A sole voter still waits for a second survivor, without whose report it would start the cluster time behind the wall clocks.
 	isLogCurrent = isLogCurrent || h.IsGenerationNew && m.replica.voters.toleratesVoterLoss()
 	if isLogCurrent && m.hasState() && !m.IsMoveUncommitted() {
