@@ -30,6 +30,8 @@ type directReader struct {
 	levelIndexes []int
 	prefixEnd    []byte
 	origin       []byte
+	// mayMeetDeletions is false if no range deletion of a newer level can contain a key of the cursors.
+	mayMeetDeletions bool
 }
 
 func acquireDirectReader(levels []level) *directReader {
@@ -41,7 +43,7 @@ func acquireDirectReader(levels []level) *directReader {
 func (r *directReader) releaseReader() {
 	r.cursors = slices.DeleteFunc(r.cursors, func(c *levelCursor) bool {
 		c.tables = nil
-		return cap(c.buffer.stored)+cap(c.buffer.decompressed) > maxPooledBlockBytes
+		return cap(c.buffer.memory)+cap(c.buffer.decompressed) > maxPooledBlockBytes
 	})
 	r.levels = nil
 	directReaders.Put(r)
@@ -62,7 +64,7 @@ func (r *directReader) addCursor(levelIndex int) *levelCursor {
 
 // seekKey moves to the first key in [key, upper).
 func (r *directReader) seekKey(key, upper []byte) error {
-	r.levelIndexes = r.levelIndexes[:0]
+	r.levelIndexes, r.mayMeetDeletions = r.levelIndexes[:0], true
 	for levelIndex, l := range r.levels {
 		if tables := l.skipTo(key); len(tables) > 0 && bytes.Compare(tables[0].start, upper) < 0 {
 			if err := r.addCursor(levelIndex).seekEntry(tables, key, upper); err != nil {
@@ -77,15 +79,23 @@ func (r *directReader) seekKey(key, upper []byte) error {
 func (r *directReader) seekPrefix(key []byte, expectsAbsence bool) error {
 	prefix := key[:engine.GetPrefixLength(key)]
 	r.levelIndexes, r.prefixEnd = r.levelIndexes[:0], appendNextPrefix(r.prefixEnd[:0], prefix)
+	r.mayMeetDeletions = engine.HasVersions(key[0]) // Other versions can be in other tables.
 	for levelIndex, l := range r.levels {
 		tables := l.skipTo(key)
 		if len(tables) == 0 || bytes.Compare(tables[0].start, r.prefixEnd) >= 0 {
 			continue
 		}
-		if file := tables[0].file; expectsAbsence || levelIndex < len(r.levels)-1 {
-			if index := file.getIndex(); index != nil && !file.mayContain(index, prefix) {
-				tables = tables[1:]
+		file := tables[0].file
+		index := file.getIndex()
+		if index == nil {
+			return errNotDirect
+		}
+		r.mayMeetDeletions = r.mayMeetDeletions || len(index.deletions) > 0
+		if (expectsAbsence || levelIndex < len(r.levels)-1) && !file.mayContain(index, prefix) {
+			if !engine.HasVersions(key[0]) {
+				continue
 			}
+			tables = tables[1:]
 		}
 		c := r.addCursor(levelIndex)
 		if err := c.seekEntry(tables, key, r.prefixEnd); err != nil {
@@ -132,6 +142,9 @@ func (r *directReader) findVisibleKey() error {
 		}
 		if r.key = r.key[:0]; lowest == nil {
 			return nil
+		}
+		if !r.mayMeetDeletions {
+			newerLevels = nil
 		}
 		if r.key, r.value = append(r.key, lowest.key...), lowest.value; !lowest.isDeleted {
 			if isDeleted, err := hasRangeDeletion(newerLevels, r.key); err != nil || !isDeleted {

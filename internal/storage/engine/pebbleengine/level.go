@@ -4,10 +4,16 @@ import (
 	"bytes"
 	"slices"
 	"sort"
+
+	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 )
 
 // level holds tables with disjoint bounds, in order.
-type level []table
+type level struct {
+	tables []table
+	// ends has the end of each table.
+	ends keyTree
+}
 
 // table is the part of a file that an excise has left.
 type table struct {
@@ -22,41 +28,55 @@ func (t *table) endsBefore(key []byte) bool {
 	return order < 0 || order == 0 && t.isEndExclusive
 }
 
-// skipTo returns the tables that do not end before key.
-func (l level) skipTo(key []byte) level {
-	return l[sort.Search(len(l), func(index int) bool { return !l[index].endsBefore(key) }):]
-}
-
-// packSublevels takes overlapping tables from the oldest to the newest. It returns few levels, from the newest to the oldest.
-func packSublevels(tables []table) (levels []level) {
-	for _, t := range tables {
-		depth := len(levels)
-		for ; depth > 0; depth-- {
-			if rest := levels[depth-1].skipTo(t.start); len(rest) > 0 && !t.endsBefore(rest[0].start) {
-				break
-			}
-		}
-		if depth == len(levels) {
-			levels = append(levels, nil)
-		}
-		l := levels[depth]
-		levels[depth] = slices.Insert(l, len(l)-len(l.skipTo(t.start)), t)
-	}
-	slices.Reverse(levels)
-	return levels
-}
-
-// copyBounds moves the bounds into adjacent memory, so that a search misses the processor's cache less often.
-func (l level) copyBounds() {
+// newLevel moves the bounds of tables into adjacent memory, so that a lookup misses the processor's cache less often.
+func newLevel(tables []table) level {
 	sizeBytes := 0
-	for index := range l {
-		sizeBytes += len(l[index].start) + len(l[index].end)
+	for index := range tables {
+		sizeBytes += len(tables[index].start) + len(tables[index].end)
 	}
 	buffer := make([]byte, 0, sizeBytes)
-	for index := range l {
-		for _, bound := range [...]*[]byte{&l[index].start, &l[index].end} {
+	for index := range tables {
+		for _, bound := range [...]*[]byte{&tables[index].start, &tables[index].end} {
 			buffer = append(buffer, *bound...)
 			*bound = buffer[len(buffer)-len(*bound):]
 		}
 	}
+	return level{tables, buildKeyTree(len(tables), func(index int) []byte { return tables[index].end })}
+}
+
+// skipTo returns the tables that do not end before key.
+func (l *level) skipTo(key []byte) []table {
+	tables := l.tables[l.ends.findKey(key, nil):]
+	if len(tables) > 0 && tables[0].isEndExclusive && tables[0].endsBefore(key) {
+		tables = tables[1:]
+	}
+	if len(tables) > 0 {
+		prefetch.LoadObject(tables[0].file)
+	}
+	return tables
+}
+
+// packSublevels takes overlapping tables from the oldest to the newest. It returns few levels, from the newest to the oldest.
+func packSublevels(tables []table) (levels []level) {
+	var sublevels [][]table
+	for _, t := range tables {
+		findIndex := func(sublevel []table) int {
+			return sort.Search(len(sublevel), func(index int) bool { return !sublevel[index].endsBefore(t.start) })
+		}
+		depth := len(sublevels)
+		for ; depth > 0; depth-- {
+			if rest := sublevels[depth-1][findIndex(sublevels[depth-1]):]; len(rest) > 0 && !t.endsBefore(rest[0].start) {
+				break
+			}
+		}
+		if depth == len(sublevels) {
+			sublevels = append(sublevels, nil)
+		}
+		sublevels[depth] = slices.Insert(sublevels[depth], findIndex(sublevels[depth]), t)
+	}
+	for _, sublevel := range sublevels {
+		levels = append(levels, newLevel(sublevel))
+	}
+	slices.Reverse(levels)
+	return levels
 }

@@ -22,7 +22,7 @@ type levelCursor struct {
 	isDeleted bool
 
 	// tables starts with the table of the entry, whose file has index.
-	tables level
+	tables []table
 	index  *tableIndex
 	upper  []byte
 	// entries reads the block of loadedIndex at blockIndex, unless loadedIndex is nil.
@@ -35,7 +35,7 @@ type levelCursor struct {
 }
 
 // seekEntry moves to the first entry in [key, upper). tables is a result of level.skipTo.
-func (c *levelCursor) seekEntry(tables level, key, upper []byte) error {
+func (c *levelCursor) seekEntry(tables []table, key, upper []byte) error {
 	c.tables, c.upper, c.readCount = tables, upper, 0
 	return c.enterTable(key)
 }
@@ -108,7 +108,7 @@ func (c *levelCursor) loadBlock(blockIndex int) error {
 		c.buffer.readAheadEnd = min(uint64(c.index.offsets[blockIndex])+readAheadBytes, uint64(c.index.offsets[c.index.getBlockCount()]))
 	}
 	c.loadedIndex = nil
-	content, err := c.tables[0].file.readBlock(&c.buffer, c.index, c.index.getBlockHandle(blockIndex))
+	content, err := c.buffer.readBlock(c.tables[0].file, c.index.getBlockHandle(blockIndex), c.index.checksumType)
 	if err == nil {
 		err = c.entries.Init(comparer.Compare, comparer.ComparePointSuffixes, comparer.Split, content, block.NoTransforms)
 	}

@@ -112,6 +112,37 @@ func TestIteratorsMatchTheModelThroughChangesCompactionsAndCrashes(t *testing.T)
 	}
 }
 
+// Files in memory have no descriptors, so only this test makes the engine's own system calls.
+func TestIteratorsMatchTheModelOnDisk(t *testing.T) {
+	testkit.SkipInQuickRun(t)
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			e, err := Open(Config{
+				FS: vfs.Default, Directory: t.TempDir(), MemoryBytes: MinMemoryBytes, Logger: slog.New(slog.DiscardHandler),
+				MaxOpenFiles: int(1 + seed%2*1000), OnFatalError: func(err error) { t.Error(err) },
+			})
+			testkit.RequireNoError(t, err)
+			compareWithModel(t, rand.New(rand.NewPCG(seed, 3)), e, memengine.New())
+			if testkit.RequireNoError(t, e.Close()); e.files.openCount.Load() != 0 {
+				t.Errorf("Close leaves %d descriptors", e.files.openCount.Load())
+			}
+		})
+	}
+}
+
+// startBypass treats the files that can bypass the page cache as if they had just missed it often.
+func startBypass(e *Engine) {
+	e.files.mutex.Lock()
+	defer e.files.mutex.Unlock()
+	for _, f := range e.files.files {
+		if f.mutex.RLock(); f.access.sectorBytes > 0 {
+			f.missScore.Store(minBypassScore)
+		}
+		f.mutex.RUnlock()
+	}
+}
+
 func compareWithModel(t *testing.T, random *rand.Rand, e *Engine, model engine.Engine) {
 	t.Helper()
 	var readers sync.WaitGroup
@@ -128,6 +159,7 @@ func compareWithModel(t *testing.T, random *rand.Rand, e *Engine, model engine.E
 		testkit.RequireNoError(t, err)
 		expected, err := model.NewIterator(lower, upper)
 		testkit.RequireNoError(t, err)
+		startBypass(e)
 		readers.Go(func() {
 			compareIterators(t, rand.New(rand.NewPCG(seed, 2)), actual, expected)
 			if err := actual.Close(); err != nil {

@@ -33,6 +33,8 @@ const (
 	filterPolicy                            = bloom.FilterPolicy(10)
 	// maxPebbleFileCount is enough for compactions and long scans. All other descriptors are for tableFiles.
 	maxPebbleFileCount = 2048
+	// Pebble takes minPebbleFileCount descriptors whatever its limit.
+	minPebbleFileCount = 74
 )
 
 // Config holds an engine's settings.
@@ -72,7 +74,7 @@ func (e *Engine) newOptions() *pebble.Options {
 		L0CompactionThreshold:      12,
 		L0CompactionFileThreshold:  maxLevelZeroFileCount,
 		L0StopWritesThreshold:      stallSublevelCount,
-		MaxOpenFiles:               min(e.config.MaxOpenFiles/2, maxPebbleFileCount),
+		MaxOpenFiles:               min(max(e.config.MaxOpenFiles/8, minPebbleFileCount), maxPebbleFileCount),
 		CompactionConcurrencyRange: func() (int, int) { return 1, max(1, min(4, runtime.GOMAXPROCS(0)/2)) },
 		Logger:                     logger{e},
 		EventListener: &pebble.EventListener{

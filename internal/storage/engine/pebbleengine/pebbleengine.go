@@ -42,8 +42,8 @@ type Engine struct {
 	tableChanges chan struct{}
 	rewriteCount atomic.Uint64
 	isDiskLow    atomic.Bool
-	// deletedRawSizes caches, for the rewrites' goroutine, the uncompressed bytes that each table's sized deletions cover.
-	deletedRawSizes map[pebble.TableNum]uint64
+	// properties belongs to the rewrites' goroutine. It has the tables with deletions or long keys.
+	properties map[pebble.TableNum]tableProperties
 
 	isOverloaded, isCompactionUrgent atomic.Bool
 	pacer                            pacer

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"slices"
 	"time"
 
@@ -48,6 +49,10 @@ func (t tableSpan) getDeletedBytes() uint64 {
 	return max(t.info.TableStats.PointDeletionsBytesEstimate, t.sizedDeletionBytes) + t.info.TableStats.RangeDeletionsBytesEstimate + t.excisedBytes
 }
 
+func (t tableSpan) hasLongKeys() bool {
+	return t.info.TableStats.RawKeySize > t.info.TableStats.NumEntries*maxShortKeyBytes
+}
+
 // runRewrites sleeps while no table changes and no deletion is left.
 func (e *Engine) runRewrites() {
 	for delay := rewriteDelay; e.pacer.sleepFor(delay); {
@@ -65,7 +70,7 @@ func (e *Engine) runRewrites() {
 		case <-e.closing:
 			return
 		case <-e.tableChanges:
-			delay = rewriteDelay
+			delay = max(rewriteDelay, e.getListingPause())
 		case <-nextCheck:
 			delay = 0
 		}
@@ -80,7 +85,7 @@ func (e *Engine) rewriteNextSpan() (time.Duration, error) {
 	}
 	span, hasDeletions, err := e.findDeletedSpan(tables)
 	if span.Start == nil && err == nil {
-		span, err = e.findOversizedIndex(tables)
+		span = e.findOversizedIndex(tables)
 	}
 	if span.Start == nil && err == nil {
 		span, err = e.findSmallTables(tables)
@@ -100,7 +105,7 @@ func (e *Engine) rewriteNextSpan() (time.Duration, error) {
 	case slices.ContainsFunc(tables, func(t tableSpan) bool {
 		return t.info.TableStats.CompressionType == nil && t.info.TableStats.NumEntries == 0
 	}):
-		return rewriteDelay, nil // Pebble has not computed these statistics yet.
+		return max(rewriteDelay, e.getListingPause()), nil // Pebble has not computed these statistics yet.
 	}
 	return -1, nil
 }
@@ -128,7 +133,25 @@ func (e *Engine) listTables() (tables []tableSpan, err error) {
 		}
 	}
 	slices.SortFunc(tables, func(a, b tableSpan) int { return bytes.Compare(a.Start, b.Start) })
-	return tables, cmp.Or(e.measureSizedDeletions(tables), e.measureExcisedBytes(tables, levels))
+	if err := e.loadProperties(tables); err != nil {
+		return nil, err
+	}
+	e.measureSizedDeletions(tables)
+	return tables, e.measureExcisedBytes(tables, levels)
+}
+
+// listOverlaps yields the indexes of all ordered pairs of overlapping tables, which include each table with itself.
+// tables is sorted by Start.
+func listOverlaps(tables []tableSpan) iter.Seq2[int, int] {
+	return func(yield func(int, int) bool) {
+		for index, table := range tables {
+			for otherIndex := index; otherIndex < len(tables) && bytes.Compare(tables[otherIndex].Start, table.End) < 0; otherIndex++ {
+				if !yield(index, otherIndex) || otherIndex != index && !yield(otherIndex, index) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // findDeletedSpan assumes that a table's deletions are spread evenly over its span. It returns the zero span if none has enough.
@@ -142,15 +165,14 @@ func (e *Engine) findDeletedSpan(tables []tableSpan) (span pebble.KeyRange, hasD
 		}
 		spanSizes[index] = float64(sizeBytes + 1)
 	}
+	deletedSizes := make([]float64, len(tables))
+	for index, otherIndex := range listOverlaps(tables) {
+		deletedSizes[index] += float64(tables[otherIndex].getDeletedBytes()) * min(spanSizes[index]/spanSizes[otherIndex], 1)
+	}
 	urgentBytes := float64(e.GetFreeBytes() / urgentFreeDivisor)
 	var totalBytes, highestBytes uint64
 	for index, table := range tables {
-		var deletedBytes float64
-		for otherIndex, other := range tables {
-			if table.OverlapsKeyRange(bytes.Compare, other.KeyRange) {
-				deletedBytes += float64(other.getDeletedBytes()) * min(spanSizes[index]/spanSizes[otherIndex], 1)
-			}
-		}
+		deletedBytes := deletedSizes[index]
 		hasDeletions = hasDeletions || deletedBytes >= minDeletedBytes
 		if share := deletedBytes / spanSizes[index]; share >= minDeletedShare || share >= minUrgentDeletedShare && deletedBytes >= urgentBytes {
 			if totalBytes += table.getDeletedBytes(); table.getDeletedBytes() > highestBytes {
@@ -165,19 +187,13 @@ func (e *Engine) findDeletedSpan(tables []tableSpan) (span pebble.KeyRange, hasD
 }
 
 // findOversizedIndex finds the output of a compaction whose long keys differ only at their end, or returns the zero span.
-func (e *Engine) findOversizedIndex(tables []tableSpan) (pebble.KeyRange, error) {
+func (e *Engine) findOversizedIndex(tables []tableSpan) pebble.KeyRange {
 	for _, table := range tables {
-		if stats := &table.info.TableStats; table.info.Virtual || stats.RawKeySize <= stats.NumEntries*maxShortKeyBytes {
-			continue
-		}
-		levels, err := e.db.SSTables(pebble.WithKeyRangeFilter(table.Start, table.End), pebble.WithProperties())
-		if err != nil || slices.ContainsFunc(slices.Concat(levels...), func(info pebble.SSTableInfo) bool {
-			return info.FileNum == table.info.FileNum && info.Properties.TopLevelIndexSize > maxTopLevelIndexBytes
-		}) {
-			return table.KeyRange, err
+		if !table.info.Virtual && table.hasLongKeys() && e.properties[table.info.FileNum].topLevelIndexBytes > maxTopLevelIndexBytes {
+			return table.KeyRange
 		}
 	}
-	return pebble.KeyRange{}, nil
+	return pebble.KeyRange{}
 }
 
 // listSliceEnds cuts span where tables start, so that each slice frees the files before it.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -42,10 +41,13 @@ type tableFile struct {
 	index  atomic.Pointer[tableIndex]
 	filter atomic.Pointer[[]byte]
 	isUsed atomic.Bool
+	// missScore rises by one with each miss of the page cache, and falls by hitWeight with each hit. bypassCount counts the reads from minBypassScore on.
+	missScore, bypassCount atomic.Uint32
 
 	mutex sync.RWMutex
-	// descriptor is nil if too many files are open. Each read then opens the file.
-	descriptor   vfs.File
+	// A descriptor stays closed if too many are open. Each read then opens the file.
+	descriptors  [modeCount]descriptor
+	access       fileAccess
 	chargedBytes int64
 	// isExcluded leaves the file to Pebble, because it is obsolete or unsupported.
 	isExcluded bool
@@ -57,24 +59,28 @@ func (s *tableFiles) buildLevels(listed [][]pebble.SSTableInfo) (levels []level)
 	defer s.mutex.Unlock()
 	s.listingCount++
 	for levelNumber, infos := range listed {
-		tables := make(level, len(infos))
+		tables := make([]table, len(infos))
 		for index := range infos {
 			info := &infos[index]
 			tables[index] = table{info.Smallest.UserKey, info.Largest.UserKey, info.Largest.IsExclusiveSentinel(), s.listFile(uint64(info.BackingSSTNum))}
 		}
-		if tables.copyBounds(); levelNumber == 0 {
+		if levelNumber == 0 {
 			levels = packSublevels(tables)
 		} else if len(tables) > 0 {
-			levels = append(levels, tables)
+			levels = append(levels, newLevel(tables))
 		}
 	}
 	return levels
 }
 
+func (s *tableFiles) getPath(number uint64) string {
+	return s.fs.PathJoin(s.directory, fmt.Sprintf("%06d.sst", number))
+}
+
 func (s *tableFiles) listFile(number uint64) *tableFile {
 	f := s.files[number]
 	if f == nil {
-		f = &tableFile{owner: s, path: s.fs.PathJoin(s.directory, fmt.Sprintf("%06d.sst", number))}
+		f = &tableFile{owner: s, path: s.getPath(number)}
 		s.files[number] = f
 	}
 	f.lastListing = s.listingCount
@@ -115,11 +121,8 @@ func (f *tableFile) unloadFile(isObsolete bool) {
 	f.index.Store(nil)
 	f.filter.Store(nil)
 	f.chargeMemory(-f.chargedBytes)
-	if f.descriptor != nil {
-		_ = f.descriptor.Close() // Nothing was written.
-		f.owner.openCount.Add(-1)
-	}
-	f.descriptor, f.isExcluded = nil, f.isExcluded || isObsolete
+	f.closeDescriptorsLocked()
+	f.isExcluded = f.isExcluded || isObsolete
 }
 
 func (f *tableFile) chargeMemory(sizeBytes int64) {
@@ -143,29 +146,19 @@ func (f *tableFile) getIndex() *tableIndex {
 	return f.index.Load()
 }
 
-func (f *tableFile) openFile() (vfs.File, error) {
-	return f.owner.fs.Open(f.path, vfs.RandomReadsOption)
-}
-
 func (f *tableFile) loadIndex() error {
-	file, err := f.openFile()
+	file, err := f.owner.fs.Open(f.path, vfs.RandomReadsOption)
 	if err != nil {
 		return err
 	}
-	var index *tableIndex
-	if err = checkTableFormat(file); err == nil {
-		index, err = loadTableIndex(file, f.owner.options)
-	}
+	defer file.Close()
+	index, err := loadTableIndex(file, f.owner.options)
 	if err != nil {
-		return errors.Join(err, file.Close())
+		return err
 	}
+	f.access = getFileAccess(file)
 	f.chargeMemory(index.getSizeBytes())
 	f.index.Store(index)
-	if f.owner.openCount.Add(1) > f.owner.maxOpenCount {
-		f.owner.openCount.Add(-1)
-		return file.Close()
-	}
-	f.descriptor = file
 	return nil
 }
 
@@ -180,7 +173,7 @@ func (f *tableFile) mayContain(index *tableIndex, prefix []byte) bool {
 
 // loadFilter returns nil after an error.
 func (f *tableFile) loadFilter(index *tableIndex) *[]byte {
-	filter, err := f.readBlock(&blockBuffer{}, index, index.filterHandle)
+	filter, err := new(blockBuffer).readBlock(f, index.filterHandle, index.checksumType)
 	if err != nil {
 		return nil
 	}
@@ -190,17 +183,4 @@ func (f *tableFile) loadFilter(index *tableIndex) *[]byte {
 		f.chargeMemory(int64(cap(filter)))
 	}
 	return &filter
-}
-
-func (f *tableFile) readBlock(buffer *blockBuffer, index *tableIndex, handle block.Handle) (_ []byte, err error) {
-	f.mutex.RLock()
-	defer f.mutex.RUnlock()
-	file := f.descriptor
-	if file == nil {
-		if file, err = f.openFile(); err != nil {
-			return nil, err
-		}
-		defer file.Close()
-	}
-	return buffer.readBlock(file, handle, index.checksumType)
 }

@@ -16,17 +16,18 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// indexShareDivisor is the size of a table over that of its end, which holds the index unless the keys are long.
+const indexShareDivisor = 64
+
 var errUnsupportedTable = errors.New("the table has a layout that the engine no longer writes")
 
-// tableIndex locates the data blocks of one file, in about 13 bytes each. It is immutable.
+// tableIndex locates the data blocks of one file, in about 9 bytes each. It is immutable.
 type tableIndex struct {
 	checksumType block.ChecksumType
 	// offsets has the start of each block, and the end of the last.
 	offsets []uint32
 	// Each block but the last has a separator, which is at or above its keys and below those of the next block.
-	// It consists of commonPrefix and the part of suffixes between two neighbours in suffixOffsets.
-	commonPrefix, suffixes []byte
-	suffixOffsets          []uint32
+	separators keyTree
 	// deletions is ordered, and its ranges are disjoint.
 	deletions    []rangeDeletion
 	filterHandle block.Handle
@@ -43,21 +44,31 @@ type borrowedFile struct{ vfs.File }
 
 func (borrowedFile) Close() error { return nil }
 
-func loadTableIndex(file vfs.File, options sstable.ReaderOptions) (_ *tableIndex, err error) {
+func openTableReader(file vfs.File, options sstable.ReaderOptions) (_ *sstable.Reader, fileBytes int64, err error) {
+	if err := checkTableFormat(file); err != nil {
+		return nil, 0, err
+	}
 	readable, err := sstable.NewSimpleReadable(borrowedFile{file})
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	reader, err := sstable.NewReader(context.Background(), readable, options)
+	return reader, readable.Size(), err
+}
+
+func loadTableIndex(file vfs.File, options sstable.ReaderOptions) (_ *tableIndex, err error) {
+	reader, fileBytes, err := openTableReader(file, options)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = cmp.Or(err, reader.Close()) }()
+	// Otherwise each index block would be a disk read of its own.
+	_ = file.Prefetch(fileBytes-fileBytes/indexShareDivisor, fileBytes/indexShareDivisor)
 	layout, err := reader.Layout()
 	if err != nil {
 		return nil, err
 	}
-	if layout.Format != sstable.TableFormatPebblev4 || len(layout.ValueBlock) > 0 || readable.Size() > math.MaxUint32 {
+	if layout.Format != sstable.TableFormatPebblev4 || len(layout.ValueBlock) > 0 || fileBytes > math.MaxUint32 {
 		return nil, errUnsupportedTable
 	}
 	x := &tableIndex{checksumType: reader.BlockReader().ChecksumType(), offsets: make([]uint32, len(layout.Data)+1)}
@@ -79,7 +90,7 @@ func (x *tableIndex) loadSeparators(file vfs.File, indexBlocks []block.Handle) e
 	var separators []byte
 	offsets := make([]uint32, 1, len(x.offsets))
 	for _, handle := range indexBlocks {
-		content, err := buffer.readBlock(file, handle, x.checksumType)
+		content, err := buffer.readBlock(descriptor{file: file}, handle, x.checksumType)
 		if err == nil {
 			err = entries.Init(comparer, content, block.NoTransforms)
 		}
@@ -91,20 +102,7 @@ func (x *tableIndex) loadSeparators(file vfs.File, indexBlocks []block.Handle) e
 			offsets = append(offsets, uint32(len(separators)))
 		}
 	}
-	count := len(offsets) - 2
-	if count <= 0 {
-		return nil
-	}
-	prefix := separators[:offsets[1]]
-	for !bytes.HasPrefix(separators[offsets[count-1]:offsets[count]], prefix) {
-		prefix = prefix[:len(prefix)-1]
-	}
-	x.commonPrefix, x.suffixOffsets = bytes.Clone(prefix), make([]uint32, count+1)
-	x.suffixes = make([]byte, 0, int(offsets[count])-count*len(prefix))
-	for index := range count {
-		x.suffixes = append(x.suffixes, separators[int(offsets[index])+len(prefix):offsets[index+1]]...)
-		x.suffixOffsets[index+1] = uint32(len(x.suffixes))
-	}
+	x.separators = buildKeyTree(max(len(offsets)-2, 0), func(index int) []byte { return separators[offsets[index]:offsets[index+1]] })
 	return nil
 }
 
@@ -123,7 +121,7 @@ func (x *tableIndex) loadDeletions(reader *sstable.Reader) error {
 
 func (x *tableIndex) getSizeBytes() int64 {
 	const fixedBytes, deletionBytes, offsetBytes = 512, 64, 4
-	sizeBytes := fixedBytes + len(x.commonPrefix) + len(x.suffixes) + offsetBytes*(len(x.offsets)+len(x.suffixOffsets))
+	sizeBytes := fixedBytes + cap(x.separators.encoded) + offsetBytes*len(x.offsets)
 	for _, deletion := range x.deletions {
 		sizeBytes += deletionBytes + len(deletion.Start) + len(deletion.End)
 	}
@@ -137,19 +135,7 @@ func (x *tableIndex) getBlockHandle(index int) block.Handle {
 }
 
 // findBlock returns the index of the first block that may have an entry at or after key.
-func (x *tableIndex) findBlock(key []byte) int {
-	separatorCount := max(len(x.suffixOffsets)-1, 0)
-	suffix, hasPrefix := bytes.CutPrefix(key, x.commonPrefix)
-	switch {
-	case hasPrefix:
-		return sort.Search(separatorCount, func(index int) bool {
-			return bytes.Compare(x.suffixes[x.suffixOffsets[index]:x.suffixOffsets[index+1]], suffix) >= 0
-		})
-	case bytes.Compare(key, x.commonPrefix) < 0:
-		return 0
-	}
-	return separatorCount
-}
+func (x *tableIndex) findBlock(key []byte) int { return x.separators.findKey(key, x.offsets) }
 
 // findDeletion returns the deletion that contains key, or nil.
 func (x *tableIndex) findDeletion(key []byte) *rangeDeletion {
@@ -158,37 +144,4 @@ func (x *tableIndex) findDeletion(key []byte) *rangeDeletion {
 		return nil
 	}
 	return &x.deletions[index]
-}
-
-// blockBuffer holds consecutive blocks of one file.
-type blockBuffer struct {
-	// stored is the file's content from storedOffset on. It must be emptied before a read from another file.
-	stored, decompressed []byte
-	storedOffset         uint64
-	// readAheadEnd is the offset up to which the next read from the file continues beyond its block.
-	readAheadEnd uint64
-}
-
-// readBlock returns the verified content of a block, which is valid until the next call.
-func (b *blockBuffer) readBlock(file vfs.File, handle block.Handle, checksumType block.ChecksumType) ([]byte, error) {
-	end := handle.Offset + handle.Length + block.TrailerLen
-	if handle.Offset < b.storedOffset || end > b.storedOffset+uint64(len(b.stored)) {
-		storedBytes := int(max(end, b.readAheadEnd) - handle.Offset)
-		b.stored, b.storedOffset = slices.Grow(b.stored[:0], storedBytes), handle.Offset
-		if _, err := file.ReadAt(b.stored[:storedBytes], int64(handle.Offset)); err != nil {
-			return nil, err
-		}
-		b.stored = b.stored[:storedBytes]
-	}
-	stored := b.stored[handle.Offset-b.storedOffset : end-b.storedOffset]
-	content, compression := stored[:handle.Length], block.CompressionIndicator(stored[handle.Length])
-	if err := block.ValidateChecksum(checksumType, stored, handle); err != nil || compression == block.NoCompressionIndicator {
-		return content, err
-	}
-	length, err := block.DecompressedLen(compression, content)
-	if err != nil {
-		return nil, err
-	}
-	b.decompressed = slices.Grow(b.decompressed[:0], length)[:length]
-	return b.decompressed, block.DecompressInto(compression, content, b.decompressed)
 }

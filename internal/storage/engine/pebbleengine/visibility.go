@@ -4,9 +4,13 @@ import (
 	"cmp"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
+
+// listingPausePerTable is about 30 times what it takes to list a table. Pebble can only list all, which are 65,000 per terabyte.
+const listingPausePerTable = 50 * time.Microsecond
 
 // visibility makes Pebble's changes atomic for readers.
 //
@@ -61,7 +65,7 @@ func (e *Engine) applyChange(change func() error) error {
 
 // followCompactions replaces the state after each compaction, so that Pebble can delete its inputs.
 func (e *Engine) followCompactions() {
-	for {
+	for e.pacer.sleepFor(e.getListingPause()) {
 		select {
 		case <-e.closing:
 			return
@@ -70,6 +74,14 @@ func (e *Engine) followCompactions() {
 		// Pebble reports the end before it installs the result, under the mutex that Metrics waits for.
 		_ = e.applyChange(func() error { e.db.Metrics(); return nil }) // The engine keeps the error.
 	}
+}
+
+// getListingPause returns the pause between two listings of all tables by one background task.
+func (e *Engine) getListingPause() (pause time.Duration) {
+	for _, l := range e.visibility.current.Load().levels {
+		pause += time.Duration(len(l.tables)) * listingPausePerTable
+	}
+	return pause
 }
 
 func (e *Engine) publishState() error {

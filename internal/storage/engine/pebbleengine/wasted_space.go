@@ -3,7 +3,6 @@ package pebbleengine
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"os"
 	"slices"
 
@@ -51,40 +50,16 @@ func (t tableSpan) getRawBytes() uint64 {
 }
 
 // measureSizedDeletions sets sizedDeletionBytes, at the compression of the tables that each one overlaps.
-func (e *Engine) measureSizedDeletions(tables []tableSpan) error {
-	rawSizes := map[pebble.TableNum]uint64{}
-	for index, table := range tables {
-		if table.info.TableStats.NumDeletions == 0 {
-			continue
-		}
-		deletedRawBytes, isCached := e.deletedRawSizes[table.info.FileNum]
-		if !isCached {
-			levels, err := e.db.SSTables(pebble.WithKeyRangeFilter(table.Start, append(bytes.Clone(table.Start), 0)), pebble.WithProperties())
-			if err != nil {
-				return err
-			}
-			for _, info := range slices.Concat(levels...) {
-				if info.FileNum == table.info.FileNum {
-					deletedRawBytes = info.Properties.RawPointTombstoneValueSize
-				}
-			}
-		}
-		if rawSizes[table.info.FileNum] = deletedRawBytes; deletedRawBytes > 0 {
-			tables[index].sizedDeletionBytes = uint64(float64(deletedRawBytes) * getCompressionRatio(table.KeyRange, tables))
-		}
+func (e *Engine) measureSizedDeletions(tables []tableSpan) {
+	overlaps := make([]struct{ fileBytes, rawBytes uint64 }, len(tables))
+	for index, otherIndex := range listOverlaps(tables) {
+		overlaps[index].fileBytes += tables[otherIndex].info.Size
+		overlaps[index].rawBytes += tables[otherIndex].getRawBytes()
 	}
-	e.deletedRawSizes = rawSizes
-	return nil
-}
-
-func getCompressionRatio(span pebble.KeyRange, tables []tableSpan) float64 {
-	var fileBytes, rawBytes uint64
-	for _, table := range tables {
-		if table.OverlapsKeyRange(bytes.Compare, span) {
-			fileBytes, rawBytes = fileBytes+table.info.Size, rawBytes+table.getRawBytes()
-		}
+	for index, overlap := range overlaps {
+		compressionRatio := min(float64(overlap.fileBytes)/float64(overlap.rawBytes+1), 1)
+		tables[index].sizedDeletionBytes = uint64(float64(e.properties[tables[index].info.FileNum].deletedRawBytes) * compressionRatio)
 	}
-	return min(float64(fileBytes)/float64(rawBytes+1), 1)
 }
 
 // measureExcisedBytes sets excisedBytes. A file stays until the last virtual table in it is gone, so they share its unused part.
@@ -107,7 +82,7 @@ func (e *Engine) measureExcisedBytes(tables []tableSpan, levels [][]pebble.SSTab
 		if usedBytes == 0 {
 			continue
 		}
-		file, err := e.config.FS.Stat(e.config.FS.PathJoin(e.config.Directory, fmt.Sprintf("%s.sst", table.info.BackingSSTNum)))
+		file, err := e.config.FS.Stat(e.files.getPath(uint64(table.info.BackingSSTNum)))
 		if errors.Is(err, os.ErrNotExist) {
 			continue // A compaction has removed it since.
 		} else if err != nil {

@@ -64,7 +64,7 @@ var historyMutations = []Mutation{
 	newMutation("Engine: the index keeps long keys whole", inPackage("storage/engine/pebbleengine", "TestLongKeysKeepTheIndexSmall"),
 		newEdit("storage/engine/pebbleengine/comparer.go", "pebble.DefaultComparer.Separator", "func(buffer, key, _ []byte) []byte { return append(buffer, key...) }")),
 	newMutation("Engine: a compaction's small blocks of long keys stay", inPackage("storage/engine/pebbleengine", "TestLongKeysKeepTheIndexSmall"),
-		newEdit("storage/engine/pebbleengine/rewrite.go", "TopLevelIndexSize > maxTopLevelIndexBytes", "TopLevelIndexSize == 1")),
+		newEdit("storage/engine/pebbleengine/rewrite.go", "topLevelIndexBytes > maxTopLevelIndexBytes", "topLevelIndexBytes == 1")),
 	newMutation("Disk: a full disk fails the log", inPackage("storage/diskspace", "TestRequiredWriteUsesTheBallastAndThenWaits"),
 		newEdit("storage/diskspace/diskspace.go", "!IsNoSpace(err) || fs.isStopping.Load()", "true")),
 	newMutation("History: an expiry without space never reaches the deletions", inPackage("storage/history", "TestDeletedVersionsExpireWithoutAnyScratchSpace"),
