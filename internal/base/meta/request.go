@@ -115,6 +115,8 @@ type PointRead struct {
 	IsContinuation bool
 	// IsAnswered is set once a PointWriter has taken the answer.
 	IsAnswered bool
+	// IsUncached is set if the replica can serve the read, but not from its cache.
+	IsUncached bool
 }
 
 // PointWriter receives the answers of a batch of reads.

@@ -61,6 +61,7 @@ func (rd *reader) readPointGroup(reads []meta.PointRead, output meta.PointWriter
 	reader.FindVersions(lookups[:len(allowed)])
 	sampledIndex := unitsPerSample - 1 - int((rd.pointReadCount.Add(uint32(len(allowed)))-uint32(len(allowed)))%unitsPerSample)
 	for index, read := range allowed {
+		read.IsUncached = !lookups[index].IsCached
 		// Data is deleted only after the view is replaced.
 		if v, lookup := views[index], &lookups[index]; lookup.IsCached && !v.IsReplaced() {
 			version := lookup.GetVersion()

@@ -156,7 +156,7 @@ func DecodePointRead(body []byte, read *meta.PointRead) bool {
 	}
 	body = body[size:]
 	keyLength, size := binary.Uvarint(body[keyLengthOffset:])
-	read.RangeID, read.Mode, read.IsAnswered = meta.RangeID(rangeID), meta.ReadMode(body[0]), false
+	read.RangeID, read.Mode, read.IsAnswered, read.IsUncached = meta.RangeID(rangeID), meta.ReadMode(body[0]), false, false
 	read.Timestamp, read.Key = hlc.Timestamp(binary.LittleEndian.Uint64(body[1:])), body[keyLengthOffset+max(size, 0):]
 	return size > 0 && keyLength == uint64(len(read.Key)) && keyLength > 0 && keyLength <= meta.MaxKeyBytes && read.Timestamp >= 0 &&
 		(read.Mode == meta.ReadExact || read.Mode == meta.ReadBounded) && body[flagsOffset]&^(flagCanClose|flagTrustsLease|flagDefersLargeReply) == 0 && body[keyCountOffset] == 1

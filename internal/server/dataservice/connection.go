@@ -219,7 +219,7 @@ func (c *connection) serveLargeFrame(frameBytes int) bool {
 func (c *connection) handleFrame(frame dataprotocol.Frame) bool {
 	switch frame.Kind {
 	case dataprotocol.KindRead:
-		c.handleRead(frame)
+		c.handleRead(frame, false)
 	case dataprotocol.KindResolve:
 		c.startResolve(frame)
 	case dataprotocol.KindWrite:
@@ -235,13 +235,16 @@ func (c *connection) handleFrame(frame dataprotocol.Frame) bool {
 	return true
 }
 
-func (c *connection) handleRead(frame dataprotocol.Frame) {
+// handleRead does not try the cache again if isUncached is true.
+func (c *connection) handleRead(frame dataprotocol.Frame, isUncached bool) {
 	if err := c.request.Decode(frame.Body); err != nil {
 		c.sendError(frame.CallID, meta.NewError(meta.CodeInvalidArgument, "read request: %v", err))
 	} else if requestErr := c.request.Validate(); requestErr != nil {
 		c.sendError(frame.CallID, requestErr)
 	} else if c.request.IsLarge() && c.request.Mode != meta.ReadStrong {
 		c.deferRead(frame, outcomeLarge)
+	} else if isUncached {
+		c.deferRead(frame, outcomeNotCached)
 	} else if outcome := c.inline.tryRead(frame.CallID, &c.request); outcome != outcomeAnswered {
 		c.deferRead(frame, outcome)
 	}

@@ -56,7 +56,7 @@ func (c *connection) servePoints() bool {
 			if !c.flushIfFull() {
 				return false
 			}
-			c.handleRead(batch.frames[index])
+			c.handleRead(batch.frames[index], reads[index].IsUncached)
 		}
 	}
 	return c.flushIfFull()

@@ -30,6 +30,8 @@ type layer interface {
 type view struct {
 	// layers is ordered from the newest to the oldest.
 	layers []layer
+	// bufferLayers is the memory of those that are write buffers.
+	bufferLayers [2]bufferLayer
 	// layerSet is the store's at the time of the view.
 	layerSet *layerSet
 	// expandsTombstones shows a range tombstone as a tombstone of each key in it. Otherwise only stored versions are read.

@@ -83,8 +83,12 @@ func (g *sortedRun) findInterval(key []byte) *keyInterval {
 	return &g.intervals[index]
 }
 
+func (g *sortedRun) mayContain(key []byte) bool {
+	return len(g.filter) == 0 || filterPolicy.MayContain(sstable.TableFilter, g.filter, key)
+}
+
 func (g *sortedRun) findVersion(v *view, key []byte, at hlc.Timestamp) Version {
-	if g.oldest > at || len(g.filter) > 0 && !filterPolicy.MayContain(sstable.TableFilter, g.filter, key) {
+	if g.oldest > at || !g.mayContain(key) {
 		return Version{}
 	}
 	if interval := g.findInterval(key); interval == nil || bytes.Compare(interval.first, key) > 0 {

@@ -294,15 +294,19 @@ func (s *Store) OpenCursor(span meta.Span) (*Cursor, error) {
 // only through ListRangeTombstones, so the newest version of a key may be deleted.
 func (s *Store) OpenStoredCursor(span meta.Span) (*Cursor, error) {
 	c, layers, err := s.openEngineView(span)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		c.setVersionLayers(layers)
 	}
-	c.layers = make([]layer, 0, len(layers.buffers)+len(layers.sortedRuns)+1)
-	for _, pair := range layers.buffers {
-		c.layers = append(c.layers, pair.versions.getLayer())
+	return c, err
+}
+
+func (v *view) setVersionLayers(layers *layerSet) {
+	v.layers = slices.Grow(v.layers[:0], len(layers.buffers)+len(layers.sortedRuns)+1)
+	for index, pair := range layers.buffers {
+		v.bufferLayers[index] = *pair.versions.getLayer()
+		v.layers = append(v.layers, &v.bufferLayers[index])
 	}
-	c.layers = append(appendSortedRuns(c.layers, layers.sortedRuns), tableLayer{baseFormat{}})
-	return c, nil
+	v.layers = append(appendSortedRuns(v.layers, layers.sortedRuns), baseLayer)
 }
 
 // openBaseCursor returns a cursor over the base that keeps no write buffer in memory.
@@ -312,7 +316,7 @@ func (s *Store) openBaseCursor() (*Cursor, error) {
 		return nil, err
 	}
 	releaseBuffers(c.buffers)
-	c.layers, c.layerSet, c.buffers = []layer{tableLayer{baseFormat{}}}, nil, nil
+	c.layers, c.layerSet, c.buffers = []layer{baseLayer}, nil, nil
 	return c, nil
 }
 
@@ -328,14 +332,24 @@ func appendSortedRuns(layers []layer, sortedRuns []*sortedRun) []layer {
 // openEngineView returns a cursor without layers, and layers that its view of the engine holds in full. The view may
 // also hold the result of a flush or merge of those layers, which changes no read at or above the merge's limits.
 func (s *Store) openEngineView(span meta.Span) (*Cursor, *layerSet, error) {
+	c := &Cursor{span: span}
+	if err := s.attachEngineView(c); err != nil {
+		return nil, nil, err
+	}
+	return c, c.layerSet, nil
+}
+
+var engineKeysEnd = []byte{engine.PrefixHistory + 1}
+
+// attachEngineView is openEngineView for a cursor that the caller has allocated.
+func (s *Store) attachEngineView(c *Cursor) error {
 	for {
 		layers := s.layers.Load()
-		iterator, err := s.storage.NewIterator(nil, []byte{engine.PrefixHistory + 1})
+		iterator, err := s.storage.NewIterator(nil, engineKeysEnd)
 		if err != nil {
-			return nil, nil, err
+			return err
 		}
-		c := &Cursor{span: span, view: view{layerSet: layers}}
-		c.lookup = tableSource{view: &c.view, iterator: iterator}
+		c.layerSet, c.lookup.view, c.lookup.iterator = layers, &c.view, iterator
 		for _, pair := range layers.buffers {
 			if !pair.tryAcquire() {
 				break
@@ -343,10 +357,10 @@ func (s *Store) openEngineView(span meta.Span) (*Cursor, *layerSet, error) {
 			c.buffers = layers.buffers[:len(c.buffers)+1]
 		}
 		if s.layers.Load() == layers {
-			return c, layers, nil
+			return nil
 		}
 		if err := c.Close(); err != nil {
-			return nil, nil, err
+			return err
 		}
 	}
 }

@@ -12,6 +12,8 @@ import (
 // tableLayer is a layer in the engine.
 type tableLayer struct{ format tableFormat }
 
+var baseLayer layer = tableLayer{baseFormat{}}
+
 func (tableLayer) getFences() fenceSet { return fenceSet{} }
 
 func (tableLayer) getTombstones() *tombstoneTree { return nil }

@@ -100,7 +100,7 @@ type rowLoader struct {
 	at    hlc.Timestamp
 	// The first miss acquires rows, if there is a cache, and then opens cursor.
 	rows   *rowcache.Rows
-	cursor *history.Cursor
+	cursor *history.LookupCursor
 	err    error
 }
 
@@ -111,15 +111,15 @@ func (l *rowLoader) loadVersion(key []byte) history.Version {
 		if cache != nil {
 			l.rows = cache.AcquireRows(l.at)
 		}
-		if l.cursor, l.err = l.store.versions.OpenCursor(meta.Span{}); l.err != nil {
+		if l.cursor, l.err = l.store.versions.OpenLookupCursor(); l.err != nil {
 			return history.Version{IsTombstone: true}
 		}
 	}
 	l.store.engineReadCount.Add(1)
 	// The cache would not keep a version that was overwritten long ago, so such a read seeks it directly.
-	if cache != nil && (!l.cursor.SeekVersion(key, hlc.MaxTimestamp) || l.cursor.Timestamp.Sub(l.at) <= maxFillAge) {
+	if cache != nil && l.seekCacheableRow(key) {
 		l.rows.Clear()
-		visible, isLoaded := loadRow(l.rows, l.cursor, key, l.at)
+		visible, isLoaded := loadRow(l.rows, &l.cursor.Cursor, key, l.at)
 		if l.err = l.cursor.Err(); l.err != nil {
 			return history.Version{IsTombstone: true}
 		}
@@ -131,6 +131,15 @@ func (l *rowLoader) loadVersion(key []byte) history.Version {
 		return history.Version{IsTombstone: true}
 	}
 	return l.cursor.Version
+}
+
+// seekCacheableRow moves to key's newest version, if it has one. It returns false if that is, or probably is, beyond maxFillAge.
+func (l *rowLoader) seekCacheableRow(key []byte) bool {
+	maxTimestamp := min(l.at, hlc.MaxTimestamp.Add(-maxFillAge)).Add(maxFillAge)
+	if l.cursor.IsProbablyWrittenAfter(key, maxTimestamp) {
+		return false
+	}
+	return !l.cursor.SeekVersion(key, hlc.MaxTimestamp) || l.cursor.Timestamp <= maxTimestamp
 }
 
 func (l *rowLoader) closeLoader() error {
