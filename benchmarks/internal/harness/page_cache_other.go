@@ -5,3 +5,6 @@ package harness
 import "errors"
 
 func evictFile(string) error { return errors.ErrUnsupported }
+
+// CountDiskReads needs Linux.
+func (*Node) CountDiskReads() (float64, error) { return 0, errors.ErrUnsupported }
