@@ -5,7 +5,7 @@ import "time"
 // SavedClock carries a ClusterClock to the node's next process, for which the restart is then like a network partition.
 type SavedClock struct {
 	Reading Reading
-	// Wall is the wall clock at the instant of Reading, and SampleAge the time since the last sample.
+	// Wall is the wall clock at the instant of Reading, less its accumulated lead. SampleAge is the time since the last sample.
 	Wall      Timestamp
 	SampleAge time.Duration
 	// Uncertainty is that at the last sample.
@@ -28,6 +28,7 @@ func (c *ClusterClock) RestoreState(saved SavedClock, age time.Duration) {
 		if saved.Reading.IsTrusted() && (s.wall.Sub(saved.Wall)-age).Abs() <= GetMaxClockError(age) {
 			s.sampled, s.sampledAt, s.uncertainty = saved.Reading, s.wallReadAt.Add(-age-saved.SampleAge), saved.Uncertainty
 			s.sampled.Time, s.sampled.IsRestored = saved.Reading.Time.Add(-saved.SampleAge), true
+			s.carryWallLead(saved.Wall, age)
 		}
 	})
 }

@@ -23,3 +23,23 @@ func TestBackwardStepDoesNotMaskALaterPause(t *testing.T) {
 		oracle.Require(err == nil, "%v", err)
 	})
 }
+
+// Each suspension is within the tolerance of one comparison of the two clocks, and their sum exceeds that of a staleness.
+func TestRepeatedShortPausesHideNoWrite(t *testing.T) {
+	t.Parallel()
+	const pauseCount, pauseDuration, pauseInterval = 5, 400 * time.Millisecond, time.Second
+	for _, isLeaderPaused := range []bool{false, true} {
+		runScenario(t, newParameters(3), func(s *scenario) {
+			m := s.findSystemFollower()
+			if isLeaderPaused {
+				m = s.findSystemLeader().machine
+			}
+			s.isolateMachine(m, allChannels, lastingFaultDuration)
+			for range pauseCount {
+				s.suspendMachine(m, pauseDuration)
+				s.runFor(pauseInterval)
+			}
+			oracle.Require(!m.process.canMeasureStaleness(time.Minute), "%v measures staleness after %d pauses of %v", m, pauseCount, pauseDuration)
+		})
+	}
+}

@@ -19,6 +19,8 @@ var clockMutations = []Mutation{
 		newEdit("cluster/clustertime/keeper.go", "now.Sub(k.wallLeadSince) < k.config.StepDelay", "now < k.wallLeadSince")),
 	newMutation("The cluster time is confirmed by a request from before a suspension", inPackage("base/hlc", "TestOnlyARequestAfterAWallJumpConfirmsTheClock"),
 		newEdit("base/hlc/cluster_clock.go", " || !isAfterResume", "")),
+	newMutation("Short suspensions add up undetected", inPackage("testing/sim", "TestRepeatedShortPausesHideNoWrite"),
+		newEdit("base/hlc/cluster_clock.go", "state.carryWallLead(previous.wall, now.Sub(previous.wallReadAt))", "")),
 	newMutation("The cluster time is confirmed by a slow sample", inPackage("base/hlc", "TestSlowSampleConfirmsNoClockAfterAStep"),
 		newEdit("base/hlc/cluster_clock.go", " || !isAccurate", "")),
 	newMutation("The cluster time is restored across a pause", inPackage("base/hlc", "TestRestoredClockNeedsTheAgreementOfTheWallClock"),
