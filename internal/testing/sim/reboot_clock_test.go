@@ -109,3 +109,19 @@ func TestRebootedNodeWithoutAMajorityBoundsNoStaleness(t *testing.T) {
 			"%v would serve a max_staleness of %v below a write from before a downtime of %v", m, maxStaleness, downtime)
 	})
 }
+
+// A skew ends with its process, so the oracle must allow for the slow samples that the next one takes.
+func TestRestartEndsASkewOfTheClusterTime(t *testing.T) {
+	t.Parallel()
+	p := newParameters(3)
+	p.rebootPercent = 0
+	runScenario(t, p, func(s *scenario) {
+		m := s.findSystemFollower()
+		s.skewClusterTime(m, time.Millisecond, lastingFaultDuration)
+		s.runFor(timeAnchorInterval + timeCheckInterval)
+		s.slowDownNetwork(s.findSystemLeader().machine, slowNetwork{delay: time.Second}, lastingFaultDuration)
+		m.restartAfter(0)
+		s.runFor(10 * time.Second)
+		oracle.Require(s.counts[counterClockRestored] == 1, "%d clocks were restored, expected 1", s.counts[counterClockRestored])
+	})
+}

@@ -64,7 +64,7 @@ type ClockChecker struct {
 	baseLag time.Duration
 	// origin is the last argument of ObserveStep.
 	origin hlc.Timestamp
-	// skewedUntil ends a fault that overrides the samples.
+	// skewedUntil ends a fault that overrides the samples. A restart or a step ends it too.
 	skewedUntil time.Duration
 	// confirmed is the last sample that has renewed the clock's expiration, and pending has later ones in the order of sending.
 	confirmed sentSample
@@ -92,7 +92,7 @@ func (m *ClockModel) NewProcessChecker(name string, getStoppedDuration func() ti
 // CopyForRestart returns the checker of a later process that continues the clock's present state.
 func (c *ClockChecker) CopyForRestart() *ClockChecker {
 	copied := *c
-	copied.pending = nil
+	copied.pending, copied.skewedUntil = nil, 0
 	return &copied
 }
 
@@ -178,6 +178,9 @@ func (c *ClockChecker) ObserveStep(before, after hlc.Reading, now hlc.Instant, o
 	m := c.model
 	if after.StepID == m.stepID {
 		m.highestOffset = max(m.highestOffset, m.getOffset(after.Time))
+	}
+	if after.StepID != before.StepID {
+		c.skewedUntil = 0
 	}
 	isCorrected := origin != c.origin
 	if c.origin = origin; !after.IsTrusted() || before.IsTrusted() && after.Expiration == before.Expiration && !isCorrected {
