@@ -86,10 +86,11 @@ func TestReplacedLeaseholderResolvesNothing(t *testing.T) {
 	runScenario(t, newParameters(3), func(s *scenario) {
 		ranges := s.listRanges()[:1]
 		s.requireStrongResolve(s.holder, ranges, 1)
+		// A backward skew stops the clock. It precedes the pause, so that the clock stays below the node's expiration.
+		s.skewClusterTime(s.holder, -time.Hour, lastingFaultDuration)
 		injectPause(s.simulation, s.holder.process, availabilityTimeout)
 		s.isolateMachine(s.holder, allChannels, lastingFaultDuration)
 		s.requireFailover()
-		s.skewClusterTime(s.holder, -time.Hour, lastingFaultDuration)
 		s.requireStrongResolve(s.holder, ranges, 0)
 	})
 }
