@@ -89,7 +89,7 @@ func (c *Coordinator) FinishCommit() error {
 // Preview returns the plan that the reports give now, or nil if there is nothing to recover from.
 // The caller has finished any unfinished commit.
 func (c *Coordinator) Preview() *Plan {
-	if len(c.lostNodes) == 0 && !slices.ContainsFunc(c.survivors, (*Report).needsRecovery) {
+	if len(c.lostNodes) == 0 && !slices.ContainsFunc(c.survivors, (*Report).needsRecovery) && !needsRemovedVoter(c.survivors) {
 		return nil
 	}
 	return makePlan(c.survivors, 0)

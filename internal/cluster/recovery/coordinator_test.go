@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/store"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
@@ -226,5 +227,25 @@ func TestRecoversOneRegionOfALargeCluster(t *testing.T) {
 func TestStoredPlanDoesNotCountAsReceived(t *testing.T) {
 	if NewSuspendedNode(&Report{}, nil, &NodePlan{Generation: 1}).HasReceivedPlan() {
 		t.Error("HasReceivedPlan is true without a call of Stage")
+	}
+}
+
+func TestRangeWhoseMajorityIsRemovedNeedsARecovery(t *testing.T) {
+	view := newView(4)
+	view.Nodes[1].Membership, view.Nodes[2].Membership = meta.MembershipRemoved, meta.MembershipRemoved
+	previewPlan := func(otherReplicas ...store.ReplicaInventory) *Plan {
+		first := newTestReport(view, 1, newReplica(1, 2, newCopy(1, 1, "", "", 5, 50)))
+		coordinator, err := NewCoordinator(newFakeCluster(first, newTestReport(view, 4, otherReplicas...)), 1, Request{Addresses: []string{first.Self.Address}})
+		testkit.RequireNoError(t, err)
+		return coordinator.Preview()
+	}
+	const expected = "r1 [,) [1] minority 50; through 50"
+	if plan := previewPlan(); plan == nil || describePlan(plan) != expected {
+		t.Errorf("the plan is %+v, expected %q", plan, expected)
+	}
+	moved := newCopy(1, 9, "", "", 20, 90)
+	moved.Info.Descriptor.Replicas = []meta.Replica{{NodeID: 4, ID: 4}}
+	if plan := previewPlan(newReplica(4, 2, moved)); plan != nil {
+		t.Errorf("an outdated replica causes the plan %q, expected none", describePlan(plan))
 	}
 }

@@ -177,3 +177,22 @@ func (s *segment) addCopy(c *candidate) {
 		s.older = append(s.older, c)
 	}
 }
+
+// needsRemovedVoter reports whether some range has no majority without a removed node.
+// The system group removes a dead node according to the directory, which can lack a range's last promotion.
+func needsRemovedVoter(reports []*Report) bool {
+	var candidates []*candidate
+	for _, report := range reports {
+		for _, r := range report.Store.Replicas {
+			candidates = append(candidates, &candidate{RangeCopy: r.Applied})
+		}
+	}
+	view := findNewestView(reports)
+	isInCluster := func(voter meta.Replica) bool {
+		record, _ := view.GetNode(voter.NodeID)
+		return record.Membership != meta.MembershipRemoved
+	}
+	return slices.ContainsFunc(coverKeyspace(candidates), func(s segment) bool {
+		return len(s.newest) > 0 && !s.newest[0].Info.Descriptor.HasQuorum(isInCluster)
+	})
+}
