@@ -99,9 +99,11 @@ func (i *Inventory) addReplica(r *localReplica, requests requeststore.Store) err
 	return nil
 }
 
+// describeCopy counts the collection threshold as closed: a snapshot brings its sender's, and no closed timestamp.
 func describeCopy(machine *replica.Machine, closed hlc.Timestamp) RangeCopy {
 	state := &machine.State
-	return RangeCopy{Info: state.GetInfo(), Index: state.AppliedIndex, Closed: max(closed, state.LastWrite), Transactions: describeTransactions(machine.Transactions)}
+	closed = max(closed, state.LastWrite, state.CollectionThreshold)
+	return RangeCopy{Info: state.GetInfo(), Index: state.AppliedIndex, Closed: closed, Transactions: describeTransactions(machine.Transactions)}
 }
 
 // dryRunData is a replica.Data that stores nothing. Descriptors, leases, LastWrite and votes depend on no row,

@@ -79,7 +79,6 @@ func (s *simulation) hasWaitingCopy() bool {
 func (s *simulation) recoverFromCopies() {
 	s.isRestoring = true
 	s.recoverFromLoss(0)
-	s.isRestoring = false
 }
 
 // runRestore copies the disks at different times of a fault phase, and then restores the cluster from the copies.

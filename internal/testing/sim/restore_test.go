@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 )
 
@@ -75,5 +76,28 @@ func TestOldDiskOfTheFirstOfTwoNodesIsRecovered(t *testing.T) {
 				s.requireLosslessRecovery()
 			})
 		})
+	}
+}
+
+// recover asks no removed node unless another copy has answered, so it finds nothing to do.
+func TestCopyOfARemovedNodeRejoinsAfterRecoverChangesNothing(t *testing.T) {
+	t.Parallel()
+	retiredCount := uint64(0)
+	runScenario(t, newParameters(5), func(s *scenario) {
+		restored := s.follower
+		backup := restored.copyDisk()
+		backup.isCopy, s.isRestoring = true, true
+		restored.restoreDisk(backup, 0)
+		s.runFor(availabilityTimeout)
+		s.decommissionLostNode(s.holder.process, backup.nodeID)
+		s.requireEvent(progressTimeout, "the removal", func() bool {
+			record, _ := s.holder.process.node.GetView().GetNode(backup.nodeID)
+			return record.Membership == meta.MembershipRemoved
+		})
+		s.recoverFromCopies()
+		retiredCount += s.counts[CounterCopyRetired]
+	})
+	if retiredCount == 0 {
+		t.Error("no seed has retired the copy")
 	}
 }

@@ -17,6 +17,8 @@ var recoveryMutations = []Mutation{
 		newEdit("kv/store/replica_change.go", "i >= 0 && !isGrowing", "i >= 0 && (!isGrowing || true)")),
 	newMutation("A recovered learner starts at the index of the newest copy", disasters,
 		newEdit("kv/store/rebuild.go", "meta.LogIndex(rebuilt.OlderCopyCount)", "0")),
+	newMutation("A recovery reports a timestamp below the collection threshold", inPackage("kv/store", "TestCopyIsCompleteThroughItsCollectionThreshold"),
+		newEdit("kv/store/inventory.go", "state.LastWrite, state.CollectionThreshold)", "state.LastWrite)")),
 	newMutation("A repeated recovery omits the losses of the first", inPackage("cluster/recovery", "TestRepeatedRecoveryReportsTheUnreportedLosses"),
 		newEdit("cluster/recovery/plan.go", "p.buildOutcome(findUnreportedOutcome(reports))", "p.buildOutcome(nil)")),
 	newMutation("A recovery takes a node without a report for stopped", inPackage("cluster/recovery", "TestLostNodeWithoutAReportMayStillRun"),
