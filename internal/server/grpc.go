@@ -182,6 +182,12 @@ func (f *frontend) interceptUnary(ctx context.Context, request any, info *grpc.U
 			return nil, apiconvert.ToStatus(budget.ErrExhausted)
 		}
 	}
+	if info.FullMethod == tidemarkv1.KV_Scan_FullMethodName && err == nil {
+		// The rows would otherwise stay in memory for as long as their encoding.
+		defer budget.GetReservation(ctx).RecycleRowBuffers()
+		encoded, err := apiconvert.Codec{}.Marshal(response)
+		return encoded[0], err
+	}
 	return response, err
 }
 

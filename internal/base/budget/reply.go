@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/bufferpool"
 )
 
 // ReplyKind separates the reads whose sizes do not predict each other.
@@ -25,7 +27,7 @@ type rowSizes [replyKindCount]atomic.Int32
 func (r *Reservation) BeginRead(kind ReplyKind) (rowBytes int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.isReading = r.share != nil; !r.isReading {
+	if r.isReading, r.rowBuffers = r.share != nil, nil; !r.isReading {
 		return 0
 	}
 	if kind == ReplyToScan {
@@ -59,6 +61,7 @@ func (r *Reservation) ReleaseSpare() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.limitSpareLocked(0)
+	r.rowBuffers = nil
 }
 
 func (r *Reservation) limitSpareLocked(keptBytes int) {
@@ -66,6 +69,23 @@ func (r *Reservation) limitSpareLocked(keptBytes int) {
 		r.spareBytes -= excessBytes
 		r.releaseLocked(excessBytes)
 	}
+}
+
+// AddRowBuffer takes over a pooled buffer that the rows of the reply alias.
+func (r *Reservation) AddRowBuffer(buffer []byte) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.rowBuffers = append(r.rowBuffers, buffer)
+}
+
+// RecycleRowBuffers may follow the last use of the reply's rows. Close does not do that, because a canceled request may still use them.
+func (r *Reservation) RecycleRowBuffers() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, buffer := range r.rowBuffers {
+		bufferpool.RecycleBuffer(buffer)
+	}
+	r.rowBuffers = nil
 }
 
 // GetBytesPerScan divides the pool's limit equally among the scans in progress, of which the request must be one.

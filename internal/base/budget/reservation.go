@@ -26,6 +26,8 @@ type Reservation struct {
 	spareBytes int64
 	// scanPool is the pool in whose scanCount the request is, also after Close, or nil.
 	scanPool *Pool
+	// rowBuffers holds the arguments of AddRowBuffer since BeginRead.
+	rowBuffers [][]byte
 }
 
 // NewReservation returns an empty reservation. It is a value, so that a request can embed it.
@@ -183,7 +185,7 @@ func (r *Reservation) Reset() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.releaseLocked(r.heldBytes)
-	r.class, r.spareBytes = classImmediate, 0
+	r.class, r.spareBytes, r.rowBuffers = classImmediate, 0, nil
 }
 
 // Close releases all bytes. Afterwards Reserve fails, and the other methods have no effect.

@@ -2,7 +2,6 @@ package router
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -282,7 +281,10 @@ func (p *readPart) receiveRows() error {
 	p.resumeKey = p.getResumeKey()
 	// Any other buffer belongs to a connection or to a hedge.
 	if !startsWithin(p.reply.Rows, p.inlineBuffer) {
-		p.reply.Rows = slices.Clone(p.reply.Rows)
+		if p.inlineBuffer = nil; p.callerMemory != nil {
+			p.inlineBuffer = dataprotocol.TakePageBuffer(&p.request, size)
+		}
+		p.reply.Rows = append(p.inlineBuffer, p.reply.Rows...) //nolint:gocritic // inlineBuffer only identifies the buffer.
 	}
 	if size > callOverheadBytes {
 		p.batch.addChargedPart(p)

@@ -240,6 +240,11 @@ func (p *pageRead) readRanges() *Error {
 		if err := p.runParts(parts); err != nil {
 			return err
 		}
+		for i := range parts {
+			if part := &parts[i]; part.callerMemory != nil && cap(part.inlineBuffer) > minPageBytes {
+				part.callerMemory.AddRowBuffer(part.inlineBuffer)
+			}
+		}
 		if isValid, err := p.adoptTimestamp(&parts[0], p.span); err != nil {
 			return err
 		} else if !isValid {
@@ -313,7 +318,9 @@ func (p *pageRead) collectParts(parts []readPart) *Error {
 		sample.rowCount += partRowCount
 		sample.maxPartRowCount = max(sample.maxPartRowCount, partRowCount)
 		if sample.isWithinRange = part.resumeKey != nil; sample.isWithinRange {
-			if !p.isReverse {
+			if p.isReverse {
+				p.span.End = bytes.Clone(p.span.End) // The next request can outlive the buffers of the page.
+			} else {
 				p.span.Start = part.resumeKey
 			}
 			break

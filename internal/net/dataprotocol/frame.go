@@ -100,6 +100,8 @@ const (
 	minBufferBytes = 4 << 10
 	// MaxBufferBytes is the most that a FrameReader holds, except while it reads a frame larger than this.
 	MaxBufferBytes = 128 << 10
+	// maxPooledFrameBytes holds a page of a scan. A pooled buffer is up to twice as large as its frame.
+	maxPooledFrameBytes = 4 << 20
 )
 
 // FrameReader splits a byte stream into frames. The caller alternates between Fill and draining TakeFrame.
@@ -163,11 +165,10 @@ func (r *FrameReader) Fill() error {
 	if r.isSaturated {
 		bufferBytes *= 2
 	}
-	if bufferBytes = max(min(bufferBytes, r.maxBufferBytes), frameBytes); bufferBytes != len(r.buffer) {
-		r.buffer = make([]byte, bufferBytes)
-	}
 	keptBytes := len(r.unread)
-	if keptBytes > 0 && &r.unread[0] != &r.buffer[0] {
+	if bufferBytes = max(min(bufferBytes, r.maxBufferBytes), frameBytes); bufferBytes != len(r.buffer) {
+		r.replaceBuffer(bufferBytes)
+	} else if keptBytes > 0 && &r.unread[0] != &r.buffer[0] {
 		copy(r.buffer, r.unread)
 	}
 	readBytes, err := r.source.Read(r.buffer[keptBytes:])
@@ -177,6 +178,17 @@ func (r *FrameReader) Fill() error {
 		return nil
 	}
 	return err
+}
+
+// replaceBuffer moves the unread bytes to the start of a buffer of bufferBytes.
+func (r *FrameReader) replaceBuffer(bufferBytes int) {
+	defer bufferpool.RecycleBuffer(r.buffer)
+	if bufferBytes >= MaxBufferBytes && bufferBytes <= maxPooledFrameBytes {
+		r.buffer = bufferpool.TakeBuffer(bufferBytes)[:bufferBytes]
+	} else {
+		r.buffer = make([]byte, bufferBytes)
+	}
+	copy(r.buffer, r.unread)
 }
 
 // ReadFrame waits for the next frame, and skips the signal KindProgress.

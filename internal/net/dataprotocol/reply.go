@@ -3,6 +3,7 @@ package dataprotocol
 import (
 	"encoding/binary"
 
+	"github.com/tidemark-db/tidemark/internal/base/bufferpool"
 	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -80,6 +81,15 @@ func DecodeError(body []byte) (*meta.Error, error) {
 
 // rowsLengthBytes is the size of the length that precedes the rows of a KindRows frame.
 const rowsLengthBytes = 4
+
+// TakePageBuffer returns a pooled buffer for a gateway's copy of a large reply to a scan, and nil for any other reply.
+// As garbage, such copies would cause several collections a second, which delay point reads.
+func TakePageBuffer(request *ReadRequest, replyBytes int) []byte {
+	if !request.IsScan || replyBytes <= minBufferBytes {
+		return nil
+	}
+	return bufferpool.TakeBuffer(replyBytes)
+}
 
 // BeginRows starts a KindRows frame. The result follows the rows, so that storage can append them in place.
 func BeginRows(buffer []byte, callID CallID) []byte {

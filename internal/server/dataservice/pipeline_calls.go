@@ -159,6 +159,7 @@ func startUnary[Request any, Pointer requestPointer[Request], Response encodable
 		}
 		// Only a call without effects may fail after its handler has succeeded.
 		c.replies.addResponse(c.id, c.requestField, response, !c.operation.isWrite && !isReserved)
+		c.memory.RecycleRowBuffers()
 	})
 	return nil
 }

@@ -191,6 +191,9 @@ func (s *Service) ReadInline(request *dataprotocol.ReadRequest, buffer []byte, m
 	inline := s.acquireResponder(cmp.Or(memory, &s.inlineMemory))
 	defer s.releaseResponder(inline)
 	outcome := inline.tryRead(0, request)
+	if memory != nil && buffer == nil {
+		buffer = dataprotocol.TakePageBuffer(request, len(inline.buffer))
+	}
 	return append(buffer, inline.buffer...), outcome == outcomeAnswered
 }
 

@@ -75,6 +75,7 @@ func (h *handler) recheckTimeOfDay(q *query, options router.ReadOptions, readTim
 	return meta.CheckTimeOfDayBound(readTimestamp, options.MinTimestamp)
 }
 
+// writeReadResult ends the lifetime of the rows of result.
 func (h *handler) writeReadResult(w http.ResponseWriter, result *router.ReadResult, encoding Encoding, omitsValues bool) error {
 	const fieldsBytes, maxUngatedBytes = 128, 16 << 10
 	overheadBytes, dataBytes := fieldsBytes*(1+len(result.ServedBy))+fieldsBytes/2*len(result.Items)+len(result.Cursor), 0
@@ -103,6 +104,9 @@ func (h *handler) writeReadResult(w http.ResponseWriter, result *router.ReadResu
 	body, err := appendReadResult(buffer, result, encoding, omitsValues)
 	if isLarge {
 		h.encodingGate.Leave()
+	}
+	if admitted, isAdmitted := w.(*admittedWriter); isAdmitted {
+		admitted.conn.memory.RecycleRowBuffers()
 	}
 	if err != nil {
 		return err
