@@ -12,3 +12,14 @@ func (c *Congestion) RecordLocalOverload(now hlc.Instant) {
 func (n *Node) IsSaturated(shared *Congestion, now hlc.Instant) bool {
 	return now < hlc.Instant(min(n.slowUntil.Load(), shared.overloadedUntil.Load()))
 }
+
+// LimitIfSaturated lets only a few reads probe a node of another region once it no longer counts as saturated.
+// The whole excess would otherwise double its queue each time.
+func (n *Node) LimitIfSaturated(shared *Congestion, now hlc.Instant) {
+	if n.IsSaturated(shared, now) {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		// The window does not grow with the time in which the node is avoided.
+		n.setWindowLocked(initialWindow, hlc.Instant(min(n.slowUntil.Load(), shared.overloadedUntil.Load())))
+	}
+}

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -183,7 +184,7 @@ func (c *connection) countReads() int32 { return c.followerReadCount.Load() + c.
 func (c *connection) isBusy() bool { return c.countReads() >= spillReadCount }
 
 func (c *connection) admitLocked(isRead bool) *Error {
-	hasTooManyReads := isRead && (c.health.isOverloaded && c.isBusy() || c.countReads() >= maxReadsInFlight)
+	hasTooManyReads := isRead && c.countReads() >= cmp.Or(c.health.reads.limit, maxReadsInFlight)
 	switch {
 	case c.failure != nil:
 		return c.failure
@@ -193,7 +194,7 @@ func (c *connection) admitLocked(isRead bool) *Error {
 		// The queue is full because the node has stopped, so another replica may well have capacity.
 		return errNodeStalled
 	}
-	c.health.hasRefusedRead = c.health.hasRefusedRead || isRead
+	c.health.reads.hasRefusedRead = c.health.reads.hasRefusedRead || isRead
 	return errQueueFull
 }
 

@@ -41,12 +41,8 @@ type health struct {
 	isPingInFlight, isPingQueued bool
 	ping                         routepolicy.Attempt
 	// isPingBehindReads is true if the node's own queue may explain the ping's delay.
-	isPingBehindReads bool
-	// isOverloaded is true while many reads are in flight, and the node answers but has a queue of over maxQueueDelay.
-	isOverloaded bool
-	// hasRefusedRead covers the time since the last check. Until overloadedUntil, maxStandingQueueDelay applies.
-	hasRefusedRead      bool
-	overloadedUntil     hlc.Instant
+	isPingBehindReads   bool
+	reads               readLimiter
 	largestRequestBytes int
 	// uploadCount is the number of large requests that are encoded and have no reply.
 	uploadCount int
@@ -64,7 +60,9 @@ func (h *health) recordReply(request *slot, kind dataprotocol.Kind, now hlc.Inst
 		h.meter.RecordReply(request.timing, now)
 	}
 	if kind != dataprotocol.KindError {
-		h.answerCount++
+		if h.answerCount++; request.kind.isRead() {
+			h.reads.answerCount++
+		}
 	}
 	if request.encodedBytes >= minLargeFrameBytes {
 		if h.uploadCount--; h.uploadCount == 0 {
@@ -231,7 +229,7 @@ func (c *connection) measureIdleDurationLocked(current *check) time.Duration {
 		state.meter.RecordPending(&state.ping, current.now)
 	}
 	isUnresponsive := state.idleDuration >= pingInterval
-	c.detectOverloadLocked(current.now)
+	c.limitReadsLocked(current.now)
 	isOverdue := state.idleDuration >= pingInterval+roundTrip+congestion.GetOwnDelay()
 	if state.isOverdue.Store(isOverdue && state.uploadCount == 0); c.isBusy() || isOverdue {
 		c.sendPingLocked(current.now)

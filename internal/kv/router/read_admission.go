@@ -8,35 +8,66 @@ import (
 
 const (
 	// maxQueueDelay is how long a burst of reads may wait at a node before further reads are refused.
-	// A bound on the count alone would let a slow node's queue grow until every read in it times out.
-	maxQueueDelay = 250 * time.Millisecond
-	// maxStandingQueueDelay replaces it for overloadDuration after a refusal. At twice the node's capacity,
-	// the last read that is admitted waits twice as long.
-	maxStandingQueueDelay, overloadDuration = 50 * time.Millisecond, time.Second
+	// A fixed bound on the count would let a slow node's queue grow until every read in it times out.
+	maxQueueDelay = 200 * time.Millisecond
+	// maxStandingQueueDelay replaces it for overloadDuration after a refusal.
+	maxStandingQueueDelay, overloadDuration = 40 * time.Millisecond, time.Second
 	// minDelayedReadCount distinguishes a queue from a few reads that wait for the disk.
 	minDelayedReadCount = spillReadCount / 8
+	// The rate of answers is sampled over rateInterval. Each sample lowers it to rateDecay of its value at most, so a brief stall hardly counts.
+	rateInterval, rateDecay = 80 * time.Millisecond, 0.85
 )
 
-// detectOverloadLocked sets isOverloaded. A ping shows only the queue in the sockets, because it overtakes the reads that missed the cache.
-func (c *connection) detectOverloadLocked(now hlc.Instant) {
+// readLimiter bounds a connection's reads in flight to those that its node answers within the permitted delay (Little's law).
+// The age of the oldest read would show an overload too late: at twice the capacity, the newest then waits twice as long.
+type readLimiter struct {
+	// limit is zero while there is none.
+	limit          int32
+	readsPerSecond float64
+	// answerCount covers the time since sampledAt.
+	answerCount int
+	sampledAt   hlc.Instant
+	// hasRefusedRead covers the time since the last check. Until overloadedUntil, maxStandingQueueDelay applies.
+	hasRefusedRead  bool
+	overloadedUntil hlc.Instant
+}
+
+func (l *readLimiter) sampleRate(now hlc.Instant) {
+	if elapsed := now.Sub(l.sampledAt); elapsed >= rateInterval {
+		l.readsPerSecond = max(float64(l.answerCount)/elapsed.Seconds(), rateDecay*l.readsPerSecond)
+		l.answerCount, l.sampledAt = 0, now
+	}
+}
+
+// limitReadsLocked sets the limit only for a node that has a queue, because the rate of any other says nothing about its capacity.
+func (c *connection) limitReadsLocked(now hlc.Instant) {
+	limiter, congestion := &c.health.reads, &c.node.client.congestion
+	if limiter.sampleRate(now); limiter.limit != 0 && limiter.hasRefusedRead {
+		limiter.overloadedUntil = now.Add(overloadDuration)
+	}
+	limiter.limit, limiter.hasRefusedRead = 0, false
+	roundTrip := max(c.node.getRoundTrip(), c.health.tunnelRoundTrip)
+	delay := roundTrip + maxStandingQueueDelay + congestion.GetOwnDelay()
+	if now >= limiter.overloadedUntil {
+		if delay = roundTrip + maxQueueDelay + congestion.GetTimeoutExtension(); !c.hasQueueLocked(delay-maxQueueDelay/2, now) {
+			return
+		}
+	}
+	limiter.limit = int32(min(max(limiter.readsPerSecond*delay.Seconds(), spillReadCount), maxReadsInFlight))
+}
+
+// hasQueueLocked reports whether the node answers, but has left requests unanswered for maxAge.
+// A ping shows only the queue in the sockets, because it overtakes the reads that missed the cache.
+func (c *connection) hasQueueLocked(maxAge time.Duration, now hlc.Instant) bool {
 	state := &c.health
-	if state.isOverloaded && state.hasRefusedRead {
-		state.overloadedUntil = now.Add(overloadDuration)
-	}
-	state.isOverloaded, state.hasRefusedRead = false, false
 	if !c.isBusy() || state.idleDuration >= pingInterval {
-		return
+		return false
 	}
-	maxAge := maxQueueDelay + c.node.client.congestion.GetTimeoutExtension()
-	if now < state.overloadedUntil {
-		maxAge = maxStandingQueueDelay + c.node.client.congestion.GetOwnDelay()
-	}
-	maxAge += max(c.node.getRoundTrip(), state.tunnelRoundTrip)
 	delayedCount := 0
 	for i := 0; i < len(c.slots) && delayedCount < minDelayedReadCount; i++ {
 		if waiting := &c.slots[i]; waiting.kind == kindShortRead && waiting.encodedBytes > 0 && state.meter.GetAge(waiting.timing, now) > maxAge {
 			delayedCount++
 		}
 	}
-	state.isOverloaded = delayedCount == minDelayedReadCount || state.isPingInFlight && state.meter.GetAge(state.ping, now) > maxAge
+	return delayedCount == minDelayedReadCount || state.isPingInFlight && state.meter.GetAge(state.ping, now) > maxAge
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/kv/routepolicy"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 )
 
 // admitsRead reports whether c takes a further read after a check at now, if delayedCount of its readCount reads have the given age.
@@ -19,7 +20,7 @@ func admitsRead(c *connection, now hlc.Instant, kind requestKind, readCount, del
 		c.slots = append(c.slots, slot{kind: kind, encodedBytes: 1, timing: routepolicy.Attempt{SentAt: sentAt}})
 	}
 	c.followerReadCount.Store(int32(readCount))
-	c.detectOverloadLocked(now)
+	c.limitReadsLocked(now)
 	return c.admitLocked(true) == nil
 }
 
@@ -43,7 +44,7 @@ func TestReadsAreRefusedByTheirWaitingTime(t *testing.T) {
 		{"a long queue", 0, kindShortRead, spillReadCount, minDelayedReadCount, long, false},
 		{"a standing queue", 0, kindShortRead, spillReadCount, spillReadCount, medium, false},
 		{"a standing queue with continued refusals", 2 * overloadDuration, kindShortRead, spillReadCount, spillReadCount, medium, false},
-		{"a short queue", 0, kindShortRead, spillReadCount, spillReadCount, short, true},
+		{"a short queue", 0, kindShortRead, spillReadCount - 1, spillReadCount - 1, short, true},
 		{"a burst after the overload", overloadDuration, kindShortRead, spillReadCount, spillReadCount, medium, true},
 	} {
 		now = now.Add(step.pause)
@@ -53,5 +54,35 @@ func TestReadsAreRefusedByTheirWaitingTime(t *testing.T) {
 		if c.admitLocked(false) != nil {
 			t.Errorf("a write is refused after %s", step.description)
 		}
+	}
+}
+
+func TestReadsAtTwiceTheCapacityWaitBriefly(t *testing.T) {
+	const answersPerMillisecond = 40
+	c, now := &connection{node: &node{client: &Client{}}}, hlc.Instant(time.Hour)
+	c.node.location.Store(&location{isInRegion: true})
+	for elapsed := time.Duration(0); elapsed < 2*time.Second; elapsed, now = elapsed+time.Millisecond, now.Add(time.Millisecond) {
+		if elapsed%maxCheckInterval == 0 {
+			c.limitReadsLocked(now)
+		}
+		for count := 0; count < 2*answersPerMillisecond && c.admitLocked(true) == nil; count++ {
+			c.slots = append(c.slots, slot{kind: kindShortRead, encodedBytes: 1, timing: routepolicy.Attempt{SentAt: now}})
+			c.followerReadCount.Add(1)
+		}
+		if len(c.slots) < answersPerMillisecond {
+			t.Fatalf("the node has %d reads after %s, expected at least %d", len(c.slots), elapsed, answersPerMillisecond)
+		}
+		maxWait := 250 * time.Millisecond
+		if elapsed > time.Second {
+			maxWait = 2 * maxStandingQueueDelay
+		}
+		if wait := now.Sub(c.slots[0].timing.SentAt); wait > maxWait {
+			t.Fatalf("a read has waited %s after %s, expected at most %s", wait, elapsed, maxWait)
+		}
+		for index := range answersPerMillisecond {
+			c.health.recordReply(&c.slots[index], dataprotocol.KindRows, now)
+		}
+		c.slots = c.slots[answersPerMillisecond:]
+		c.followerReadCount.Add(-answersPerMillisecond)
 	}
 }

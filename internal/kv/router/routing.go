@@ -26,7 +26,7 @@ func (c *call) chooseTarget(now hlc.Instant) *node {
 	case c.Route == RouteLocal:
 		return c.findCandidate(c.client.nodes.getLocalNodeID(), now)
 	case c.retry.Round.IsShedding:
-		if nearest := c.findNearest(now); !isRemote(nearest) || !nearest.policy.IsSaturated(&c.client.congestion, now) {
+		if nearest := c.findNearest(now); !isRemote(nearest) || routepolicy.HasCapacity(nearest.getCost(now)) {
 			return nearest
 		}
 		return nil

@@ -1,6 +1,7 @@
 package dataservice
 
 import (
+	"runtime"
 	"sync"
 	"time"
 
@@ -113,6 +114,10 @@ func (c *connection) serveMisses(queue *missQueue) {
 		c.flushReplies(replies)
 		for index, read := range group {
 			read.continueRead(outcomes[index])
+		}
+		if len(group) == maxMissGroupLength {
+			// Connections take turns by groups, instead of by the runtime's time slices of 10 ms for each worker.
+			runtime.Gosched()
 		}
 	}
 }
