@@ -284,7 +284,7 @@ func (p *readPart) receiveRows() error {
 		if p.inlineBuffer = nil; p.callerMemory != nil {
 			p.inlineBuffer = dataprotocol.TakePageBuffer(&p.request, size)
 		}
-		p.reply.Rows = append(p.inlineBuffer, p.reply.Rows...) //nolint:gocritic // inlineBuffer only identifies the buffer.
+		p.reply.Rows = append(p.inlineBuffer, p.reply.Rows...)
 	}
 	if size > callOverheadBytes {
 		p.batch.addChargedPart(p)
