@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	"github.com/tidemark-db/tidemark/internal/base/retry"
 	"github.com/tidemark-db/tidemark/internal/net/security"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
@@ -54,7 +56,7 @@ func (c balancedCluster) writeConfiguration(directory, name string) {
 	testkit.RequireNoError(c.t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
 }
 
-// newRequests returns a read and a write for each protocol. A write fails if its key exists, as after a repetition.
+// newRequests returns two reads and a write for each protocol. A write fails if its key exists, as after a repetition.
 func (c balancedCluster) newRequests() map[string]func(key string) error {
 	t, certs := c.t, c.GetManifest().CertsDirectory
 	token := strings.TrimSpace(newProgram(t, clustertest.BuildBinary(t)).requireSuccess("certs", "create-token", "shop", "--role", "writer", "--certs-dir", certs))
@@ -81,11 +83,19 @@ func (c balancedCluster) newRequests() map[string]func(key string) error {
 	}
 	return map[string]func(string) error{
 		"http-get": func(key string) error { return sendHTTP(http.MethodGet, "/v1/get?timeout=30s&key="+key, "") },
+		"http-stale-get": func(key string) error {
+			return sendHTTP(http.MethodGet, "/v1/get?timeout=30s&staleness=3s&key="+key, "")
+		},
 		"http-put": func(key string) error {
 			return sendHTTP(http.MethodPost, "/v1/put?timeout=30s", fmt.Sprintf(`{"key": %q, "value": "booked", "if_timestamp": "0"}`, key))
 		},
 		"grpc-get": func(key string) error {
 			_, err := node.Get(t.Context(), &tidemarkv1.GetRequest{Keys: [][]byte{[]byte(key)}})
+			return err
+		},
+		"grpc-stale-get": func(key string) error {
+			options := &tidemarkv1.ReadOptions{Time: &tidemarkv1.ReadOptions_Staleness{Staleness: durationpb.New(localcluster.FollowerReadStaleness)}}
+			_, err := node.Get(t.Context(), &tidemarkv1.GetRequest{Keys: [][]byte{[]byte(key)}, Options: options})
 			return err
 		},
 		"grpc-put": func(key string) error {
@@ -112,13 +122,15 @@ func (c balancedCluster) checkRollingRestart() {
 			return err
 		})
 		clients.Go(func() {
-			requestCount := 0
+			requestCount, maxLatency := 0, time.Duration(0)
 			for ; retry.SleepFor(ctx, 2*time.Millisecond) == nil && !t.Failed(); requestCount++ {
+				startTime := time.Now()
 				if err := sendRequest(fmt.Sprint(name, requestCount)); err != nil {
 					t.Errorf("%s %d: %v", name, requestCount, err)
 				}
+				maxLatency = max(maxLatency, time.Since(startTime))
 			}
-			t.Logf("%s: %d requests", name, requestCount)
+			t.Logf("%s: %d requests, the longest in %v", name, requestCount, maxLatency.Round(time.Millisecond))
 		})
 	}
 	for _, process := range c.ListProcesses() {
