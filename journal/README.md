@@ -26,6 +26,7 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 
 - [One cluster version](cluster-version.md)
 - [System group](system-group.md)
+- [Who leads the system group, and what a new leader waits for](system-leadership.md)
 - [Liveness does not wait behind the directory](lease-hints.md)
 - [Placement](placement.md)
 - [Read-only regions, zones and preference bounds](read-only-regions.md)
