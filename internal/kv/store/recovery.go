@@ -55,11 +55,14 @@ func (rv *recovery) recoverReplicas() error {
 	if err != nil {
 		return fmt.Errorf("replaying the Raft log: %w", err)
 	}
+	var spans []meta.Span
 	rv.replicas.visitAll(func(r *localReplica) {
+		spans = append(spans, r.state.Descriptor.Span)
 		rv.watermarks.restoreWatermark(r)
 		rv.views.publishView(r)
 		rv.retention.resumeMaintenance(r)
 	})
+	rv.storage.data.GetCache().SetServedSpans(spans)
 	return rv.err
 }
 

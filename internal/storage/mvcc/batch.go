@@ -136,8 +136,8 @@ func (b *Batch) Commit() {
 		return
 	}
 	var spans []meta.Span
-	for _, replaced := range b.replaced {
-		spans = append(spans, replaced.span)
+	for index, replaced := range b.replaced {
+		spans, b.replaced[index].isVacant = append(spans, replaced.span), b.store.cache.IsVacant(replaced.span)
 	}
 	if b.store.cache.ApplyCommit(b.writes, spans); len(spans) > 0 {
 		b.store.queueInvalidations(b.replaced)

@@ -29,6 +29,7 @@ func TestCachedStoreMatchesModel(t *testing.T) {
 			var tasks []func()
 			store, err := NewCachedStore(openVersions(t, memengine.New()), cacheBytes, func(task func()) { tasks = append(tasks, task) })
 			testkit.RequireNoError(t, err)
+			store.cache.SetServedSpans(rapid.SliceOfN(rapid.Custom(drawSpan), 0, 4).Draw(t, "servedSpans"))
 			runStoreMachine(t, store, &tasks)
 			testkit.RequireNoError(t, store.Close())
 			testkit.RequireNoError(t, store.cache.CheckInvariants())

@@ -212,6 +212,7 @@ func (r *concurrentRun) runProcess(fs *vfs.MemFS) *vfs.MemFS {
 	// The smaller cache holds a sixth of the rows.
 	r.store, err = NewCachedStore(versions, []int64{64 << 10, 4 << 20}[r.random.IntN(2)], tasks.Go)
 	testkit.RequireNoError(r.t, err)
+	r.store.cache.SetServedSpans([]meta.Span{formatSpan(10, 20), formatSpan(40, 50)})
 	r.batch = r.store.NewBatch()
 	for _, m := range r.log {
 		m.addTo(r.batch)

@@ -24,11 +24,25 @@ type replacedSpan struct {
 	// former and current, if not nil, read the span as it was before and right after the commit.
 	// A later cursor would miss a key whose new tombstone has been collected since.
 	former, current *history.Cursor
+	// isVacant means that the cache has no row in span, as for the first snapshot of a range.
+	isVacant bool
 	// deletedAt is the timestamp of a range tombstone, or zero. Such a span has only the cursor deleted,
 	// for the keys that existed just before: the tombstone changes no read of another key.
 	deletedAt hlc.Timestamp
 	deleted   *history.ScanCursor
 	err       error
+}
+
+func (r replacedSpan) closeCursors() (err error) {
+	if r.deleted != nil {
+		err = errors.Join(err, r.deleted.Close())
+	}
+	for _, c := range []*history.Cursor{r.former, r.current} {
+		if c != nil {
+			err = errors.Join(err, c.Close())
+		}
+	}
+	return err
 }
 
 // startedSpan is a replaced span that a task has taken. isFinished means that the cache has none of its rows.
@@ -136,6 +150,10 @@ func popFirst[T any](mutex *sync.Mutex, queue *[]T) (first T, isFound bool) {
 }
 
 func (s *Store) invalidateSpan(replaced replacedSpan) (hasKeys bool, _ error) {
+	if replaced.isVacant {
+		hasKeys = replaced.current != nil && replaced.current.SeekKey(nil)
+		return hasKeys, cmp.Or(replaced.err, replaced.closeCursors())
+	}
 	_, formerErr := s.removeAllRows(replaced.former)
 	hasKeys, currentErr := s.removeAllRows(replaced.current)
 	if c := replaced.deleted; c != nil {
@@ -194,14 +212,7 @@ func (s *Store) removeRows(c *history.Cursor, selectKey func() bool) (hasKeys bo
 func (s *Store) Close() error {
 	err := s.invalidations.err
 	for _, replaced := range s.invalidations.spans {
-		if replaced.deleted != nil {
-			err = errors.Join(err, replaced.deleted.Close())
-		}
-		for _, c := range []*history.Cursor{replaced.former, replaced.current} {
-			if c != nil {
-				err = errors.Join(err, c.Close())
-			}
-		}
+		err = errors.Join(err, replaced.closeCursors())
 	}
 	s.invalidations.spans = nil
 	return err

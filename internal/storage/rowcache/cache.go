@@ -53,9 +53,10 @@ type Cache struct {
 	commitCount atomic.Uint64
 
 	// mutex makes its holder the arena's writer.
-	mutex    sync.Mutex
-	segments segmentSet
-	cleaner  cleaner
+	mutex     sync.Mutex
+	segments  segmentSet
+	cleaner   cleaner
+	vacancies vacantSpans
 	// lastChanges holds, by key hash, the last commit that wrote a key, and lastFence the last one that replaced a span.
 	// A fill whose view may be older is discarded.
 	lastChanges [changeStripeCount]CommitNumber
@@ -117,6 +118,7 @@ func (c *Cache) ApplyCommit(writes []Write, replacedSpans []meta.Span) {
 	for _, span := range replacedSpans {
 		c.lastFence = commit
 		c.fences.addFence(span)
+		c.vacancies.subtractSpan(span)
 		c.removeRunsLocked(span)
 	}
 	for group := range slices.Chunk(writes, prefetch.GroupSize) {
@@ -179,6 +181,7 @@ func (c *Cache) applyWriteLocked(w *Write) {
 		c.clearSlotLocked(slot) // a fill has loaded the write already, or there is no capacity
 	}
 	c.recordNewKeyLocked(w)
+	c.vacancies.removeSpanOf(w.Key)
 	if !isFenced && c.hasCapacity.Load() {
 		if added := c.appendVersionLocked(headWrites, w.Key, w.Version, linkUnknown); added != 0 {
 			c.setRowLocked(c.table.findFreeSlot(w.hash), w.hash, added)

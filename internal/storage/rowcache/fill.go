@@ -93,7 +93,7 @@ func (c *Cache) fillRowsLocked(rows *Rows) {
 		keys := rows.keys[start:min(start+len(hashes), len(rows.keys))]
 		c.table.prefetchRows(keys, &hashes)
 		for offset, key := range keys {
-			if c.lastChanges[hashes[offset]%changeStripeCount] <= rows.viewedAfter && !c.fences.containsKey(key) {
+			if c.lastChanges[hashes[offset]%changeStripeCount] <= rows.viewedAfter && !c.fences.containsKey(key) && !c.vacancies.containsKey(key) {
 				c.fillRowLocked(hashes[offset], key, rows.getVersions(start+offset), rows.at)
 				c.maintainSegmentsLocked()
 			}

@@ -22,6 +22,8 @@ func (c *Cache) CheckInvariants() error {
 				runCount++
 			} else if rowCount++; c.table.findNewest(hashKey(r.getKey()), r.getKey()) != r {
 				return fmt.Errorf("the hash table lacks the live version of key %q", r.getKey())
+			} else if c.vacancies.containsKey(r.getKey()) {
+				return fmt.Errorf("key %q has a row in a vacant span", r.getKey())
 			}
 		}
 		if liveBytes-earlierBytes != s.liveBytes {
