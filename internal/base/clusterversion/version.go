@@ -17,6 +17,8 @@ const (
 	First Version = 6
 	// FlushToBase lets a checkpoint write series of new keys to the base, and store their timestamp bounds.
 	FlushToBase Version = 7
+	// ParallelSnapshotLinks lets the chunks of a snapshot take several connections, and so arrive out of order.
+	ParallelSnapshotLinks Version = 7
 
 	// Oldest is the lowest version that this binary can write. It is at most the Latest of the previous release.
 	Oldest = First

@@ -18,6 +18,9 @@ const (
 	ChannelCount
 )
 
+// MinParallelBytes is the size from which a message of ChannelSnapshot may take a further connection, which changes its order.
+const MinParallelBytes = 512 << 10
+
 // String returns the channel's metric label.
 func (c Channel) String() string {
 	return [ChannelCount]string{"closed_timestamp", "raft", "snapshot", "system_request", "system_reply", "system_raft", "transaction", "system_directory", "system_copy"}[c]

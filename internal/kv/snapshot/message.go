@@ -12,6 +12,9 @@ import (
 // progressTimeout is how long either side waits for the next message of a transfer. The window keeps their delay far below it.
 const progressTimeout = 5 * time.Second
 
+// maxChunkHeaderBytes bounds what the encoding of a message adds to its chunk.
+const maxChunkHeaderBytes = 48
+
 // Environment is what both sides of a transfer need from their node.
 type Environment struct {
 	// GetTime reads the monotonic clock.
@@ -51,6 +54,8 @@ type Message struct {
 	isDelayed      bool   // kindAccept, kindRefuse
 	offer          Offer  // kindOffer
 	chunk          []byte // kindChunk, kindLastChunk
+	// mayBeEarly means that the chunk and an earlier one may take different connections. It is encoded only if it is true.
+	mayBeEarly bool
 }
 
 // Offer describes a snapshot.
@@ -71,7 +76,7 @@ type Offer struct {
 func (m *Message) IsReply() bool { return m.kind == kindAccept || m.kind == kindRefuse }
 
 func (m *Message) encodeMessage() []byte {
-	buffer := wire.AppendInt(wire.AppendInt(make([]byte, 0, 48+len(m.chunk)), m.kind), m.transferID)
+	buffer := wire.AppendInt(wire.AppendInt(make([]byte, 0, maxChunkHeaderBytes+len(m.chunk)), m.kind), m.transferID)
 	if buffer = wire.AppendInt(wire.AppendInt(buffer, m.sequence), m.after); m.kind == kindOffer {
 		buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, m.offer.From), m.offer.To), m.offer.LeaderTerm)
 		buffer = wire.AppendBool(wire.AppendInt(m.offer.State.AppendTo(buffer), m.offer.Closed), m.offer.IsNeededForQuorum)
@@ -79,7 +84,10 @@ func (m *Message) encodeMessage() []byte {
 	} else if m.IsReply() {
 		buffer = wire.AppendBool(wire.AppendInt(buffer, m.maxWindowBytes), m.isDelayed)
 	}
-	return wire.AppendBytes(buffer, m.chunk)
+	if buffer = wire.AppendBytes(buffer, m.chunk); m.mayBeEarly {
+		buffer = wire.AppendBool(buffer, true)
+	}
+	return buffer
 }
 
 // DecodeMessage returns a message that aliases payload.
@@ -108,5 +116,6 @@ func DecodeMessage(payload []byte) (*Message, error) {
 		decoder.Fail()
 	}
 	m.chunk = decoder.ReadBytes()
+	m.mayBeEarly = decoder.HasMore() && decoder.ReadBool()
 	return m, decoder.Finish()
 }

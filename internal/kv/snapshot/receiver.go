@@ -66,6 +66,8 @@ type incoming struct {
 	sequence     int
 	hasLastChunk bool
 	after        hlc.Timestamp
+	// earlyChunks holds, by sequence, those that wait for an earlier one. The sender's window bounds them.
+	earlyChunks map[int]*Message
 	// createsReplica is true if the range had no local replica at the offer.
 	createsReplica bool
 	// encoded holds what has arrived while stager is nil. After that, unstaged holds the chunks that have not been passed to it.
@@ -89,13 +91,23 @@ func (r *Receiver) HandleMessage(from meta.NodeID, m *Message) {
 	if m.sequence <= t.sequence || t.hasLastChunk {
 		return
 	}
-	isNext := m.sequence == t.sequence+1
-	if t.sequence = m.sequence; !isNext {
+	switch {
+	case m.sequence == t.sequence+1:
+		for ; m != nil && !t.hasLastChunk; m = t.earlyChunks[t.sequence+1] {
+			delete(t.earlyChunks, m.sequence)
+			r.addChunk(t, m)
+		}
+	case m.mayBeEarly:
+		t.earlyChunks[m.sequence] = m
+	default:
 		// A chunk was lost, and none is sent twice.
+		t.sequence = m.sequence
 		r.endTransfer(t, kindRefuse)
-		return
 	}
-	t.after, t.hasLastChunk, r.Throttle.hasReceived = m.after, m.kind == kindLastChunk, true
+}
+
+func (r *Receiver) addChunk(t *incoming, m *Message) {
+	t.sequence, t.after, t.hasLastChunk, r.Throttle.hasReceived = m.sequence, m.after, m.kind == kindLastChunk, true
 	if t.stager == nil {
 		t.encoded = appendOwned(t.encoded, m.chunk)
 	} else {
@@ -125,6 +137,7 @@ func (r *Receiver) startTransfer(t *incoming, isOffer bool) {
 		r.sendReply(t, kindRefuse, t.sequence)
 		return
 	}
+	t.earlyChunks = map[int]*Message{}
 	t.deadline, r.transfers = r.GetTime().Add(progressTimeout), append(r.transfers, t)
 	r.sendReply(t, kindAccept, t.sequence)
 }

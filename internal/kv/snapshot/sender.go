@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
@@ -53,7 +54,8 @@ type Sender struct {
 	// MaxChunkBytes is the size of one message on a fast link.
 	MaxChunkBytes int
 	// MemoryBytes is divided among the windows of the targets.
-	MemoryBytes int64
+	MemoryBytes     int64
+	ClusterVersions *clusterversion.Tracker
 
 	links []*link
 	// active is in the order in which the transfers get their next turn.
@@ -115,6 +117,10 @@ type sentMessage struct {
 	sentAt    hlc.Instant
 }
 
+func (m sentMessage) mayTakeParallelLink() bool {
+	return m.sizeBytes+maxChunkHeaderBytes >= meta.MinParallelBytes
+}
+
 // AddRequest queues a snapshot of about sizeBytes, unless it is queued or being sent.
 func (s *Sender) AddRequest(request Request, sizeBytes int64) {
 	if _, isRequested := s.requested[s.findOriginalRequest(request)]; isRequested {
@@ -136,6 +142,17 @@ func (s *Sender) AddRequest(request Request, sizeBytes int64) {
 func (s *Sender) AddUrgentRequest(request Request, sizeBytes int64) {
 	s.AddRequest(request, sizeBytes)
 	s.urgent[s.findOriginalRequest(request)] = struct{}{}
+}
+
+// PrioritizeRequest moves a waiting request to the head of its queue.
+func (s *Sender) PrioritizeRequest(request Request) {
+	for _, l := range s.links {
+		if index := slices.IndexFunc(l.waiting, func(other sizedRequest) bool { return other.Request == request }); index > 0 {
+			moved := l.waiting[index]
+			copy(l.waiting[1:], l.waiting[:index])
+			l.waiting[0] = moved
+		}
+	}
 }
 
 // findOriginalRequest returns the unfinished request from before the target's promotion, or else request.
@@ -291,6 +308,7 @@ func (s *Sender) sendMessage(t *outgoing, m *Message) {
 	sent := sentMessage{sizeBytes: int64(len(m.chunk)), sentAt: s.GetTime()}
 	t.inflight, t.replyDeadline = append(t.inflight, sent), sent.sentAt.Add(progressTimeout)
 	t.link.inflightBytes += sent.sizeBytes
+	m.mayBeEarly = slices.ContainsFunc(t.inflight, sentMessage.mayTakeParallelLink) && s.ClusterVersions.IsActive(clusterversion.ParallelSnapshotLinks)
 	s.Send(t.Target.NodeID, m.encodeMessage())
 }
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
@@ -33,6 +34,8 @@ type pair struct {
 	versionCount   int
 	bytesPerSecond int64
 	after          hlc.Timestamp
+	// getParallelDelay, if it is set, returns the further delay of a message that may take a parallel link.
+	getParallelDelay func(*Message) time.Duration
 
 	now, linkFreeAt hlc.Instant
 	messages        []timedMessage
@@ -59,7 +62,7 @@ func newPair(t *testing.T, versionCount int, bytesPerSecond, memoryBytes int64) 
 	environment := Environment{GetTime: func() hlc.Instant { return p.now }, Send: p.sendPayload, RunInBackground: func(_ string, work func() error, finish func()) {
 		p.tasks = append(p.tasks, func() { testkit.RequireNoError(t, work()); finish() })
 	}}
-	p.sender = Sender{Environment: environment, Source: p, MaxChunkBytes: 1 << 20}
+	p.sender = Sender{Environment: environment, Source: p, MaxChunkBytes: 1 << 20, ClusterVersions: clusterversion.NewVolatileTracker()}
 	p.receiver = Receiver{Environment: environment, Destination: p, Versions: openHistory(t), MemoryBytes: memoryBytes, Logger: slog.New(slog.DiscardHandler)}
 	p.sender.Throttle, p.receiver.Throttle = &Throttle{MinBytesPerSecond: 32 << 20}, &Throttle{}
 	return p
@@ -94,6 +97,12 @@ func (p *pair) sendPayload(to meta.NodeID, payload []byte) {
 	if to == receiverID {
 		p.linkFreeAt = max(p.linkFreeAt, p.now).Add(time.Duration(int64(len(payload)) * int64(time.Second) / p.bytesPerSecond))
 		dueAt = p.linkFreeAt
+	}
+	if p.getParallelDelay != nil && len(payload) >= meta.MinParallelBytes {
+		dueAt = dueAt.Add(p.getParallelDelay(m))
+	}
+	if m.mayBeEarly && !p.sender.ClusterVersions.IsActive(clusterversion.ParallelSnapshotLinks) {
+		p.t.Fatal("mayBeEarly is set before its cluster version is active")
 	}
 	p.messages = append(p.messages, timedMessage{m, dueAt})
 }
@@ -169,22 +178,55 @@ func TestLargeSnapshotIsStagedAndOmitsWhatTheReplicaHas(t *testing.T) {
 		p.after = after
 		p.addRange(1)
 		p.runTransfers()
-		if len(p.received) != 1 || !p.received[0].IsStaged || p.received[0].After != after {
-			t.Fatalf("%d snapshots arrived, expected one that is staged and follows timestamp %d", len(p.received), after)
-		}
-		batch := p.receiver.Versions.SealStages(p.received[0].Stage)
-		testkit.RequireNoError(t, batch.Commit())
-		p.received[0].Stage.Publish()
-		c, err := p.receiver.Versions.OpenCursor(meta.Span{})
-		testkit.RequireNoError(t, err)
-		expected := hlc.Timestamp(versionCount)
-		for c.SeekKey(nil); c.IsValid && c.Timestamp == expected && bytes.Equal(c.Value, makeValue(expected)); c.MoveToNextVersion() {
-			expected--
-		}
-		if c.IsValid || expected != after {
-			t.Errorf("the correct versions end above timestamp %d, expected %d and no others", expected, after)
-		}
-		testkit.RequireNoError(t, c.Close())
+		p.requireStagedVersions()
+	}
+}
+
+func (p *pair) requireStagedVersions() {
+	t, after := p.t, p.after
+	t.Helper()
+	if len(p.received) != 1 || !p.received[0].IsStaged || p.received[0].After != after {
+		t.Fatalf("%d snapshots arrived, expected one that is staged and follows timestamp %d", len(p.received), after)
+	}
+	batch := p.receiver.Versions.SealStages(p.received[0].Stage)
+	testkit.RequireNoError(t, batch.Commit())
+	p.received[0].Stage.Publish()
+	c, err := p.receiver.Versions.OpenCursor(meta.Span{})
+	testkit.RequireNoError(t, err)
+	expected := hlc.Timestamp(p.versionCount)
+	for c.SeekKey(nil); c.IsValid && c.Timestamp == expected && bytes.Equal(c.Value, makeValue(expected)); c.MoveToNextVersion() {
+		expected--
+	}
+	if c.IsValid || expected != after {
+		t.Errorf("the correct versions end above timestamp %d, expected %d and no others", expected, after)
+	}
+	testkit.RequireNoError(t, c.Close())
+}
+
+func TestChunksOnParallelLinksAreStagedInOrder(t *testing.T) {
+	for _, versionCount := range []int{600, 1000, 2000} {
+		p := newPair(t, versionCount, 1<<30, 1<<20)
+		testkit.RequireNoError(t, p.sender.ClusterVersions.Activate(clusterversion.ParallelSnapshotLinks))
+		p.getParallelDelay = func(m *Message) time.Duration { return time.Duration(4-m.sequence%4) * 4 * stepTime }
+		p.addRange(1)
+		p.runTransfers()
+		p.requireStagedVersions()
+	}
+}
+
+func TestPrioritizedRequestIsSentFirst(t *testing.T) {
+	p := newPair(t, 100, 1<<20, 128<<20)
+	for rangeID := range meta.RangeID(3) {
+		p.addRange(rangeID + 1)
+	}
+	p.sender.PrioritizeRequest(Request{RangeID: 3, Target: meta.Replica{NodeID: receiverID}})
+	p.runTransfers()
+	var actual []meta.RangeID
+	for _, received := range p.received {
+		actual = append(actual, received.State.Descriptor.RangeID)
+	}
+	if expected := []meta.RangeID{3, 1, 2}; !slices.Equal(actual, expected) {
+		t.Errorf("the ranges arrived in the order %v, expected %v", actual, expected)
 	}
 }
 

@@ -63,7 +63,7 @@ func (s *Store) initializeTransfers() {
 	}
 	s.destination.delegations = map[meta.RangeID]*delegation{}
 	s.outgoing = snapshot.Sender{
-		Environment: environment, Source: &s.sources,
+		Environment: environment, Source: &s.sources, ClusterVersions: s.deps.Versions,
 		MaxChunkBytes: s.config.SnapshotChunkBytes, MemoryBytes: s.config.IncomingSnapshotBytes,
 	}
 	s.incoming = snapshot.Receiver{

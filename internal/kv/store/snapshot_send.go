@@ -37,6 +37,10 @@ func (ss *snapshotSource) requestSnapshot(r *localReplica, target meta.Replica) 
 	} else {
 		ss.outgoing.AddRequest(request, sizeBytes)
 	}
+	// Behind the first snapshots of other ranges, the learner's state could pass the retention period, and it would need all versions again.
+	if follower := r.findFollower(target.ID); target.IsLearner() && follower != nil && follower.Applied != 0 {
+		ss.outgoing.PrioritizeRequest(request)
+	}
 }
 
 // hasOutpacedSnapshot reports whether target has a replica, and needs another snapshot for the writes during the last one.

@@ -71,7 +71,7 @@ func decodeHello(payload []byte) (hello, error) {
 		return hello{}, err
 	}
 	channel := message.GetChannel()
-	isChannelKnown := channel < uint32(meta.ChannelCount) || channel >= uint32(tunnelChannel) && channel <= uint32(relayChannel)
+	isChannelKnown := channel < uint32(meta.ChannelCount) || channel >= uint32(tunnelChannel) && channel <= uint32(lastParallelChannel)
 	if message.GetFromNodeId() == 0 || message.GetProcessId() == 0 || !isChannelKnown {
 		return hello{}, wire.ErrMalformed
 	}

@@ -18,10 +18,11 @@ import (
 // redialInterval is the least time between two dials of one link.
 const redialInterval = 100 * time.Millisecond
 
-// link is the sending end of one (peer, channel) pair. It has a goroutine only while it is dialling or connected.
+// link is the sending end of one connection to a peer. It has a goroutine only while it is dialling or connected.
 type link struct {
 	transport *Transport
 	peer      *peer
+	index     linkIndex
 	channel   meta.Channel
 
 	mutex sync.Mutex
@@ -40,9 +41,12 @@ type link struct {
 }
 
 func (l *link) sendPayload(payload []byte) {
-	if l.peer.isOutgoingBlocked.Load() {
-		return
+	if !l.peer.isOutgoingBlocked.Load() {
+		l.chooseLink(len(payload)).writeOrQueuePayload(payload)
 	}
+}
+
+func (l *link) writeOrQueuePayload(payload []byte) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.conn != nil && l.writeLocked(payload) {
@@ -161,7 +165,7 @@ func (l *link) dialPeer(address string) (net.Conn, *socket.BacklogConn, error) {
 		return nil, nil, err
 	}
 	backlogConn := &socket.BacklogConn{Conn: socket.NewImpaired(tcpConn, l.transport.config.Impairment)}
-	conn, err := l.transport.startSession(l.transport.ctx, backlogConn, l.peer.id, address, l.channel, nil)
+	conn, err := l.transport.startSession(l.transport.ctx, backlogConn, l.peer.id, address, l.index.getHelloChannel(), nil)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -28,7 +28,7 @@ type peer struct {
 	isRelayed atomic.Bool
 	// isProbingRelays is true while probeRelays runs.
 	isProbingRelays atomic.Bool
-	links           [meta.ChannelCount]link
+	links           [linkCount]link
 
 	// admissionMutex serializes admitProcess.
 	admissionMutex sync.Mutex
@@ -40,7 +40,7 @@ type peer struct {
 	processID      processID
 	processAddress string
 	// incoming holds the open connections of that process.
-	incoming      [meta.ChannelCount]net.Conn
+	incoming      [linkCount]net.Conn
 	tunnels       map[*tunnel]struct{}
 	lastErrorText string
 }
@@ -81,19 +81,19 @@ func (p *peer) switchEndpoint(dialled *endpoint) {
 	}
 }
 
-func (p *peer) removeIncoming(channel meta.Channel, conn net.Conn) {
+func (p *peer) removeIncoming(index linkIndex, conn net.Conn) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.incoming[channel] == conn {
-		p.incoming[channel] = nil
+	if p.incoming[index] == conn {
+		p.incoming[index] = nil
 	}
 }
 
-// replaceIncoming closes the channel's previous connection, which a peer that lost power has never closed.
-func (p *peer) replaceIncoming(channel meta.Channel, conn net.Conn) {
+// replaceIncoming closes the link's previous connection, which a peer that lost power has never closed.
+func (p *peer) replaceIncoming(index linkIndex, conn net.Conn) {
 	p.mutex.Lock()
-	previous := p.incoming[channel]
-	p.incoming[channel] = conn
+	previous := p.incoming[index]
+	p.incoming[index] = conn
 	p.mutex.Unlock()
 	if previous != nil {
 		_ = previous.Close()
@@ -101,9 +101,9 @@ func (p *peer) replaceIncoming(channel meta.Channel, conn net.Conn) {
 }
 
 func (p *peer) closeConnections() {
-	for channel := range meta.ChannelCount {
-		p.links[channel].resetConnection()
-		p.replaceIncoming(channel, nil)
+	for index := range linkCount {
+		p.links[index].resetConnection()
+		p.replaceIncoming(index, nil)
 	}
 	p.closeTunnels()
 }

@@ -35,8 +35,8 @@ func (t *Transport) admitProcess(h hello, conn net.Conn) error {
 		}
 	}
 	p.setProcess(h)
-	if h.channel < meta.ChannelCount {
-		p.replaceIncoming(h.channel, conn)
+	if index, isLink := findLinkIndex(h.channel); isLink {
+		p.replaceIncoming(index, conn)
 	}
 	return nil
 }
@@ -72,8 +72,8 @@ func (p *peer) setProcess(h hello) {
 	if previous := p.setAnnouncedEndpoint(h.endpoint); hasMoved || previous != nil && previous.address != h.endpoint.address && isNewProcess {
 		p.closeConnections()
 	} else if isNewProcess {
-		for channel := range meta.ChannelCount {
-			p.replaceIncoming(channel, nil)
+		for index := range linkCount {
+			p.replaceIncoming(index, nil)
 		}
 	}
 }

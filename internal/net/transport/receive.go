@@ -57,9 +57,10 @@ func (t *Transport) ServeConnection(conn net.Conn) net.Conn {
 		t.serveRelay(from.addTunnel(conn, t.metrics))
 		return nil
 	}
-	defer from.removeIncoming(h.channel, conn)
-	if err := t.receiveFrames(conn, from, h.channel, h.versions); errors.Is(err, errCorruptFrame) {
-		t.config.Logger.Warn("closing peer connection", "peer", from.id, "channel", h.channel.String(), "error", err)
+	index, _ := findLinkIndex(h.channel)
+	defer from.removeIncoming(index, conn)
+	if err := t.receiveFrames(conn, from, index.getChannel(), h.versions); errors.Is(err, errCorruptFrame) {
+		t.config.Logger.Warn("closing peer connection", "peer", from.id, "channel", index.getChannel().String(), "error", err)
 	}
 	_ = conn.Close()
 	return nil

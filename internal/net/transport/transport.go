@@ -201,8 +201,8 @@ func (t *Transport) getOrAddPeer(nodeID meta.NodeID) *peer {
 	p := t.peers[nodeID]
 	if p == nil {
 		p = &peer{id: nodeID}
-		for channel := range meta.ChannelCount {
-			p.links[channel] = link{transport: t, peer: p, channel: channel}
+		for index := range linkCount {
+			p.links[index] = link{transport: t, peer: p, index: index, channel: index.getChannel()}
 		}
 		t.peers[nodeID] = p
 	}
