@@ -113,6 +113,7 @@ func (lf *lifecycle) handleSplit(r *localReplica, previous *meta.Descriptor, rig
 	r.sampler = nil
 	lf.retention.scheduleMaintenance(right)
 	lf.retention.watchSplitHalves(r, right)
+	lf.compactor.recordSplit(r, right)
 	right.unmeasuredBytes, right.isUnevenHalf, right.copiesExpireAt = r.unmeasuredBytes, r.isUnevenHalf, r.copiesExpireAt
 	if holder, _ := previous.FindNode(r.state.Lease.Holder.NodeID); holder.ID != r.group.GetID() {
 		right.search.RecordLeader(holder, lf.now)

@@ -18,6 +18,36 @@ type logCompactor struct {
 	logBytes int64
 	// retaining lists the replicas that keep applied entries, by the time at which they began to.
 	retaining []*localReplica
+	// splits lists the last splits that have copied retry records, oldest first, and copiedBytes is their sum.
+	splits      []retainedSplit
+	copiedBytes int64
+}
+
+type retainedSplit struct {
+	replica     *localReplica
+	index       meta.LogIndex
+	copiedBytes int64
+}
+
+// recordSplit follows the split that r has just applied.
+func (lc *logCompactor) recordSplit(r, right *localReplica) {
+	if copiedBytes := int64(min(r.machine.Retries.GetSizeBytes(), right.machine.Retries.GetSizeBytes())); copiedBytes > 0 {
+		lc.splits, lc.copiedBytes = append(lc.splits, retainedSplit{r, r.state.AppliedIndex, copiedBytes}), lc.copiedBytes+copiedBytes
+	}
+}
+
+// limitRetainedSplits drops the oldest splits from the logs, except the last, while their copies exceed Config.CopiedRecordBytes.
+// A follower that catches up would make all those copies before it can release any. It gets snapshots instead.
+func (lc *logCompactor) limitRetainedSplits() {
+	for ; len(lc.splits) > 0; lc.splits[0], lc.splits = (retainedSplit{}), lc.splits[1:] {
+		oldest := lc.splits[0]
+		if log := &oldest.replica.group.Log; lc.copiedBytes > lc.config.CopiedRecordBytes && len(lc.splits) > 1 {
+			log.Compact(min(oldest.index, oldest.replica.state.AppliedIndex))
+		} else if log.GetCompactedIndex() < oldest.index {
+			return
+		}
+		lc.copiedBytes -= oldest.copiedBytes
+	}
 }
 
 // compactLog drops the entries that every replica has applied.
@@ -48,6 +78,7 @@ func (lc *logCompactor) findCompactableIndex(r *localReplica) meta.LogIndex {
 
 // limitRetainedLog drops applied entries while they exceed their budget. A follower that lacks them gets a snapshot.
 func (lc *logCompactor) limitRetainedLog() {
+	lc.limitRetainedSplits()
 	for count := len(lc.retaining); count > 0 && lc.logBytes > lc.config.RetainedLogBytes; count-- {
 		r := lc.retaining[0]
 		lc.retaining[0], lc.retaining = nil, lc.retaining[1:]
