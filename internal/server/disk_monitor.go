@@ -103,3 +103,12 @@ func (m *diskMonitor) getSpace() datadir.Space {
 	defer m.mutex.Unlock()
 	return m.space
 }
+
+// reportSpace aims at the placement reserve, which is a little above the end of the low state.
+func (m *monitor) reportSpace(space datadir.Space) {
+	minFreeBytes := int64(getPlacementReserveBytes(space.TotalBytes))
+	m.running.storeLoop.Post(func() {
+		m.running.node.Store.SetMinFreeBytes(minFreeBytes)
+		m.running.node.Store.SetMissingBytes(minFreeBytes - int64(space.AvailableBytes))
+	})
+}

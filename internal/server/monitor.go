@@ -87,8 +87,7 @@ func (m *monitor) runChecks(ctx context.Context) {
 	go m.disk.checkOnSignal(ctx, m.files.GetReleases())
 	for interval := time.Duration(0); retry.SleepFor(ctx, interval) == nil; {
 		m.disk.checkSpace()
-		minFreeBytes := int64(getPlacementReserveBytes(m.disk.getSpace().TotalBytes))
-		m.running.storeLoop.Post(func() { m.running.node.Store.SetMinFreeBytes(minFreeBytes) })
+		m.reportSpace(m.disk.getSpace())
 		if err := m.files.RestoreBallast(); err != nil {
 			m.logger.Warn("cannot reserve disk space", "error", err)
 		}

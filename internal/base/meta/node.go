@@ -93,6 +93,8 @@ type NodeLoad struct {
 	HotRanges []RangeLoad
 	// Replicas leave a node with IsDiskLow, and none is added while it has IsBelowPlacementReserve.
 	IsDiskLow, IsBelowPlacementReserve bool
+	// KeptReplicaCount is the number of replicas that stay on a node with IsDiskLow.
+	KeptReplicaCount int
 	// IsDegraded keeps leases off the node.
 	IsDegraded bool
 	// AwaitedNodes are the verifiers that are not live, and without which some replica cannot vote or campaign.

@@ -90,6 +90,11 @@ func (n *nodeState) canJoinCopyset(source []*nodeState) bool {
 
 func (n *nodeState) hasSpace() bool { return !n.Load.IsDiskLow && !n.Load.IsBelowPlacementReserve }
 
+// hasExcessReplicas reports whether the node's disk stays low after all assignments so far.
+func (n *nodeState) hasExcessReplicas() bool {
+	return n.Load.IsDiskLow && n.replicaCount+n.nonVoterCount > n.Load.KeptReplicaCount
+}
+
 // acceptsLeases reports whether the node may get more leases. A degraded node sheds its own.
 func (n *nodeState) acceptsLeases() bool {
 	return n.isAvailable() && !n.Load.IsDiskLow && !n.Load.IsDegraded

@@ -76,7 +76,7 @@ func (p *planner) canRepairNonVoters(group *groupState) bool {
 
 // canKeepNonVoter reports whether only balancing would move a non-voter from node, which may be nil.
 func canKeepNonVoter(node *nodeState) bool {
-	return node != nil && node.isStaying() && !node.Load.IsDiskLow
+	return node != nil && node.isStaying() && !node.hasExcessReplicas()
 }
 
 // isSettled reports whether the voters and the leases of group can stay where they are. Moving those has priority over non-voters.

@@ -203,6 +203,17 @@ func TestReplicasLeaveALowDiskAndReturnOnceItHasAmpleSpace(t *testing.T) {
 	c.checkBalance(0.1)
 }
 
+func TestOnlyExcessReplicasLeaveALowDisk(t *testing.T) {
+	const keptCount = 280
+	c := newTestCluster(t, 900, 3, 3, 3)
+	c.getNode(2).Load = meta.NodeLoad{IsDiskLow: true, IsBelowPlacementReserve: true, KeptReplicaCount: keptCount}
+	c.runUntilStable()
+	c.checkReplicas()
+	if replicaCounts, _ := countByNode(c.ranges); replicaCounts[2] > keptCount || replicaCounts[2] <= keptCount-batchSize {
+		t.Errorf("node 2 has %d replicas, expected less than a batch below %d", replicaCounts[2], keptCount)
+	}
+}
+
 func TestReplicasStayInTheirRegionIfAllItsDisksAreLow(t *testing.T) {
 	c := newTestCluster(t, 900, 2, 3, 3)
 	original, _ := countByNode(c.ranges)

@@ -59,12 +59,12 @@ func (p *planner) repairBatch(group *groupState) bool {
 }
 
 // relieveFullNodes replaces the replicas on nodes with a low disk, where another node can take their role.
-// It goes on until the node reports space, which it then keeps from being refilled.
+// It goes on until the node has no excess, or reports space, which it then keeps from being refilled.
 // The other nodes may lack the space for all those replicas, so the ranges with the most low disks go first.
 func (p *planner) relieveFullNodes() {
 	for lowCount := ReplicationFactor; lowCount >= max(1, p.movingLowDiskCount); lowCount-- {
 		for _, node := range p.members {
-			if node.Load.IsDiskLow {
+			if node.hasExcessReplicas() {
 				p.relieveNode(node, lowCount)
 			}
 		}
@@ -82,7 +82,7 @@ func (p *planner) relieveNode(node *nodeState, lowCount int) {
 	for len(groups) > 0 {
 		groups = slices.DeleteFunc(groups, func(group *groupState) bool {
 			others := slices.DeleteFunc(slices.Clone(group.copyset.nodes), func(other *nodeState) bool { return other == node })
-			return p.needsRepair(group) || !group.copyset.isValid || !p.canSendReplica(group) || !p.completeBatch(group, others)
+			return !node.hasExcessReplicas() || p.needsRepair(group) || !group.copyset.isValid || !p.canSendReplica(group) || !p.completeBatch(group, others)
 		})
 	}
 }

@@ -2,6 +2,7 @@ package system
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -113,7 +114,10 @@ func (c *controller) isLoadBalancingDue(now hlc.Instant) bool {
 
 func (c *controller) describeNode(node *nodeState) placement.Node {
 	described := placement.Node{Record: node.getRecord(), IsDead: node.isDead, Load: node.report.load}
-	c.leader.getSession(node.id).hints.addToLoad(&described.Load)
+	hints := &c.leader.getSession(node.id).hints
+	if hints.addToLoad(&described.Load); !hints.isReceived || !described.Load.IsDiskLow {
+		described.Load.KeptReplicaCount = math.MaxInt
+	}
 	return described
 }
 
@@ -130,7 +134,8 @@ func (c *controller) hasChangedNodes() bool {
 			slices.Equal(planned.Load.Health.WritableRanges, current.Load.Health.WritableRanges) &&
 			(len(current.Load.AwaitedNodes) == 0 || slices.Equal(planned.Load.Health.Faults, current.Load.Health.Faults))
 		return hasSameWaits && planned.Record == current.Record && planned.IsDead == current.IsDead && planned.Load.IsDiskLow == current.Load.IsDiskLow &&
-			planned.Load.IsBelowPlacementReserve == current.Load.IsBelowPlacementReserve && planned.Load.IsDegraded == current.Load.IsDegraded
+			planned.Load.IsBelowPlacementReserve == current.Load.IsBelowPlacementReserve && planned.Load.IsDegraded == current.Load.IsDegraded &&
+			planned.Load.KeptReplicaCount == current.Load.KeptReplicaCount
 	})
 }
 

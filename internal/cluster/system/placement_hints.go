@@ -13,6 +13,7 @@ import (
 type placementHints struct {
 	hotRanges               []meta.RangeLoad
 	isBelowPlacementReserve bool
+	keptReplicaCount        int
 	awaitedNodes            []meta.NodeID
 	degradation             *peerhealth.Degradation
 	health                  meta.HealthReport
@@ -21,11 +22,14 @@ type placementHints struct {
 }
 
 func newPlacementHints(load meta.NodeLoad, degradation *peerhealth.Degradation) placementHints {
-	return placementHints{hotRanges: slices.Clone(load.HotRanges), awaitedNodes: load.AwaitedNodes, isBelowPlacementReserve: load.IsBelowPlacementReserve, degradation: degradation, health: load.Health}
+	return placementHints{
+		hotRanges: slices.Clone(load.HotRanges), awaitedNodes: load.AwaitedNodes, isBelowPlacementReserve: load.IsBelowPlacementReserve,
+		keptReplicaCount: load.KeptReplicaCount, degradation: degradation, health: load.Health,
+	}
 }
 
 func (h *placementHints) addToLoad(load *meta.NodeLoad) {
-	load.AwaitedNodes, load.Health = h.awaitedNodes, h.health
+	load.AwaitedNodes, load.Health, load.KeptReplicaCount = h.awaitedNodes, h.health, h.keptReplicaCount
 	load.HotRanges, load.IsBelowPlacementReserve, load.IsDegraded = h.hotRanges, h.isBelowPlacementReserve, h.degradation != nil
 }
 
@@ -35,6 +39,7 @@ func (h *placementHints) toProto() *controlv1.PlacementHints {
 			return &controlv1.PlacementHints_RangeLoad{RangeId: uint64(load.RangeID), RequestsPerSecond: load.RequestsPerSecond}
 		}),
 		IsBelowPlacementReserve: h.isBelowPlacementReserve,
+		KeptReplicaCount:        uint32(h.keptReplicaCount),
 		AwaitedNodes:            wire.ConvertInts[uint32](h.awaitedNodes),
 		Degradation:             h.degradation.ToProto(),
 		SilentPeers:             wire.ConvertInts[uint32](h.health.SilentPeers),
@@ -49,6 +54,7 @@ func parsePlacementHints(v *wire.Validator, m *controlv1.PlacementHints) placeme
 			return meta.RangeLoad{RangeID: meta.RangeID(load.GetRangeId()), RequestsPerSecond: load.GetRequestsPerSecond()}
 		}),
 		isBelowPlacementReserve: m.GetIsBelowPlacementReserve(),
+		keptReplicaCount:        int(m.GetKeptReplicaCount()),
 		awaitedNodes:            wire.ParseList(v, m.GetAwaitedNodes(), parseNodeID),
 		degradation:             peerhealth.ParseDegradation(v, m.GetDegradation()),
 		health: meta.HealthReport{

@@ -40,6 +40,7 @@ type health struct {
 	couldLead     bool
 	isDiskStalled bool
 	scarcity      diskScarcity
+	relief        diskRelief
 	isDiskFull    bool
 	// isShuttingDown is set by the node itself, and isRetiring by its record in the system group.
 	isShuttingDown, isRetiring bool

@@ -87,6 +87,7 @@ func (s *Store) GetLoad() meta.NodeLoad {
 		AwaitedNodes:            s.checks.absentVerifiers,
 		HotRanges:               s.load.hotRanges,
 		IsDiskLow:               s.health.detector.IsDiskLow,
+		KeptReplicaCount:        s.health.relief.keptReplicaCount,
 		IsBelowPlacementReserve: s.health.isBelowPlacementReserve(),
 		Health:                  s.diagnostics.buildHealthReport(),
 	}

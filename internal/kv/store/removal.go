@@ -48,6 +48,7 @@ func (lf *lifecycle) destroyReplica(r *localReplica) {
 	lf.detachReplica(r, r.state.GetInfo())
 	lf.storage.commitBatch()
 	lf.dropSpan(r.state.Descriptor.Span)
+	lf.health.relief.recordDestroyedReplica(r.state.SizeBytes, lf.now)
 	lf.storage.local.DeleteReplica(r.group.GetID(), &r.machine, &r.savedRequests)
 	lf.storage.commitBatch()
 }

@@ -608,6 +608,7 @@ type PlacementHints struct {
 	SilentPeers             []uint32                       `protobuf:"varint,5,rep,packed,name=silent_peers,json=silentPeers,proto3" json:"silent_peers,omitempty"`
 	Faults                  []*PlacementHints_FaultyRanges `protobuf:"bytes,6,rep,name=faults,proto3" json:"faults,omitempty"`
 	WritableRanges          []uint64                       `protobuf:"varint,7,rep,packed,name=writable_ranges,json=writableRanges,proto3" json:"writable_ranges,omitempty"`
+	KeptReplicaCount        uint32                         `protobuf:"varint,8,opt,name=kept_replica_count,json=keptReplicaCount,proto3" json:"kept_replica_count,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -689,6 +690,13 @@ func (x *PlacementHints) GetWritableRanges() []uint64 {
 		return x.WritableRanges
 	}
 	return nil
+}
+
+func (x *PlacementHints) GetKeptReplicaCount() uint32 {
+	if x != nil {
+		return x.KeptReplicaCount
+	}
+	return 0
 }
 
 type Degradation struct {
@@ -1936,7 +1944,7 @@ const file_tidemark_control_v1_agent_proto_rawDesc = "" +
 	"\vlast_expiry\x18\x03 \x01(\x10R\n" +
 	"lastExpiry\x12'\n" +
 	"\x0fretention_nanos\x18\x04 \x01(\x03R\x0eretentionNanos\x120\n" +
-	"\x14flag_retention_nanos\x18\x05 \x01(\x03R\x12flagRetentionNanos\"\xd1\x04\n" +
+	"\x14flag_retention_nanos\x18\x05 \x01(\x03R\x12flagRetentionNanos\"\xff\x04\n" +
 	"\x0ePlacementHints\x12L\n" +
 	"\n" +
 	"hot_ranges\x18\x01 \x03(\v2-.tidemark.control.v1.PlacementHints.RangeLoadR\thotRanges\x12;\n" +
@@ -1945,7 +1953,8 @@ const file_tidemark_control_v1_agent_proto_rawDesc = "" +
 	"\vdegradation\x18\x04 \x01(\v2 .tidemark.control.v1.DegradationR\vdegradation\x12!\n" +
 	"\fsilent_peers\x18\x05 \x03(\rR\vsilentPeers\x12H\n" +
 	"\x06faults\x18\x06 \x03(\v20.tidemark.control.v1.PlacementHints.FaultyRangesR\x06faults\x12'\n" +
-	"\x0fwritable_ranges\x18\a \x03(\x04R\x0ewritableRanges\x1aV\n" +
+	"\x0fwritable_ranges\x18\a \x03(\x04R\x0ewritableRanges\x12,\n" +
+	"\x12kept_replica_count\x18\b \x01(\rR\x10keptReplicaCount\x1aV\n" +
 	"\tRangeLoad\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12.\n" +
 	"\x13requests_per_second\x18\x02 \x01(\rR\x11requestsPerSecond\x1a]\n" +

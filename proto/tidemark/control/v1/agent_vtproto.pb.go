@@ -676,6 +676,11 @@ func (m *PlacementHints) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeptReplicaCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptReplicaCount))
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.WritableRanges) > 0 {
 		var pksize2 int
 		for _, num := range m.WritableRanges {
@@ -2092,6 +2097,9 @@ func (m *PlacementHints) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.KeptReplicaCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeptReplicaCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4350,6 +4358,25 @@ func (m *PlacementHints) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field WritableRanges", wireType)
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptReplicaCount", wireType)
+			}
+			m.KeptReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptReplicaCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
