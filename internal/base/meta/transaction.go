@@ -25,6 +25,8 @@ type Transaction struct {
 	ReadTimestamp hlc.Timestamp
 	ReadKeys      [][]byte
 	ReadSpans     []Span
+	// AbsentSince is zero, except in an insertion.
+	AbsentSince hlc.Timestamp
 }
 
 // Mutation is a put or a delete in a Transaction.
@@ -51,23 +53,9 @@ func NewAbsenceCheck(key []byte, since hlc.Timestamp) Check {
 // GetAbsentSince returns the timestamp of NewAbsenceCheck, or zero for another check.
 func (c Check) GetAbsentSince() hlc.Timestamp { return max(-c.IfTimestamp, 0) }
 
-// IsInsertion reports whether the transaction writes ascending keys, and validates only one NewAbsenceCheck of each, with one timestamp.
-// Such a transaction needs no work per check.
-func (t *Transaction) IsInsertion() bool {
-	if len(t.Writes) == 0 || len(t.Checks) != len(t.Writes) || len(t.ReadKeys)+len(t.ReadSpans) > 0 || t.Checks[0].GetAbsentSince() == 0 {
-		return false
-	}
-	for i, check := range t.Checks {
-		if check.IfTimestamp != t.Checks[0].IfTimestamp || !bytes.Equal(check.Key, t.Writes[i].Key) || i > 0 && bytes.Compare(t.Checks[i-1].Key, check.Key) >= 0 {
-			return false
-		}
-	}
-	return true
-}
-
 // FindOldestRead returns the lowest timestamp whose history the validation needs, or hlc.MaxTimestamp.
 func (t *Transaction) FindOldestRead() hlc.Timestamp {
-	oldest := hlc.MaxTimestamp
+	oldest := cmp.Or(t.AbsentSince, hlc.MaxTimestamp)
 	if len(t.ReadKeys)+len(t.ReadSpans) > 0 {
 		oldest = t.ReadTimestamp
 	}
@@ -103,7 +91,22 @@ func (t *Transaction) VisitValidatedKeys(yield func([]byte) bool) {
 
 // NeedsValidation reports whether the transaction depends on the stored rows.
 func (t *Transaction) NeedsValidation() bool {
-	return len(t.Checks)+len(t.ReadKeys)+len(t.ReadSpans) > 0
+	return t.CountChecks()+len(t.ReadKeys)+len(t.ReadSpans) > 0
+}
+
+// CloneReads returns a copy of what the validation needs.
+func (t *Transaction) CloneReads() Transaction {
+	reads := *t
+	if reads.Writes = nil; !t.IsInsertion() {
+		return DecodeTransaction(wire.NewDecoder(reads.AppendTo(nil)))
+	}
+	reads.Writes = make([]Mutation, len(t.Writes))
+	keys := make([]byte, 0, len(t.Writes)*len(t.Writes[0].Key))
+	for i := range t.Writes {
+		keys = append(keys, t.Writes[i].Key...)
+		reads.Writes[i].Key = keys[len(keys)-len(t.Writes[i].Key):]
+	}
+	return reads
 }
 
 // HasPut reports whether the transaction needs disk space.
@@ -113,6 +116,10 @@ func (t *Transaction) HasPut() bool {
 
 // IsWithin reports whether span contains all keys and spans of the transaction.
 func (t *Transaction) IsWithin(span Span) bool {
+	if t.IsInsertion() {
+		first, last := t.GetInsertedBounds()
+		return span.ContainsKey(first) && span.ContainsKey(last)
+	}
 	for key := range t.VisitKeys {
 		if !span.ContainsKey(key) {
 			return false
@@ -181,13 +188,18 @@ func (t *Transaction) Validate() *Error {
 }
 
 func (t *Transaction) validateWrites() *Error {
-	keys := make([][]byte, 0, 8)
 	for i := range t.Writes {
 		write := t.Writes[i].ConvertToWrite()
 		if err := write.Validate(); err != nil {
 			return err
 		}
-		keys = append(keys, write.Key)
+	}
+	if t.hasAscendingWrites() {
+		return nil
+	}
+	keys := make([][]byte, 0, 8)
+	for i := range t.Writes {
+		keys = append(keys, t.Writes[i].Key)
 	}
 	slices.SortFunc(keys, bytes.Compare)
 	for i := 1; i < len(keys); i++ {
@@ -205,14 +217,20 @@ func (m *Mutation) ConvertToWrite() Write {
 
 // AppendTo appends the transaction's encoding to buffer. Raft logs store it.
 func (t *Transaction) AppendTo(buffer []byte) []byte {
-	buffer = wire.AppendInt(buffer, len(t.Writes))
+	const itemOverheadBytes = 8
+	sizeBytes := t.GetSizeBytes() + itemOverheadBytes*t.CountItems()
+	if t.IsInsertion() {
+		sizeBytes += len(t.Writes) * (len(t.Writes[0].Key) + 2*itemOverheadBytes)
+	}
+	buffer = wire.AppendInt(slices.Grow(buffer, sizeBytes), len(t.Writes))
 	for i := range t.Writes {
 		write := &t.Writes[i]
 		buffer = wire.AppendBytes(wire.AppendBytes(buffer, write.Key), write.Value)
 		buffer = wire.AppendInt(wire.AppendInt(wire.AppendBool(buffer, write.IsDelete), write.TTL), write.ExpiresAt)
 	}
-	buffer = wire.AppendInt(buffer, len(t.Checks))
-	for _, check := range t.Checks {
+	buffer = wire.AppendInt(buffer, t.CountChecks())
+	for i := range t.CountChecks() {
+		check := t.GetCheck(i)
 		buffer = wire.AppendInt(wire.AppendBytes(buffer, check.Key), check.IfTimestamp)
 	}
 	buffer = wire.AppendInt(wire.AppendInt(buffer, t.ReadTimestamp), len(t.ReadKeys))
@@ -248,6 +266,7 @@ func DecodeTransaction(decoder *wire.Decoder) (t Transaction) {
 	for i := range t.ReadSpans {
 		t.ReadSpans[i] = Span{Start: decoder.ReadBytes(), End: decoder.ReadBytes()}
 	}
+	t.detectInsertion()
 	return t
 }
 

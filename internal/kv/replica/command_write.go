@@ -153,9 +153,7 @@ func (w *StampedWrite) appendTo(buffer []byte) []byte {
 	}
 	if w.Step != nil {
 		step := w.Step.Step
-		if step.Part.IsInsertion() {
-			step.Part.Checks = nil // The leaseholder has evaluated them, and the writes lock the same keys.
-		}
+		step.Part.AbsentSince = 0 // The leaseholder has evaluated those checks, and the writes lock the same keys.
 		buffer = wire.AppendInt(step.AppendTo(buffer), w.Step.ValidUntil)
 	}
 	return buffer

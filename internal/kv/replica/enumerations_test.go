@@ -42,7 +42,7 @@ func TestGoldenStepsAndVotes(t *testing.T) {
 	f := golden.Open(t)
 	for kind := range meta.StepDecide + 1 {
 		golden.AddFormat(f, fmt.Sprintf("step %d", kind), func(step *meta.Step) []byte {
-			step.Kind = kind
+			step.Kind, step.Part.AbsentSince = kind, 0 // AbsentSince would replace the checks.
 			return step.AppendTo(nil)
 		})
 	}

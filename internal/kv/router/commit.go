@@ -31,13 +31,14 @@ type commitCall struct {
 	// lifetime is that of all attempts that may commit.
 	lifetime writeLifetime
 	// availableAt is startedAt, or the end of the last wait for an unavailable range.
-	availableAt hlc.Instant
+	availableAt   hlc.Instant
+	needsOneRange bool
 }
 
 // Commit implements client.Client.Commit.
 func (c *Client) Commit(ctx context.Context, request CommitRequest) (Timestamp, error) {
 	now := c.time.ReadMonotonic()
-	commit := &commitCall{ctx: ctx, availableAt: now, call: call{
+	commit := &commitCall{ctx: ctx, availableAt: now, needsOneRange: request.needsOneRange, call: call{
 		client: c, callPolicy: callPolicy{Policy: retrypolicy.Policy{Route: RouteLeaseholder, Kind: retrypolicy.KindIdempotentWrite}},
 		startedAt: now, deadline: c.getDeadline(ctx, now), canceled: ctx.Done(),
 	}}
@@ -199,7 +200,11 @@ func (c *commitCall) findAvailableParts(read *multiRead) ([]transaction.Part, *E
 // findParts starts over if the cache learns of a split meanwhile.
 func (c *commitCall) findParts(read *multiRead) ([]transaction.Part, *Error) {
 	for {
+		rangeCount := 0
 		parts, err := transaction.Partition(&c.whole, func(key []byte) (meta.RangeInfo, *Error) {
+			if rangeCount++; rangeCount > 1 && c.needsOneRange {
+				return meta.RangeInfo{}, meta.NewError(meta.CodeConditionFailed, "key %.64q is in a second range of the commit", key)
+			}
 			entry, err := read.findRange(key)
 			if err != nil {
 				return meta.RangeInfo{}, err

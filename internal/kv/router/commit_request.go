@@ -46,8 +46,14 @@ type CommitRequest struct {
 	ConflictCount      int
 	FirstReadTimestamp Timestamp
 
-	// absentSince, unless zero, adds a meta.NewAbsenceCheck for each write.
-	absentSince Timestamp
+	// absentSince, unless zero, makes the request an insertion.
+	absentSince   Timestamp
+	needsOneRange bool
+}
+
+// NewCommitInOneRange returns a commit that fails with ErrConditionFailed if its writes are in several ranges.
+func NewCommitInOneRange(writes []CommitWrite) CommitRequest {
+	return CommitRequest{Writes: writes, needsOneRange: true}
 }
 
 // NewCommitIfAbsentSince returns a commit of puts that fails unless their keys are absent, and have had no write of any kind after since.
@@ -87,11 +93,8 @@ func (r *CommitRequest) buildTransaction() (whole meta.Transaction, header meta.
 	if whole.GetSizeBytes() <= meta.MaxTransactionBytes { // Otherwise Validate fails.
 		cloneMutations(whole.Writes)
 	}
-	if r.absentSince != 0 {
-		whole.Checks = slices.Grow(whole.Checks, len(whole.Writes))
-		for i := range whole.Writes {
-			whole.Checks = append(whole.Checks, meta.NewAbsenceCheck(whole.Writes[i].Key, r.absentSince))
-		}
+	if whole.AbsentSince = r.absentSince; whole.IsInsertion() {
+		slices.SortFunc(whole.Writes, func(a, b meta.Mutation) int { return bytes.Compare(a.Key, b.Key) })
 	}
 	for i, key := range r.ReadKeys {
 		whole.ReadKeys[i] = bytes.Clone(key)

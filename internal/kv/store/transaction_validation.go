@@ -5,7 +5,6 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/kv/transaction"
 	"github.com/tidemark-db/tidemark/internal/storage/mvcc"
 )
@@ -79,18 +78,17 @@ func (lm *lockManager) startValidation(r *localReplica, lock *rangeLock, part *m
 		return nil
 	}
 	data, queue := lm.storage.data, &lm.spanValidations
-	if len(part.ReadSpans) == 0 && part.CountItems()-len(part.Writes) <= maxInlineValidationItems {
+	if part.IsInsertion() {
+		data = mvcc.NewStore(lm.storage.versions) // The cache would remember an empty span that is about to fill.
+	} else if len(part.ReadSpans) == 0 && part.CountItems()-len(part.Writes) <= maxInlineValidationItems {
 		if verdict, err := transaction.Validate(part, at, transaction.Rows{Get: data.GetCached, ReadChanges: refuseUncachedChanges}); err == nil {
 			return &validation{Verdict: verdict, isDone: true}
 		}
 		queue = &lm.keyValidations
 	}
 	// The request's memory is the caller's again if it fails during the read.
-	reads := *part
-	reads.Writes = nil
-	encoded, result := reads.AppendTo(nil), &validation{}
+	reads, result := part.CloneReads(), &validation{}
 	queue.addJobIf(lm.environment, func() bool { return lock.Owner.state == lockValidating }, func() func() {
-		reads := meta.DecodeTransaction(wire.NewDecoder(encoded))
 		verdict, err := transaction.Validate(&reads, at, transaction.Rows{Get: data.Get, Scan: data.Scan, ReadChanges: lm.storage.versions.ReadChanges})
 		return func() {
 			lm.recordFatalError(err)

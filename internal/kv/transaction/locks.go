@@ -11,6 +11,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
+// typicalKeyBytes bounds the estimate of a part's keys from its first.
+const typicalKeyBytes = 64
+
 // Lock is a set of keys and spans, each of them shared or exclusive. It owns their memory.
 type Lock[Owner any] struct {
 	Owner Owner
@@ -38,29 +41,25 @@ func (s *spanLock) endsAfter(key string) bool { return s.end == "" || key < s.en
 
 // SetPart makes the lock exclusive on the writes of part, and shared on all that it validates.
 func (l *Lock[Owner]) SetPart(part *meta.Transaction) {
-	if l.isInsertion = len(part.Writes) > 1 && part.IsInsertion(); l.isInsertion {
-		l.setInsertedKeys(part.Writes)
-		return
-	}
+	l.isInsertion = len(part.Writes) > 1 && part.IsInsertion()
 	l.keys = make([]keyLock, 0, part.CountItems()-len(part.ReadSpans))
+	var copies strings.Builder
+	isAscending := true
 	for key := range part.VisitKeys {
-		l.keys = append(l.keys, keyLock{string(key), len(l.keys) < len(part.Writes)})
+		if len(l.keys) == 0 {
+			copies.Grow(cap(l.keys) * min(len(key), typicalKeyBytes))
+		} else {
+			isAscending = isAscending && l.keys[len(l.keys)-1].key < string(key)
+		}
+		copies.Write(key)
+		l.keys = append(l.keys, keyLock{copies.String()[copies.Len()-len(key):], len(l.keys) < len(part.Writes)})
 	}
-	slices.SortStableFunc(l.keys, func(a, b keyLock) int { return cmp.Compare(a.key, b.key) })
-	l.keys = slices.CompactFunc(l.keys, func(a, b keyLock) bool { return a.key == b.key })
+	if !isAscending {
+		slices.SortStableFunc(l.keys, func(a, b keyLock) int { return cmp.Compare(a.key, b.key) })
+		l.keys = slices.CompactFunc(l.keys, func(a, b keyLock) bool { return a.key == b.key })
+	}
 	for _, span := range part.ReadSpans {
 		l.spans = append(l.spans, spanLock{start: string(span.Start), end: string(span.End)})
-	}
-}
-
-// setInsertedKeys copies the ascending keys of writes into few allocations.
-func (l *Lock[Owner]) setInsertedKeys(writes []meta.Mutation) {
-	var keys strings.Builder
-	keys.Grow(len(writes) * len(writes[0].Key))
-	l.keys = make([]keyLock, len(writes))
-	for i := range writes {
-		keys.Write(writes[i].Key)
-		l.keys[i] = keyLock{keys.String()[keys.Len()-len(writes[i].Key):], true}
 	}
 }
 

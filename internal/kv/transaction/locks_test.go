@@ -29,6 +29,16 @@ func drawLockSpan(t *rapid.T) (span meta.Span, mask uint) {
 	return span, 1<<end - startMask
 }
 
+func drawAscendingWrites(t *rapid.T) (writes []meta.Mutation, mask uint) {
+	mask = rapid.UintRange(1, 1<<lockKeyCount-1).Draw(t, "writtenMask")
+	for index := range byte(lockKeyCount) {
+		if mask&(1<<index) != 0 {
+			writes = append(writes, meta.Mutation{Key: []byte{index}})
+		}
+	}
+	return writes, mask
+}
+
 func drawLock(t *rapid.T) *Lock[lockMasks] {
 	lock := &Lock[lockMasks]{Priority: hlc.Timestamp(rapid.IntRange(1, 4).Draw(t, "priority"))}
 	if rapid.IntRange(0, 7).Draw(t, "kind") == 7 {
@@ -38,18 +48,17 @@ func drawLock(t *rapid.T) *Lock[lockMasks] {
 		return lock
 	}
 	var part meta.Transaction
+	if rapid.IntRange(0, 3).Draw(t, "partKind") == 3 {
+		part.Writes, lock.Owner.exclusive = drawAscendingWrites(t)
+		part.AbsentSince, lock.Owner.covered = 1, lock.Owner.exclusive
+		lock.SetPart(&part)
+		return lock
+	}
 	for range rapid.IntRange(0, 2).Draw(t, "writeCount") {
 		key, mask := drawLockKey(t)
 		part.Writes, lock.Owner.exclusive = append(part.Writes, meta.Mutation{Key: key}), lock.Owner.exclusive|mask
 	}
 	lock.Owner.covered = lock.Owner.exclusive
-	if rapid.Bool().Draw(t, "checksAbsence") {
-		for _, write := range part.Writes {
-			part.Checks = append(part.Checks, meta.NewAbsenceCheck(write.Key, 1))
-		}
-		lock.SetPart(&part)
-		return lock
-	}
 	for range rapid.IntRange(0, 2).Draw(t, "readKeyCount") {
 		key, mask := drawLockKey(t)
 		part.ReadKeys, lock.Owner.covered = append(part.ReadKeys, key), lock.Owner.covered|mask

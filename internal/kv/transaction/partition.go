@@ -2,6 +2,7 @@ package transaction
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -20,6 +21,9 @@ type Part struct {
 // An error of findRange ends it, which lets the caller refuse a transaction that needs an unavailable range.
 func Partition(whole *meta.Transaction, findRange FindRangeFunc) ([]Part, *meta.Error) {
 	p := partitioner{findRange: findRange, readTimestamp: whole.ReadTimestamp}
+	if whole.IsInsertion() {
+		return p.divideInsertion(whole)
+	}
 	for _, write := range whole.Writes {
 		if part := p.findPart(write.Key); part != nil {
 			part.Writes = append(part.Writes, write)
@@ -88,4 +92,16 @@ func (p *partitioner) addSpan(span meta.Span) {
 		part.ReadSpans = append(part.ReadSpans, meta.Span{Start: span.Start, End: rangeSpan.End})
 		span.Start = rangeSpan.End
 	}
+}
+
+func (p *partitioner) divideInsertion(whole *meta.Transaction) ([]Part, *meta.Error) {
+	for writes := whole.Writes; len(writes) > 0; {
+		part := p.findPart(writes[0].Key)
+		if part == nil {
+			return nil, p.err
+		}
+		count := sort.Search(len(writes), func(i int) bool { return i > 0 && !part.Range.Descriptor.Span.EndsAfter(writes[i].Key) })
+		part.Writes, part.AbsentSince, writes = writes[:count], whole.AbsentSince, writes[count:]
+	}
+	return p.parts, nil
 }

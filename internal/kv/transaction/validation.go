@@ -1,7 +1,6 @@
 package transaction
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
@@ -39,28 +38,17 @@ func newClosedSpan(first, last []byte) meta.Span {
 	return meta.Span{Start: first, End: slices.Concat(last, []byte{0})}
 }
 
-// isVacant reports whether checks are several absence checks, which all hold because the span from their lowest to their highest key
-// has no row at the timestamp at, and no change since the oldest of them.
-func (r Rows) isVacant(checks []meta.Check, at hlc.Timestamp) (bool, error) {
-	if len(checks) < 2 || r.Scan == nil {
+// isVacant reports whether part is an insertion whose checks all hold, because the span of its keys has neither a row nor a change.
+func (r Rows) isVacant(part *meta.Transaction, at hlc.Timestamp) (bool, error) {
+	if !part.IsInsertion() {
 		return false, nil
 	}
-	first, last, since := checks[0].Key, checks[0].Key, hlc.MaxTimestamp
-	for _, check := range checks {
-		switch since = min(since, check.GetAbsentSince()); {
-		case since == 0:
-			return false, nil
-		case bytes.Compare(check.Key, last) > 0:
-			last = check.Key
-		case bytes.Compare(check.Key, first) < 0:
-			first = check.Key
-		}
-	}
+	first, last := part.GetInsertedBounds()
 	var found versionList
 	if resumeKey, err := r.Scan(newClosedSpan(first, last), at, 1, 0, &found); err != nil || len(found) > 0 || resumeKey != nil {
 		return false, err
 	}
-	isChanged, err := r.hasChange(first, last, since, at)
+	isChanged, err := r.hasChange(first, last, part.AbsentSince, at)
 	return !isChanged, err
 }
 
@@ -76,9 +64,9 @@ type Verdict struct {
 // The caller's lock keeps those from changing.
 func Validate(part *meta.Transaction, at hlc.Timestamp, rows Rows) (Verdict, error) {
 	v := &validator{verdict: Verdict{ValidUntil: hlc.MaxTimestamp}}
-	isVacant, err := rows.isVacant(part.Checks, at)
-	for i := 0; i < len(part.Checks) && !isVacant && v.verdict.Failure == nil && err == nil; i++ {
-		check := part.Checks[i]
+	isVacant, err := rows.isVacant(part, at)
+	for i := 0; i < part.CountChecks() && !isVacant && v.verdict.Failure == nil && err == nil; i++ {
+		check := part.GetCheck(i)
 		if check.IfTimestamp > 0 {
 			v.expected.WriteRow(check.Key, nil, check.IfTimestamp, 0)
 		}

@@ -72,12 +72,10 @@ func TestAbsenceChecksFailOnlyForTheirOwnKeys(t *testing.T) {
 		rowKey, _ := drawLockKey(t)
 		deletedKey, _ := drawLockKey(t)
 		const deletedAt, present = 2, 3
-		part, expectsFailure := &meta.Transaction{}, false
-		for range rapid.IntRange(2, 3).Draw(t, "checkCount") {
-			key, _ := drawLockKey(t)
-			since := hlc.Timestamp(rapid.IntRange(1, deletedAt).Draw(t, "since"))
-			part.Checks = append(part.Checks, meta.NewAbsenceCheck(key, since))
-			expectsFailure = expectsFailure || key[0] == rowKey[0] || key[0] == deletedKey[0] && since < deletedAt
+		part, expectsFailure := &meta.Transaction{AbsentSince: hlc.Timestamp(rapid.IntRange(1, deletedAt).Draw(t, "since"))}, false
+		part.Writes, _ = drawAscendingWrites(t)
+		for _, write := range part.Writes {
+			expectsFailure = expectsFailure || write.Key[0] == rowKey[0] || write.Key[0] == deletedKey[0] && part.AbsentSince < deletedAt
 		}
 		writeRow := func(span meta.Span, rows meta.RowWriter) {
 			if span.ContainsKey(rowKey) {

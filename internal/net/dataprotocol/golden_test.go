@@ -22,7 +22,10 @@ func TestGoldenFormats(t *testing.T) {
 	golden.AddFormat(f, "write reply", func(w *WriteRequest) []byte { return w.AppendReply(nil, callID, 5, -6) })
 	golden.AddFormat(f, "resolve", func(r *meta.Resolve) []byte { return AppendResolve(nil, callID, r) })
 	golden.AddFormat(f, "resolved", func(r *meta.ResolveResult) []byte { return AppendResolved(nil, callID, *r) })
-	golden.AddFormat(f, "step", func(r *meta.StepRequest) []byte { return AppendStep(nil, callID, 5, r) })
+	golden.AddFormat(f, "step", func(r *meta.StepRequest) []byte {
+		r.Part.AbsentSince = 0 // It would replace the checks.
+		return AppendStep(nil, callID, 5, r)
+	})
 	golden.AddFormat(f, "vote", func(v *meta.Vote) []byte { return AppendVote(nil, callID, v) })
 	golden.AddFormat(f, "error", func(requestErr *meta.Error) []byte { return AppendError(nil, callID, requestErr) })
 	f.AddLine("reply size: %x", AppendReplySize(nil, callID, 500))

@@ -23,7 +23,7 @@ const (
 	// A batch within one range is one log entry. Only one below minBatchBytes continues in the next range.
 	minBatchBytes     = 64 << 10
 	maxBatchRanges    = meta.MaxTransactionRanges / 4
-	batchConcurrency  = 4
+	batchConcurrency  = 8
 	directoryPageSize = 64
 )
 
