@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
@@ -60,6 +61,8 @@ func Bootstrap(storage engine.Engine, nodeID meta.NodeID, ranges []meta.RangeInf
 func (st *storage) openStorage(findRange func(key []byte) (meta.RangeInfo, bool)) (err error) {
 	st.versions, err = history.Open(st.deps.Engine, history.Config{
 		BufferBytes: st.config.BufferBytes, MaxSortedRunCount: st.config.MaxSortedRunCount, Observer: st.deps.StorageObserver,
+		CanFlushToBase: func() bool { return st.deps.Versions.IsActive(clusterversion.FlushToBase) },
+		MinBaseTTL:     2 * st.config.Retention,
 		FindRangeEnd: func(key []byte) []byte {
 			if info, isLocal := findRange(key); isLocal {
 				return info.Descriptor.Span.End

@@ -10,14 +10,15 @@ import (
 	"github.com/tidemark-db/tidemark/internal/storage/engine"
 )
 
-// Only a stage adds versions above the collection threshold to the base. Their bounds let a reader of changes skip the base.
+// Stages, and the flushes that have seriesBounds, add versions above the collection threshold to the base.
+// Their bounds let a reader of changes skip the base.
 // In memory each stage's span has a bound. Only the highest is stored, and applies to all keys after Open.
 
 // baseBoundKey lies between the summaries and the expiry index. Its value is a big-endian timestamp.
 const baseBoundKey = string(rune(engine.PrefixSummary)) + "\xfe"
 
 func (s *Store) loadBaseBound() error {
-	iterator, err := s.storage.NewIterator([]byte(baseBoundKey), []byte(indexPrefix))
+	iterator, err := s.storage.NewIterator([]byte(baseBoundKey), []byte(seriesBoundsKey))
 	if err != nil {
 		return err
 	}
@@ -52,7 +53,7 @@ func writeBaseBound(summaries engine.TableWriter, bound hlc.Timestamp) {
 	}
 }
 
-// hasBaseVersionsAbove reports whether a stage may have added a version in span above after to the base.
+// hasBaseVersionsAbove reports whether a stage or a flush may have added a version in span above after to the base.
 func (s *Store) hasBaseVersionsAbove(span meta.Span, after hlc.Timestamp) bool {
 	if bounds := s.baseBounds.Load(); bounds != nil && bounds.newest > after {
 		for bound := range bounds.listClipped(span) {
@@ -61,5 +62,5 @@ func (s *Store) hasBaseVersionsAbove(span meta.Span, after hlc.Timestamp) bool {
 			}
 		}
 	}
-	return false
+	return s.seriesBounds.Load().hasVersionsAbove(span, after)
 }

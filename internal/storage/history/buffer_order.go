@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"math/bits"
@@ -82,6 +83,9 @@ func (e *sortEntry) hasLongerKey() bool { return uint8(e.words[1]) > sortKeyByte
 
 // sortPositions sorts by ascending key, and then by descending timestamp.
 func (b *buffer) sortPositions(positions []position) {
+	if b.sortBatches(positions) {
+		return
+	}
 	entries := make([]sortEntry, len(positions))
 	for i, at := range positions {
 		entries[i].position = at
@@ -90,6 +94,39 @@ func (b *buffer) sortPositions(positions []position) {
 	for i := range entries {
 		positions[i] = entries[i].position
 	}
+}
+
+// minBatchLength is the mean length of ascending batches from which sortBatches is cheaper than a sort of their records.
+const minBatchLength = 16
+
+// sortBatches reports whether positions consists of long batches of ascending keys that do not interleave, as in a bulk load. It then sorts them.
+func (b *buffer) sortBatches(positions []position) bool {
+	type batch struct {
+		first, last []byte
+		start, end  int
+	}
+	var batches []batch
+	for i, at := range positions {
+		if ahead := i + prefetch.GroupSize; ahead < len(positions) {
+			prefetch.LoadBytes(unsafe.Pointer(&b.getRecord(positions[ahead])[0]), recordStartBytes)
+		}
+		if key := b.getRecord(at).getKey(); i > 0 && bytes.Compare(batches[len(batches)-1].last, key) < 0 {
+			batches[len(batches)-1].last, batches[len(batches)-1].end = key, i+1
+		} else if batches = append(batches, batch{key, key, i, i + 1}); len(batches) > minBatchLength+i/minBatchLength {
+			return false
+		}
+	}
+	slices.SortFunc(batches, func(a, b batch) int { return bytes.Compare(a.first, b.first) })
+	for i := 1; i < len(batches); i++ {
+		if bytes.Compare(batches[i-1].last, batches[i].first) >= 0 {
+			return false
+		}
+	}
+	unsorted := slices.Clone(positions)
+	for _, next := range batches {
+		positions = positions[copy(positions, unsorted[next.start:next.end]):]
+	}
+	return true
 }
 
 // sortEntries sorts entries whose keys share their first depth bytes.

@@ -34,6 +34,24 @@ func TestSortOrdersAKeyThatTheSampleOfPrefixesOmits(t *testing.T) {
 	}
 }
 
+func TestSortOrdersAscendingBatches(t *testing.T) {
+	const batchLength = 100
+	// The batches are apart, share a key, or interleave.
+	for _, distance := range []int{batchLength, batchLength - 1, 1} {
+		order := rand.Perm(30)
+		b := fillBuffer(len(order)*batchLength, func(index int) []byte {
+			return fmt.Appendf(nil, "%05d", order[index/batchLength]*distance+index%batchLength)
+		})
+		actual := b.listPositions(0, b.pending.end)
+		expected := slices.SortedFunc(slices.Values(actual), func(x, y position) int {
+			return compareItems(&item{b.getRecord(x).getKey(), b.getRecord(x).getVersion()}, &item{b.getRecord(y).getKey(), b.getRecord(y).getVersion()})
+		})
+		if b.sortPositions(actual); !slices.Equal(actual, expected) {
+			t.Errorf("the records are not sorted if batches start %d keys apart", distance)
+		}
+	}
+}
+
 func BenchmarkSortBuffer(b *testing.B) {
 	const recordCount = 430_000
 	filled := fillBuffer(recordCount, func(int) []byte { return fmt.Appendf(nil, "shipment/%010d", rand.IntN(500)*1600+rand.IntN(160)) })

@@ -6,6 +6,8 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/storage/engine"
 )
 
 // Flush makes one write buffer durable. Its steps are Store.Seal, Write and Publish. One runs at a time.
@@ -13,7 +15,8 @@ type Flush struct {
 	store   *Store
 	sealed  *bufferPair
 	id      sortedRunID
-	written *sortedRun // nil if the buffer held no version, range tombstone or fence
+	written *sortedRun // nil if the buffer held no version for it, range tombstone or fence
+	base    baseFlush
 }
 
 // Seal commits the pending changes, and directs later ones to a new write buffer.
@@ -25,6 +28,7 @@ func (s *Store) Seal() *Flush {
 	}
 	s.lastID++
 	flush := &Flush{store: s, sealed: s.active, id: s.lastID}
+	flush.planBaseFlush()
 	s.active = s.newBufferPair()
 	s.publishLayers([]*bufferPair{s.active, flush.sealed}, layers.sortedRuns)
 	return flush
@@ -50,28 +54,52 @@ func (f *Flush) Write() (err error) {
 	versions, unversioned := f.sealed.versions.getLayer(), f.sealed.unversioned.getLayer()
 	older.layers = append(appendSortedRuns(nil, layers.sortedRuns), tableLayer{baseFormat{}})
 	fences := older.selectHidingFences(versions.cut.fences)
+	ingestion := f.store.storage.NewIngestion()
+	defer ingestion.Discard()
+	remaining := f.selectSeries(&older.view, versions, versions.listSorted())
+	if err := f.writeSeries(ingestion, versions); err != nil {
+		return err
+	}
 	older.layers = []layer{tableLayer{unversionedFormat{}}}
 	unversionedFences := older.selectHidingFences(unversioned.cut.fences)
 
-	ingestion := f.store.storage.NewIngestion()
-	defer ingestion.Discard()
 	tables := newTableWriter(ingestion, unversionedFormat{}, unversionedFences)
-	for c := unversioned.openSorted(); c.IsValid; c.MoveToNextKey() {
+	for c := unversioned.openRun(unversioned.listSorted()); c.IsValid; c.MoveToNextKey() {
 		tables.replaceKey(c.Key, c.Version)
 	}
 	tables.finishTables()
 	// The fences would hide these rows until their merge, which clears them again. Their space is needed sooner.
-	newTableWriter(ingestion, baseFormat{}, fences).finishTables()
+	f.clearBase(ingestion, fences)
 	output := f.store.newSortedRunWriter(f.id)
 	output.fences, output.tombstones = fences, versions.cut.tombstones
 	output.startTables(ingestion)
-	for c := versions.openSorted(); c.IsValid; c.MoveToNextVersion() {
+	for c := versions.openRun(remaining); c.IsValid; c.MoveToNextVersion() {
 		output.addVersion(c.Key, c.Version)
 	}
-	if f.written, err = output.finishSortedRun(ingestion.NewTableWriter(), f.id.makeRank()); err != nil || older.err != nil {
+	summaries := ingestion.NewTableWriter()
+	if f.written, err = output.finishSortedRun(summaries, f.id.makeRank()); err != nil || older.err != nil {
 		return err
 	}
+	if len(f.base.bounds) > 0 {
+		bounds := f.store.seriesBounds.Load().withBounds(f.base.bounds, f.store.config.BufferBytes/seriesBoundsShareDivisor)
+		summaries.Set([]byte(seriesBoundsKey), wire.EncodeSequence(bounds, RangeTombstone.appendTo))
+		f.store.seriesBounds.Store(&bounds)
+	}
+	firstExpiry := f.base.index.writeChanges(ingestion.NewTableWriter())
+	defer f.store.lowerNextExpiry(firstExpiry)
 	return ingestion.Commit()
+}
+
+// clearBase starts another table after each series, because the tables of one ingestion must not overlap.
+func (f *Flush) clearBase(ingestion engine.Ingestion, fences fenceSet) {
+	var start []byte
+	for _, series := range f.base.bounds {
+		if len(series.Start) > 0 {
+			newTableWriter(ingestion, baseFormat{}, fences.clipTo(meta.Span{Start: start, End: series.Start})).finishTables()
+		}
+		start = series.End
+	}
+	newTableWriter(ingestion, baseFormat{}, fences.clipTo(meta.Span{Start: start})).finishTables()
 }
 
 // selectHidingFences omits the fences that hide nothing in the view, such as that of a new replica's snapshot.
@@ -86,10 +114,15 @@ func (v *view) selectHidingFences(fences fenceSet) (selected fenceSet) {
 	return selected
 }
 
-// openSorted returns a cursor at the layer's first version, over one run. It needs no Close.
-func (l *bufferLayer) openSorted() *Cursor {
+// listSorted returns the positions of all records in order.
+func (l *bufferLayer) listSorted() []position {
 	run := l.listPositions(0, l.cut.end)
 	l.sortPositions(run)
+	return run
+}
+
+// openRun returns a cursor at the first version in run, which is sorted. It needs no Close.
+func (l *bufferLayer) openRun(run []position) *Cursor {
 	c := &Cursor{source: &runSource{layer: l, run: run}, isSourceOpen: true}
 	c.SeekKey(nil)
 	return c
@@ -98,6 +131,8 @@ func (l *bufferLayer) openSorted() *Cursor {
 // Publish replaces the sealed buffer by the sorted run that Write has stored.
 func (f *Flush) Publish() {
 	s := f.store
+	s.sweepLimits.Delete(f)
+	s.lastBaseExpiry = max(s.lastBaseExpiry, f.base.lastExpiry)
 	sortedRuns := s.layers.Load().sortedRuns
 	if f.written != nil {
 		sortedRuns = slices.Concat([]*sortedRun{f.written}, sortedRuns)

@@ -47,8 +47,12 @@ func (m *storeMachine) SweepBase(t *rapid.T) {
 	runSweep(t, m.store.NewSweep(m.advanceThresholds(t)))
 	c, err := m.store.openBaseCursor()
 	testkit.RequireNoError(t, err)
+	sweepLimit := hlc.MaxTimestamp
+	if m.flushStep != nil && m.flush.base.minSeriesBytes > 0 {
+		sweepLimit = m.flush.base.sweepLimit
+	}
 	for c.SeekKey(nil); c.IsValid; c.MoveToNextKey() {
-		if c.IsAbsentAt(m.getThreshold(string(c.Key))) {
+		if c.IsAbsentAt(min(m.getThreshold(string(c.Key)), sweepLimit)) {
 			t.Errorf("the base keeps key %q, which has expired at %d", c.Key, c.ExpiresAt)
 		}
 	}

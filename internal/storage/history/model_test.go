@@ -343,6 +343,7 @@ func runStoreMachine(t *rapid.T, storage engine.Engine) {
 	empty := model{map[string][]Version{}, map[string]string{}}
 	m := &storeMachine{storage: storage, pending: empty.cloneModel(), committed: empty, durable: empty, isRangeTimestamp: map[hlc.Timestamp]bool{}, config: Config{
 		MinGapKeyCount: 1,
+		CanFlushToBase: func() bool { return rapid.IntRange(0, 2).Draw(t, "flushesToBase") < 2 },
 		// The smallest buffer leaves sorted runs without a filter, and joins their intervals.
 		BufferBytes: rapid.SampledFrom([]int64{256, 64 << 10}).Draw(t, "bufferBytes"), MaxSortedRunCount: rapid.IntRange(2, 4).Draw(t, "maxSortedRunCount"),
 		FindRangeEnd: func(key []byte) []byte { return meta.NewPrefixSpan(key[:min(len(key), 2)]).End },

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -30,6 +31,10 @@ type Config struct {
 	FindRangeEnd func(key []byte) []byte
 	// MinGapKeyCount is the length from which a series of absent keys is remembered. Zero selects minGapKeyCount.
 	MinGapKeyCount int
+	// CanFlushToBase, unless it is nil, reports whether a flush may write series of new keys to the base.
+	CanFlushToBase func() bool
+	// MinBaseTTL is the remaining TTL up to which such a key stays in a sorted run, where its expiry costs nothing.
+	MinBaseTTL time.Duration
 	// Observer is nil, except in the simulation.
 	Observer Observer
 }
@@ -62,15 +67,16 @@ type Store struct {
 	// nextExpiry is at most the ExpiresAt of the first entry of the expiry index.
 	nextExpiry      atomic.Int64
 	nextExpiryMutex sync.Mutex // serializes the changes of nextExpiry
-	// sweepLimits maps each unfinished *Stage to its baseStage.sweepLimit. sweptThrough is the highest threshold of any sweep or expiry.
+	// sweepLimits maps each unfinished *Stage or *Flush to its sweepLimit. sweptThrough is the highest threshold of any sweep or expiry.
 	sweepLimits  sync.Map
 	sweptThrough hlc.Timestamp
-	// lastBaseExpiry is the highest ExpiresAt in the base at Open or in any stage since, or zero.
+	// lastBaseExpiry is the highest ExpiresAt in the base at Open or in any stage or flush to it since, or zero.
 	lastBaseExpiry hlc.Timestamp
 	newestWrite    atomic.Int64
 	gaps           gapCache
 	// baseBounds holds the spans that stages have written to the base, each with its highest timestamp.
-	baseBounds atomic.Pointer[tombstoneTree]
+	baseBounds   atomic.Pointer[tombstoneTree]
+	seriesBounds atomic.Pointer[seriesBounds]
 }
 
 // layerSet is immutable. Both lists are ordered from the newest to the oldest.
@@ -135,7 +141,7 @@ func Open(storage engine.Engine, config Config) (*Store, error) {
 	}
 	s.active = s.newBufferPair()
 	s.layers.Store(&layerSet{buffers: []*bufferPair{s.active}, sortedRuns: sortedRuns})
-	return s, cmp.Or(s.removeOrphans(sortedRuns), s.loadNextExpiry(), s.loadLastExpiry(), s.loadBaseBound())
+	return s, cmp.Or(s.removeOrphans(sortedRuns), s.loadNextExpiry(), s.loadLastExpiry(), s.loadBaseBound(), s.loadSeriesBounds())
 }
 
 func (s *Store) loadSortedRuns() (sortedRuns []*sortedRun, err error) {

@@ -1,0 +1,55 @@
+package history
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/storage/engine"
+	"github.com/tidemark-db/tidemark/internal/storage/engine/pebbleengine"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+func TestConcurrentSortedLoadsLeaveNoSortedRun(t *testing.T) {
+	storage, err := pebbleengine.Open(pebbleengine.Config{
+		FS: vfs.NewMem(), Directory: "engine", MemoryBytes: pebbleengine.MinMemoryBytes, Logger: slog.New(slog.DiscardHandler),
+		OnFatalError: func(err error) { t.Errorf("fatal engine error: %v", err) },
+	})
+	testkit.RequireNoError(t, err)
+	defer func() { testkit.RequireNoError(t, storage.Close()) }()
+	config := Config{BufferBytes: 2 * engine.MaxTableBytes, MaxSortedRunCount: 4, CanFlushToBase: func() bool { return true }}
+	store, err := Open(storage, config)
+	testkit.RequireNoError(t, err)
+	const loadCount, rowsPerLoad, rowsPerFlush = 4, 3000, 1000
+	formatKey := func(load, index int) []byte { return fmt.Appendf(nil, "%d/%06d", load, index) }
+	for index := range rowsPerLoad {
+		for load := range loadCount {
+			store.AddVersion(formatKey(load, index), Version{Timestamp: hlc.Timestamp(index + 1), Value: bytes.Repeat(formatKey(load, index), 1024)})
+		}
+		if (index+1)%rowsPerFlush == 0 {
+			testkit.RequireNoError(t, store.FlushNow())
+		}
+	}
+	store, err = Open(storage, config)
+	testkit.RequireNoError(t, err)
+	requireEqual(t, store.GetStats().SortedRunCount, 0)
+	c, err := store.OpenCursor(meta.Span{})
+	testkit.RequireNoError(t, err)
+	rowCount := 0
+	for c.SeekKey(nil); c.IsValid; c.MoveToNextVersion() {
+		requireEqual(t, string(c.Key), string(formatKey(rowCount/rowsPerLoad, rowCount%rowsPerLoad)))
+		requireEqual(t, bytes.Equal(c.Value, bytes.Repeat(c.Key, 1024)), true)
+		rowCount++
+	}
+	testkit.RequireNoError(t, c.Close())
+	requireEqual(t, rowCount, loadCount*rowsPerLoad)
+	// A reader of the last flush's changes skips the rows of the earlier ones.
+	for index, expected := range map[int]bool{0: false, 2*rowsPerFlush - 1: false, 2 * rowsPerFlush: true, rowsPerLoad - 1: true} {
+		requireEqual(t, store.hasBaseVersionsAbove(meta.NewPrefixSpan(formatKey(1, index)), 2*rowsPerFlush), expected)
+	}
+}
