@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -11,15 +12,20 @@ import (
 	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/retry"
+	"github.com/tidemark-db/tidemark/internal/kv/router"
 )
 
 // attemptTimeout bounds one attempt to write a batch on the client, and in overwriteRows also its commit timestamps.
 const attemptTimeout = 10 * time.Second
 
+const storageChunkBytes = 32 << 10
+
 // batch is consecutive rows of the input, with distinct keys.
 type batch struct {
 	rows      []Row
 	byteCount int
+	// storage is the unused part of the last allocation for keys and values.
+	storage []byte
 	// options is set by writeRows.
 	options ImportOptions
 
@@ -46,10 +52,14 @@ func (b *batch) hasFailed() bool {
 
 // addRow copies a row.
 func (b *batch) addRow(row Row) {
-	storage := slices.Concat(row.Key, row.Value)
-	row.Key, row.Value = storage[:len(row.Key)], storage[len(row.Key):]
+	sizeBytes := len(row.Key) + len(row.Value)
+	if cap(b.storage) < sizeBytes {
+		b.storage = make([]byte, 0, max(sizeBytes, storageChunkBytes))
+	}
+	b.storage = append(append(b.storage, row.Key...), row.Value...)
+	row.Key, row.Value, b.storage = b.storage[:len(row.Key)], b.storage[len(row.Key):], b.storage[sizeBytes:]
 	b.rows = append(b.rows, row)
-	b.byteCount += len(storage)
+	b.byteCount += sizeBytes
 	b.result.LastFile, b.result.LastLine = row.File, row.Line
 }
 
@@ -77,6 +87,7 @@ func (b *batch) insertRows(ctx context.Context, writer BatchWriter, limit *concu
 // the next one commits above it. So a delayed attempt can never overwrite a write that follows the import.
 func (b *batch) overwriteRows(ctx context.Context, writer BatchWriter, limit *concurrencyLimit) error {
 	writeOptions := client.WriteOptions{SkipRequestID: true}
+	attempt := b.attemptCommit
 	return b.repeatUntilWritten(ctx, limit, func() error {
 		if writeOptions.MinTimestamp != 0 {
 			if err := retry.SleepFor(ctx, writeOptions.MinTimestamp.Sub(writer.ReadClock())); err != nil {
@@ -84,8 +95,8 @@ func (b *batch) overwriteRows(ctx context.Context, writer BatchWriter, limit *co
 			}
 		}
 		writeOptions.MaxTimestamp = writer.ReadClock().Add(attemptTimeout)
-		isAmbiguous, err := b.attemptWrites(ctx, writer, writeOptions, &limit.requestSize)
-		if isAmbiguous {
+		isAmbiguous, err := attempt(ctx, writer, writeOptions, &limit.requestSize)
+		if attempt = b.attemptWrites; isAmbiguous {
 			writeOptions.MinTimestamp = writeOptions.MaxTimestamp + 1
 		}
 		return err
@@ -104,15 +115,50 @@ func (b *batch) repeatUntilWritten(ctx context.Context, limit *concurrencyLimit,
 	}
 }
 
+func (o *ImportOptions) getExpiry(row Row) (ttl time.Duration, expiresAt client.Timestamp) {
+	if row.ExpiresAt == 0 {
+		return o.TTL, 0
+	}
+	return 0, row.ExpiresAt.Add(min(o.ExpiryExtension, hlc.MaxTimestamp.Sub(row.ExpiresAt)))
+}
+
+// attemptCommit is attemptWrites with one commit instead of a request per row, if the rows are in key order and in one range.
+// A commit across ranges would delay their readers.
+func (b *batch) attemptCommit(ctx context.Context, writer BatchWriter, options client.WriteOptions, size *requestSize) (isAmbiguous bool, _ error) {
+	if len(b.rows) < 2 || size.countRows(b.rows) < len(b.rows) || !slices.IsSortedFunc(b.rows, func(a, b Row) int { return bytes.Compare(a.Key, b.Key) }) {
+		return b.attemptWrites(ctx, writer, options, size)
+	}
+	puts := make([]client.CommitWrite, len(b.rows))
+	for i, row := range b.rows {
+		puts[i] = client.CommitWrite{Key: row.Key, Value: row.Value}
+		puts[i].TTL, puts[i].ExpiresAt = b.options.getExpiry(row)
+	}
+	request, startTime := router.NewCommitInOneRange(puts), time.Now()
+	request.MinTimestamp, request.MaxTimestamp = options.MinTimestamp, options.MaxTimestamp
+	commitCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	_, err := writer.Commit(commitCtx, request)
+	if err != nil && !isTransient(err) { // Single writes can span ranges, and tell which row is refused.
+		return b.attemptWrites(ctx, writer, options, size)
+	}
+	if size.recordAttempt(time.Since(startTime), err); err != nil {
+		return errors.Is(err, client.ErrOutcomeUnknown), newWriteError(b.rows[0], err)
+	}
+	b.result.WrittenCount, b.rows = b.result.WrittenCount+int64(len(b.rows)), nil
+	return false, nil
+}
+
+func newWriteError(row Row, err error) error {
+	return newFileError(row.File, newLineError(row.Line, fmt.Errorf("writing key %.64q: %w", row.Key, err)))
+}
+
 // attemptWrites writes as many of b.rows as size permits once, and removes those that have succeeded.
 func (b *batch) attemptWrites(ctx context.Context, writer BatchWriter, options client.WriteOptions, size *requestSize) (isAmbiguous bool, err error) {
 	defer func(startTime time.Time) { size.recordAttempt(time.Since(startTime), err) }(time.Now())
 	writes := make([]client.Write, size.countRows(b.rows))
 	for i, row := range b.rows[:len(writes)] {
 		writes[i] = client.Write{Key: row.Key, Value: row.Value, WriteOptions: options}
-		if writes[i].TTL = b.options.TTL; row.ExpiresAt != 0 {
-			writes[i].TTL, writes[i].ExpiresAt = 0, row.ExpiresAt.Add(min(b.options.ExpiryExtension, hlc.MaxTimestamp.Sub(row.ExpiresAt)))
-		}
+		writes[i].TTL, writes[i].ExpiresAt = b.options.getExpiry(row)
 	}
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
@@ -132,7 +178,7 @@ func (b *batch) attemptWrites(ctx context.Context, writer BatchWriter, options c
 			isAmbiguous = isAmbiguous || errors.Is(result.Err, client.ErrOutcomeUnknown)
 			failedRows = append(failedRows, row)
 			if err == nil || isTransient(err) && !isTransient(result.Err) {
-				err = newFileError(row.File, newLineError(row.Line, fmt.Errorf("writing key %.64q: %w", row.Key, result.Err)))
+				err = newWriteError(row, result.Err)
 			}
 		}
 	}

@@ -32,6 +32,8 @@ type dialect struct {
 	allowsBareQuotes, trimsLeadingSpace bool
 }
 
+func (d dialect) listSpecialBytes() [5]byte { return [...]byte{d.delimiter, '"', '\\', '\r', '\n'} }
+
 type cellKind uint8
 
 const (
@@ -63,7 +65,7 @@ type csvParser struct {
 
 func newCSVParser(input *bufio.Reader, syntax dialect) *csvParser {
 	p := &csvParser{dialect: syntax, input: input}
-	for _, character := range []byte{syntax.delimiter, '"', '\\', '\r', '\n'} {
+	for _, character := range syntax.listSpecialBytes() {
 		p.isSpecial[character] = true
 	}
 	return p
@@ -187,17 +189,29 @@ func (p *csvParser) readQuotedCell() error {
 			}
 		}
 		p.copyBytes(1)
+		p.copyQuotedText()
 	}
+}
+
+// copyQuotedText is a shortcut for text with many special bytes, such as JSON. It stops before a backslash, an undoubled quote or the last byte of rest.
+func (p *csvParser) copyQuotedText() {
+	rest, content, index := p.rest, p.content, 0
+	for ; index+1 < len(rest) && rest[index] != '\\'; index++ {
+		if rest[index] == '"' {
+			if rest[index+1] != '"' {
+				break
+			}
+			index++
+		}
+		content = append(content, rest[index])
+	}
+	p.rest, p.content = rest[index:], content
 }
 
 // readUntilSpecial appends to content until rest starts with an unescaped delimiter, quote, CR or LF.
 func (p *csvParser) readUntilSpecial() (err error) {
 	for err == nil {
-		rest, length := p.rest, 0
-		for length < len(rest) && !p.isSpecial[rest[length]] {
-			length++
-		}
-		switch p.copyBytes(length); {
+		switch p.copyBytes(p.countOrdinaryBytes()); {
 		case len(p.rest) == 0:
 			err = p.readLine()
 		case p.rest[0] != '\\':
@@ -209,6 +223,28 @@ func (p *csvParser) readUntilSpecial() (err error) {
 		}
 	}
 	return err
+}
+
+// countOrdinaryBytes returns the index of the first special byte in rest, or its length.
+func (p *csvParser) countOrdinaryBytes() int {
+	// Beyond shortCellBytes, one vectorized search per special byte is faster than the table.
+	const shortCellBytes, windowBytes = 32, 512
+	rest, length := p.rest, 0
+	for ; length < min(len(rest), shortCellBytes); length++ {
+		if p.isSpecial[rest[length]] {
+			return length
+		}
+	}
+	for length < len(rest) && !p.isSpecial[rest[length]] {
+		window := rest[length:min(len(rest), length+windowBytes)]
+		for _, character := range p.listSpecialBytes() {
+			if index := bytes.IndexByte(window, character); index >= 0 {
+				window = window[:index]
+			}
+		}
+		length += len(window)
+	}
+	return length
 }
 
 func (p *csvParser) readEscape() error {

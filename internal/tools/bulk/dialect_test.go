@@ -3,9 +3,13 @@ package bulk
 import (
 	"bufio"
 	"encoding/csv"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
@@ -202,7 +206,7 @@ func TestDuplicateKeysAreFoundAcrossFiles(t *testing.T) {
 }
 
 func FuzzParserMatchesEncodingCSV(f *testing.F) {
-	for _, input := range []string{"a,\"b\"\"\nc\",\n", `a,b"`, `"a"b`, `"a`, `\,\N`} {
+	for _, input := range []string{"a,\"b\"\"\nc\",\n", `a,b"`, `"a"b`, `"a`, `\,\N`, strings.Repeat("x", 600) + `,"{""a"":""\"""",""b""}"""`} {
 		f.Add(input)
 	}
 	f.Fuzz(func(t *testing.T, input string) {
@@ -211,6 +215,24 @@ func FuzzParserMatchesEncodingCSV(f *testing.F) {
 		parser := newCSVParser(bufio.NewReader(strings.NewReader(input)), dialect{delimiter: ',', hasQuotes: true})
 		if err := parser.readRecord(); (err == nil) != (expectedErr == nil) || err == nil && !slices.Equal(parser.cells, expected) {
 			t.Errorf("cells are %q with error %v, expected %q with %v", parser.cells, err, expected, expectedErr)
+		}
+	})
+}
+
+func FuzzPlainMembersMatchTheDecoder(f *testing.F) {
+	for _, input := range []string{
+		`{"key":"a","value":""}`, `{"key":"a","value":"b"}}`, `{"key":"a","value":"b","c":"d"}`, `{"key":"a","value":"b`, `{"key":"a"}`,
+		`{"key":"a\","value":"b"}`, "{\"key\":\"é\t\",\"value\":\"b\"}", "{\"key\":\"abcde\",\"value\":\"\x1f\"}", `{"value":"a","key":"b"}`,
+	} {
+		f.Add(input)
+	}
+	f.Fuzz(func(t *testing.T, input string) {
+		shortcut, decoded := &jsonSource{names: []string{"key", "value"}}, &jsonSource{decoder: new(jsontext.Decoder)}
+		if !utf8.ValidString(input) || !shortcut.matchPlainMembers([]byte(input)) {
+			return
+		}
+		if err := decoded.readMembers([]byte(input)); err != nil || !slices.Equal(shortcut.names, decoded.names) || !reflect.DeepEqual(shortcut.values, decoded.values) {
+			t.Errorf("values are %q, expected %q of %q with error %v", shortcut.values, decoded.values, decoded.names, err)
 		}
 	})
 }

@@ -22,6 +22,7 @@ const (
 type BatchWriter interface {
 	TopologyFetcher
 	WriteBatch(ctx context.Context, writes []client.Write) ([]client.WriteResult, error)
+	Commit(ctx context.Context, request client.CommitRequest) (client.Timestamp, error)
 	ReadClock() client.Timestamp
 }
 

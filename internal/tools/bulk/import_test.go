@@ -54,6 +54,40 @@ func (w *fakeWriter) WriteBatch(_ context.Context, writes []client.Write) ([]cli
 	return results, nil
 }
 
+// Commit fails with the first error of its writes.
+func (w *fakeWriter) Commit(_ context.Context, request client.CommitRequest) (client.Timestamp, error) {
+	time.Sleep(rand.N(100 * time.Millisecond))
+	writes := convertToWrites(request)
+	applyWrites := func() (err error) {
+		for _, write := range writes {
+			err = w.applyWrite(write)
+		}
+		return err
+	}
+	var err error
+	for i := 0; i < len(writes) && err == nil; i++ {
+		err = w.chooseError(writes[i])
+	}
+	if errors.Is(err, client.ErrOutcomeUnknown) {
+		w.delayedWrites.Go(func() {
+			time.Sleep(rand.N(3 * attemptTimeout))
+			_ = applyWrites()
+		})
+	} else if err == nil {
+		err = applyWrites()
+	}
+	return 0, err
+}
+
+func convertToWrites(request client.CommitRequest) (writes []client.Write) {
+	for _, put := range request.Writes {
+		writes = append(writes, client.Write{Key: put.Key, Value: put.Value, WriteOptions: client.WriteOptions{
+			MinTimestamp: request.MinTimestamp, MaxTimestamp: request.MaxTimestamp, TTL: put.TTL, ExpiresAt: put.ExpiresAt,
+		}})
+	}
+	return writes
+}
+
 func (w *fakeWriter) applyWrite(write client.Write) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

@@ -134,10 +134,14 @@ func openSource(file Input, options InputOptions) (recordSource, error) {
 		return nil, err
 	case string(mark) == byteOrderMark:
 		options.isTranscoded = false
+		_, _ = encoded.Discard(len(mark)) // Peek has buffered it.
 	case bytes.HasPrefix(mark, []byte("\xff\xfe")), bytes.HasPrefix(mark, []byte("\xfe\xff")):
 		options.isTranscoded = true
 	}
-	text := bufio.NewReaderSize(transform.NewReader(encoded, unicode.BOMOverride(decoder)), lookaheadBytes)
+	text := encoded
+	if options.isTranscoded {
+		text = bufio.NewReaderSize(transform.NewReader(encoded, unicode.BOMOverride(decoder)), lookaheadBytes)
+	}
 	start, err := text.Peek(lookaheadBytes)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -139,6 +140,9 @@ func (s *jsonSource) splitObject(text []byte) error {
 	if err := s.options.checkCharacters(text); err != nil {
 		return err
 	}
+	if s.matchPlainMembers(text) {
+		return nil
+	}
 	err := s.readMembers(text)
 	if errors.Is(err, io.ErrUnexpectedEOF) {
 		return errors.New("the JSON object does not end on its line; the input is truncated, or needs jq -c to put each object on one line")
@@ -147,6 +151,46 @@ func (s *jsonSource) splitObject(text []byte) error {
 		return fmt.Errorf("invalid JSON at byte %d: %w", syntaxError.ByteOffset+1, syntaxError.Err)
 	}
 	return err
+}
+
+// matchPlainMembers is a shortcut of readMembers. It sets values if text has the names of the previous line,
+// only strings without escapes, and no white space between tokens.
+func (s *jsonSource) matchPlainMembers(text []byte) bool {
+	if len(s.names) == 0 || bytes.IndexByte(text, '\\') >= 0 || hasControlCharacter(text) {
+		return false
+	}
+	s.values = s.values[:0]
+	separator := byte('{')
+	for _, name := range s.names {
+		var quotedName, value []byte
+		quotedName, text = cutPlainString(text, separator)
+		if value, text = cutPlainString(text, ':'); value == nil || string(quotedName[1:len(quotedName)-1]) != name {
+			return false
+		}
+		s.values, separator = append(s.values, value), ','
+	}
+	return string(text) == "}"
+}
+
+// cutPlainString returns the string, with its quotes, that follows separator at the start of text. Otherwise both results are nil.
+func cutPlainString(text []byte, separator byte) (quoted, rest []byte) {
+	if len(text) > 2 && text[0] == separator && text[1] == '"' {
+		if length := bytes.IndexByte(text[2:], '"'); length >= 0 {
+			return text[1 : length+3], text[length+3:]
+		}
+	}
+	return nil, nil
+}
+
+// hasControlCharacter reports whether any byte is below the space. It tests eight at a time.
+func hasControlCharacter(text []byte) bool {
+	const eachByte = 0x0101010101010101
+	var borrows uint64
+	for ; len(text) >= 8; text = text[8:] {
+		word := binary.LittleEndian.Uint64(text)
+		borrows |= (word - ' '*eachByte) &^ word
+	}
+	return borrows&(0x80*eachByte) != 0 || slices.ContainsFunc(text, func(character byte) bool { return character < ' ' })
 }
 
 func (s *jsonSource) readMembers(text []byte) error {
@@ -224,8 +268,11 @@ func (s *jsonSource) updateSchema() (err error) {
 	return nil
 }
 
-// appendText appends the content of a string, or the compact JSON of any other value.
+// appendText appends the content of a string, or the compact JSON of any other value. value is valid.
 func appendText(buffer []byte, value jsontext.Value) ([]byte, error) {
+	if value[0] == '"' && bytes.IndexByte(value, '\\') < 0 {
+		return append(buffer, value[1:len(value)-1]...), nil
+	}
 	if value.Kind() == '"' {
 		return jsontext.AppendUnquote(buffer, value)
 	}

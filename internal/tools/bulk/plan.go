@@ -9,6 +9,7 @@ import (
 	"io"
 	"iter"
 	"slices"
+	"sync"
 )
 
 var errInputChanged = errors.New("the input has changed since it was checked")
@@ -39,7 +40,7 @@ func PlanImport(ctx context.Context, rows *Reader, options PlanOptions) (*Plan, 
 	defer keys.closeFile()
 	plan.seed = maphash.MakeSeed()
 	err := plan.readKeys(rows, &keys, options.VisitRow)
-	if err == nil {
+	if err == nil && keys.isUnordered {
 		err = plan.findDuplicates(ctx, rows, &keys, options.KeepsLast)
 	}
 	if err != nil {
@@ -53,12 +54,11 @@ func PlanImport(ctx context.Context, rows *Reader, options PlanOptions) (*Plan, 
 func (p *Plan) Close() { p.replacedPositions.closeFile() }
 
 func (p *Plan) readKeys(rows *Reader, keys *keySorter, visitRow func(Row) error) error {
-	for {
-		next, digest, err := p.readBatch(rows)
+	for next, err := range readBatchesAhead(rows) {
 		if err != nil {
 			return err
 		}
-		p.digests, p.RowCount = append(p.digests, digest), p.RowCount+int64(len(next.rows))
+		p.digests, p.RowCount = append(p.digests, p.computeDigest(next)), p.RowCount+int64(len(next.rows))
 		for _, row := range next.rows {
 			if err = keys.addEntry(row.Key, row.position); err == nil && visitRow != nil {
 				err = visitRow(row)
@@ -67,29 +67,68 @@ func (p *Plan) readKeys(rows *Reader, keys *keySorter, visitRow func(Row) error)
 				return err
 			}
 		}
-		if !next.isFull() {
-			return nil
+	}
+	return nil
+}
+
+// computeDigest returns the hash of the positions, expiries, keys and values of the batch's rows.
+func (p *Plan) computeDigest(b *batch) uint64 {
+	var digest maphash.Hash
+	digest.SetSeed(p.seed)
+	for _, row := range b.rows {
+		maphash.WriteComparable(&digest, [...]uint64{uint64(row.position), uint64(row.ExpiresAt), maphash.Bytes(p.seed, row.Key), maphash.Bytes(p.seed, row.Value)})
+	}
+	return digest.Sum64()
+}
+
+// readBatchesAhead parses the next batch while the caller uses the last. It ends after an error, or a batch that is not full.
+func readBatchesAhead(rows *Reader) iter.Seq2[*batch, error] {
+	return func(yield func(*batch, error) bool) {
+		const maxAheadCount = 4
+		batches, stopped := make(chan *batch, maxAheadCount), make(chan struct{})
+		var reader sync.WaitGroup
+		defer reader.Wait()
+		defer close(stopped)
+		var err error
+		reader.Go(func() {
+			defer close(batches)
+			for hasMore := true; hasMore; {
+				next := newBatch()
+				if err = next.readRows(rows); err != nil {
+					return
+				}
+				hasMore = next.isFull()
+				select {
+				case batches <- next:
+				case <-stopped:
+					return
+				}
+			}
+		})
+		for next := range batches {
+			if !yield(next, nil) {
+				return
+			}
+		}
+		if err != nil {
+			yield(nil, err)
 		}
 	}
 }
 
-// readBatch returns the next rows, and the hash of their positions, expiries, keys and values. Only the input's last batch is not full.
-func (p *Plan) readBatch(rows *Reader) (*batch, uint64, error) {
-	var digest maphash.Hash
-	digest.SetSeed(p.seed)
-	next := newBatch()
-	for !next.isFull() {
+// readRows fills the batch, unless the input ends.
+func (b *batch) readRows(rows *Reader) error {
+	for !b.isFull() {
 		row, err := rows.ReadRow()
 		if errors.Is(err, io.EOF) {
 			break
 		}
 		if err != nil {
-			return nil, 0, err
+			return err
 		}
-		maphash.WriteComparable(&digest, [...]uint64{uint64(row.position), uint64(row.ExpiresAt), maphash.Bytes(p.seed, row.Key), maphash.Bytes(p.seed, row.Value)})
-		next.addRow(row)
+		b.addRow(row)
 	}
-	return next, digest.Sum64(), nil
+	return nil
 }
 
 func (p *Plan) findDuplicates(ctx context.Context, rows *Reader, keys *keySorter, keepsLast bool) error {
@@ -144,13 +183,13 @@ func (p *Plan) selectRows(rows *Reader) iter.Seq2[*batch, error] {
 			replaced, replacedErr, _ = getReplaced()
 			return true
 		}
-		for _, expectedDigest := range p.digests {
-			next, digest, err := p.readBatch(rows)
-			if err == nil && digest != expectedDigest {
+		digests := p.digests
+		for next, err := range readBatchesAhead(rows) {
+			if err == nil && (len(digests) == 0 || p.computeDigest(next) != digests[0]) {
 				err = errInputChanged
 			}
 			if err == nil {
-				next.rows = slices.DeleteFunc(next.rows, isReplaced)
+				next.rows, digests = slices.DeleteFunc(next.rows, isReplaced), digests[1:]
 				err = replacedErr
 			}
 			if !yield(next, err) || err != nil {

@@ -191,3 +191,24 @@ func TestImportDividesBatchesThatExceedTheirTimeout(t *testing.T) {
 		}
 	})
 }
+
+// commitAsBatch sends the commit over the link of writer.
+func commitAsBatch(ctx context.Context, writer BatchWriter, request client.CommitRequest) (client.Timestamp, error) {
+	results, err := writer.WriteBatch(ctx, convertToWrites(request))
+	for i := 0; i < len(results) && err == nil; i++ {
+		err = results[i].Err
+	}
+	return 0, err
+}
+
+func (l *fakeLink) Commit(ctx context.Context, request client.CommitRequest) (client.Timestamp, error) {
+	return commitAsBatch(ctx, l, request)
+}
+
+func (l *slowingLink) Commit(ctx context.Context, request client.CommitRequest) (client.Timestamp, error) {
+	return commitAsBatch(ctx, l, request)
+}
+
+func (l *narrowLink) Commit(ctx context.Context, request client.CommitRequest) (client.Timestamp, error) {
+	return commitAsBatch(ctx, l, request)
+}

@@ -38,6 +38,9 @@ type keySorter struct {
 	limitBytes int
 	entries    []keyedPosition
 	entryBytes int
+	// isUnordered is true once a key was not above lastKey.
+	isUnordered bool
+	lastKey     []byte
 	// file holds sorted runs, each of which ends at an element of runEnds.
 	file    *os.File
 	runEnds []int64
@@ -54,7 +57,8 @@ func CreateTemporaryFile() (*os.File, error) {
 
 // addEntry copies key.
 func (s *keySorter) addEntry(key []byte, position int) error {
-	s.entries = append(s.entries, keyedPosition{key: bytes.Clone(key), position: position})
+	s.isUnordered, s.lastKey = s.isUnordered || bytes.Compare(key, s.lastKey) <= 0, bytes.Clone(key)
+	s.entries = append(s.entries, keyedPosition{key: s.lastKey, position: position})
 	if s.entryBytes += len(key) + keyedPositionBytes; s.entryBytes < s.limitBytes {
 		return nil
 	}
