@@ -7,6 +7,8 @@ import (
 	"os"
 	"syscall"
 	"time"
+
+	"github.com/tidemark-db/tidemark/benchmarks/internal/harness"
 )
 
 func (r *clusterRun) measureReplacement(ctx context.Context) error {
@@ -21,7 +23,7 @@ func (r *clusterRun) measureReplacement(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	_, idleErr := r.waitForIdleDisks(ctx, 3*time.Second)
+	_, idleErr := harness.WaitForIdleDisks(ctx, r.demo.Manifest.Nodes, 3*time.Second)
 	writtenBytes, err := r.getLastNode().ReadIOCounter("write_bytes")
 	nodeBytes := r.getDataBytes() * 3 / float64(len(r.demo.Manifest.Nodes))
 	r.addResult("Replacing a node; bytes written per byte", "280 MB/s", "%.0f MB/s in %.1f s; %.1f",

@@ -133,3 +133,19 @@ func SumIOCounter(nodes []localcluster.Node, name string) (total float64, err er
 	}
 	return total, nil
 }
+
+// WaitForIdleDisks returns all that the nodes have written, once they have written almost nothing for idleDuration.
+func WaitForIdleDisks(ctx context.Context, nodes []localcluster.Node, idleDuration time.Duration) (writtenBytes float64, err error) {
+	const maxIdleBytesPerSecond = 2 << 20
+	for busyAt := time.Now(); time.Since(busyAt) < idleDuration && err == nil; {
+		previousBytes := writtenBytes
+		if writtenBytes, err = SumIOCounter(nodes, "write_bytes"); err != nil {
+			break
+		}
+		if writtenBytes-previousBytes > maxIdleBytesPerSecond {
+			busyAt = time.Now()
+		}
+		err = retry.SleepFor(ctx, time.Second)
+	}
+	return writtenBytes, err
+}
