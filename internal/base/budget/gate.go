@@ -3,6 +3,8 @@ package budget
 import (
 	"runtime"
 	"sync"
+
+	"github.com/tidemark-db/tidemark/internal/base/processors"
 )
 
 // Gate admits processor-bound work on half of the processors, so that a node's own goroutines never wait behind
@@ -25,6 +27,7 @@ func (g *Gate) Enter() {
 	if g.activeCount == 0 || len(g.waiters) == 0 && g.activeCount < getGateCapacity() {
 		g.activeCount++
 		g.mutex.Unlock()
+		processors.WakePoller()
 		return
 	}
 	admitted := make(chan struct{})

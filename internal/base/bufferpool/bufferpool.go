@@ -14,8 +14,23 @@ const (
 	maxSlackBytes      = 8 << 10
 )
 
-// pools holds *[]byte by class.
-var pools [maxClass + 1]sync.Pool
+var (
+	smallPools [minLargeClass]sync.Pool
+	largePools [maxClass + 1]largePool
+)
+
+// pool holds the *[]byte of one class.
+type pool interface {
+	Get() any
+	Put(buffer any)
+}
+
+func getPool(class int) pool {
+	if class < minLargeClass {
+		return &smallPools[class]
+	}
+	return &largePools[class]
+}
 
 func getCapacity(class int) int { return 1<<class + min(1<<class/2, maxSlackBytes) }
 
@@ -51,7 +66,7 @@ func TakeBuffer(capacity int) []byte {
 	if capacity < 1<<minClass || class > maxClass {
 		return make([]byte, 0, capacity)
 	}
-	if pooled, isPooled := pools[class].Get().(*[]byte); isPooled {
+	if pooled, isPooled := getPool(class).Get().(*[]byte); isPooled {
 		return (*pooled)[:0]
 	}
 	return make([]byte, 0, getCapacity(class))
@@ -72,6 +87,6 @@ func RecycleBuffer(buffer []byte) {
 	if class := getClass(cap(buffer)); class <= maxClass && cap(buffer) == getCapacity(class) {
 		PoisonBuffer(buffer[:cap(buffer)])
 		pooled := buffer
-		pools[class].Put(&pooled)
+		getPool(class).Put(&pooled)
 	}
 }

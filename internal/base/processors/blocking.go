@@ -36,3 +36,7 @@ func GetBursts() <-chan struct{} { return bursts }
 
 // GetBlockingTime returns the sum of the steps of RecordBlocking that were long enough to delay others.
 func GetBlockingTime() time.Duration { return time.Duration(blockingNanoseconds.Load()) }
+
+// WakePoller precedes a step that may take milliseconds. A thread that the network has woken runs its goroutine itself, and no other
+// polls the sockets until one has run out of work, or for 10 ms. So this gives an idle processor work that ends at once.
+func WakePoller() { go func() {}() }

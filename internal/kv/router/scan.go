@@ -364,6 +364,9 @@ func (p *pageRead) collectItems(part *readPart) *Error {
 		}
 		if isFirst {
 			expectedRows := encodedBytes/(encodedBytes-len(part.reply.Rows)) + 1
+			if expectedRows > p.limit/8 {
+				expectedRows = p.limit // Growing again for each further part would leave more garbage.
+			}
 			p.result.Items = slices.Grow(p.result.Items, min(expectedRows, p.limit-len(p.result.Items)))
 		}
 		if p.isReverse {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/processors"
 )
 
 // maxWriteBytes divides a large write, so that its progress is visible.
@@ -104,7 +105,9 @@ func (c *Conn) Write(data []byte) (writtenBytes int, err error) {
 		var size int
 		size, err = c.Conn.Write(data[writtenBytes:min(writtenBytes+maxWriteBytes, len(data))])
 		c.Sending.byteCount.Add(int64(size))
-		writtenBytes += size
+		if writtenBytes += size; size == maxWriteBytes {
+			processors.WakePoller()
+		}
 	}
 	return writtenBytes, err
 }

@@ -14,8 +14,8 @@ const (
 	largeReadOverheadBytes = 16 << 10
 )
 
-// maxPresizedBytes is the largest buffer that a large read takes before it has rows.
-const maxPresizedBytes = 1 << 20
+// Bounds on the buffer that a large read takes before it has rows. The upper one holds a page of a scan.
+const minShortenedBytes, maxPresizedBytes = 64 << 10, 4 << 20
 
 // deferredRequest is what the kinds of request that outlive their frame share.
 type deferredRequest struct {
@@ -143,12 +143,26 @@ func (r *deferredRead) runLarge(outcome readOutcome) {
 	queue.bufferTokens <- struct{}{}
 	startedAt := service.config.Time.ReadMonotonic()
 	gate.Enter()
-	// If this is refused, the buffer grows with the rows.
-	replies.growBuffer(int(queue.lastReplyBytes.Load()))
+	isShortened := r.presizeBuffer(&replies, int(queue.peakReplyBytes.Load()))
 	outcome = r.tryAnswer(&replies)
 	gate.Leave()
-	queue.lastReplyBytes.Store(int64(min(len(replies.buffer), maxPresizedBytes)))
+	if !isShortened {
+		queue.peakReplyBytes.Store(max(int64(min(len(replies.buffer), maxPresizedBytes)), queue.peakReplyBytes.Load()/64*63))
+	}
 	r.conn.flushReplies(&replies)
 	queue.releaseToken(service.config.Time.ReadMonotonic().Sub(startedAt))
 	r.continueRead(outcome)
+}
+
+// presizeBuffer reserves expectedBytes for the reply, or lowers a scan's byte limit to what it can reserve. A refusal
+// would come after the rows have been read, and would send the scan to another region. The buffer can still grow.
+func (r *deferredRead) presizeBuffer(replies *responder, expectedBytes int) (isShortened bool) {
+	if r.request.ByteLimit > 0 {
+		expectedBytes = min(expectedBytes, r.request.ByteLimit/3*4)
+	}
+	for !replies.growBuffer(expectedBytes) && r.request.ByteLimit > 0 && expectedBytes > minShortenedBytes {
+		expectedBytes /= 2
+		r.request.ByteLimit, isShortened = expectedBytes/4*3, true
+	}
+	return isShortened
 }

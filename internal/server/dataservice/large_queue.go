@@ -26,8 +26,8 @@ type largeReadQueue struct {
 	// meanNanoseconds is a moving average of the time for which a read holds its token. It includes the wait
 	// for other connections' reads, and for the client. Concurrent updates may drop a sample.
 	meanNanoseconds atomic.Int64
-	// lastReplyBytes sizes the next buffer.
-	lastReplyBytes atomic.Int64
+	// peakReplyBytes follows the largest recent reply, and sizes the next buffer.
+	peakReplyBytes atomic.Int64
 }
 
 func (q *largeReadQueue) isCongested() bool {
