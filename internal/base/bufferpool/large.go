@@ -1,6 +1,7 @@
 package bufferpool
 
 import (
+	"slices"
 	"sync"
 	"weak"
 )
@@ -9,7 +10,7 @@ import (
 const minLargeClass = 18
 
 // largePool takes the place of a sync.Pool, which keeps a buffer for each processor that no other can take, and counts as live heap:
-// 250 MB with 32 processors and pages of 3 MB. A collection frees all the buffers of a largePool.
+// up to 128 MiB for one class, with 32 processors and pages of 3 MB. A collection frees all the buffers of a largePool.
 type largePool struct {
 	mutex   sync.Mutex
 	buffers []weak.Pointer[[]byte]
@@ -18,9 +19,9 @@ type largePool struct {
 func (p *largePool) Get() any {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for last := len(p.buffers) - 1; last >= 0; last-- {
-		buffer := p.buffers[last].Value()
-		if p.buffers = p.buffers[:last]; buffer != nil {
+	for index, pointer := range slices.Backward(p.buffers) {
+		buffer := pointer.Value()
+		if p.buffers = p.buffers[:index]; buffer != nil {
 			return buffer
 		}
 	}
