@@ -39,11 +39,16 @@ type dataPart interface {
 // versionPart is the dataPart of the versions. historyBytes is the highest that it has measured, and so that of the whole span.
 type versionPart struct {
 	*mvcc.Store
+	isExact      bool
 	historyBytes int64
 }
 
 func (p *versionPart) MeasureSpan(span meta.Span) (sizeBytes int64, middleKey []byte, err error) {
-	size, err := p.Store.MeasureSpan(span)
+	measureSpan := p.EstimateSpan
+	if p.isExact {
+		measureSpan = p.Store.MeasureSpan
+	}
+	size, err := measureSpan(span)
 	p.historyBytes = max(p.historyBytes, size.HistoryBytes)
 	return size.TotalBytes, size.MiddleKey, err
 }

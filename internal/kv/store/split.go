@@ -177,8 +177,8 @@ func (sp *splitter) measureSize(r *localReplica, done func(m measurement, isCurr
 	descriptor := r.state.Descriptor
 	r.unmeasuredBytes, r.deletedKeyCount = 0, 0
 	estimatedBytes := r.state.SizeBytes
+	versions := &versionPart{Store: sp.storage.data, isExact: r.sizeAccuracy != sizeEstimated}
 	sp.measurements.addJob(sp.environment, func() func() {
-		versions := &versionPart{Store: sp.storage.data}
 		sizeBytes, middleKey, err := measureData(versions, sp.storage.requests, descriptor.Span)
 		return func() {
 			if sp.recordFatalError(err); err != nil {

@@ -55,6 +55,8 @@ type Engine interface {
 	NewOptionalIngestion() Ingestion
 	// GetFreeBytes returns the free space of the disk.
 	GetFreeBytes() int64
+	// EstimateTableBytes returns the size on disk of the blocks that may hold keys in [first, last]. It reads only indexes.
+	EstimateTableBytes(first, last []byte) (int64, error)
 	// Excise durably removes the keys in [lower, upper). Tables that lie within are deleted without being read.
 	Excise(lower, upper []byte) error
 	// IsOverloaded reports whether compactions are so far behind that writes should wait.

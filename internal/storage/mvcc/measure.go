@@ -23,6 +23,14 @@ type sizeSample struct {
 	leftBytes int64
 }
 
+// EstimateSpan is MeasureSpan to within about an eighth. Of a large span with few recent changes, it reads only a sample.
+func (s *Store) EstimateSpan(span meta.Span) (size SpanSize, err error) {
+	if size.TotalBytes, size.MiddleKey, err = s.versions.EstimateSpan(span); size.MiddleKey != nil || err != nil {
+		return size, err
+	}
+	return s.MeasureSpan(span)
+}
+
 // MeasureSpan reads the whole span once, so call it in the background.
 func (s *Store) MeasureSpan(span meta.Span) (size SpanSize, err error) {
 	c, err := s.versions.OpenStoredCursor(span)

@@ -47,6 +47,9 @@ func (e *Engine) NewIngestion() engine.Ingestion { return &ingestion{engine: e} 
 // NewOptionalIngestion implements engine.Engine.
 func (e *Engine) NewOptionalIngestion() engine.Ingestion { return e.NewIngestion() }
 
+// EstimateTableBytes implements engine.Engine. There are no tables.
+func (e *Engine) EstimateTableBytes(_, _ []byte) (int64, error) { return 0, nil }
+
 // GetFreeBytes implements engine.Engine.
 func (e *Engine) GetFreeBytes() int64 { return math.MaxInt64 - e.usedBytes.Load() }
 

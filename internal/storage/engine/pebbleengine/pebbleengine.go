@@ -112,6 +112,12 @@ func (e *Engine) IsOverloaded() bool { return e.isOverloaded.Load() }
 // GetDiskBytes returns the size of the engine's files.
 func (e *Engine) GetDiskBytes() uint64 { return e.db.Metrics().DiskSpaceUsage() }
 
+// EstimateTableBytes implements engine.Engine.
+func (e *Engine) EstimateTableBytes(first, last []byte) (int64, error) {
+	sizeBytes, err := e.db.EstimateDiskUsage(first, last)
+	return int64(sizeBytes), err
+}
+
 // GetFreeBytes implements engine.Engine. It reports no limit if the file system does not.
 func (e *Engine) GetFreeBytes() int64 {
 	usage, err := e.config.FS.GetDiskUsage(e.config.Directory)
