@@ -51,14 +51,19 @@ So the far sender's window stayed at 64 KiB, which admits one offer per round tr
 | The leader names the sender | Not built. It needs a new message |
 | **Each refusal allows one more concurrent offer, and an acceptance halves their number** | Chosen. That replacement took 28 s, where earlier runs had not ended in a minute |
 
-## What limits the rate now
+## The invalidation of the cache
 
 With `--memory 640MiB` it took 31 s, although the windows were larger. Up to 30 complete snapshots waited on the receiver, whose one invalidation task used 0.9 cores.
 That task reads every key of an installed snapshot, to remove its row from the read cache. Now four tasks do that, and fences are still lifted in order.
 
 The run after that change also took 31 s. It was timed from the loss of the node, whereas the earlier two omitted the first 5 s, so the gain is at most those. Each figure is one run.
 Invalidation took 1.6 cores, or 58% of the receiver's CPU time, and writing the tables 21%. In the last seconds only the near sender had ranges left. It sent 137 MiB/s, and 11 to 16 complete snapshots still waited.
-The next step is to skip the invalidation of a span that has never had a row in the cache.
+
+| Option | Result |
+|---|---|
+| Skip it if storage had no key in the span | Wrong: the cache also holds rows for absent keys, and a read-ahead can load a stage's base before its publication |
+| Sweep the cache instead of the snapshot | Not built. Each sweep would take seconds at 64 GiB |
+| **The cache admits no row outside the spans that the node had at its start, until a commit changes them** | Chosen. The same tasks now take 9 to 19% of the receiver's CPU time in its first seconds, in which they fill the cache |
 
 ## Few senders in a large cluster
 
@@ -66,7 +71,42 @@ On 30 machines only three to five nodes sent at once, each at about 2.9 MB per r
 and every plan after the first has only a few assignments to give. So the first groups got them all. Now the leaseholders with the fewest assignments come first.
 In the planner's test, ten senders stay active instead of two. The effect on the rate was not measured with this change.
 
+## Several connections
+
+With Linux's default limits, a connection carried 2.9 MB per round trip. `--simulated-round-trips` hides that, because it delays messages before the socket.
+So these runs used a TUN device that delays packets by 66 ms per round trip, with an MTU of 9,000.
+
+| Option | Result |
+|---|---|
+| Larger socket buffers | Not possible without changing the machine's `wmem_max` |
+| One connection per transfer | Not built. A sender has only one or two transfers of large ranges at a time |
+| Chunks take the connections in turn | Rejected by reasoning: at a low rate each connection is idle between its chunks, and starts slowly again |
+| **A large chunk takes the first connection without a backlog** | Chosen. A slow link has small chunks, and so keeps one connection |
+
+Three nodes of 640 MiB held 10 M rows, under 10,000 reads and 4,000 writes a second. Each row is one run, with 128 assignments per node. The run of the previous release did not end within its time limit, so the changes have no separate gains.
+
+| Network | Ranges | Growth of the new node's directory, once steady | From the start of the node to the end of the decommission |
+|---|---|---|---|
+| Delayed packets | 56 | 310 to 336 MiB/s, after three seconds | 12.7 s |
+| Simulated round trips | 56 | 309 to 332 MiB/s | 10.9 s |
+| Simulated round trips | 700 | 239 to 259 MiB/s | 13.1 s |
+
+The receiver used 2.6 to 3.2 cores, half of them to write tables. One sender used 1.0 to 1.5 cores to read them.
+
+A learner that needed a second snapshot waited behind all first snapshots of its sender, which could explain the waves on 30 machines. It now goes first. That effect was not measured.
+
 ## The split size
 
 A terabyte was about 90,000 ranges at 16 MiB, and is a quarter of that at 64 MiB. History counts an eighth: it leaves, and a range does not.
-A measurement now reads the range once instead of one and a half times. Taking sizes from the tables' indexes was not built.
+The default stays at 64 MiB: about 22,000 replicas are a tenth of what one node has been tested with, and such a range moves in a fifth of a second.
+
+A measurement read the whole range: at each split, and on every replica after each 64 MiB of writes.
+
+| Option | Result |
+|---|---|
+| Count live bytes exactly | Not built. Each write or merge would have to read the row that it replaces |
+| The size of the tables alone | Not built. Compression and uncompacted rows make it wrong by any factor |
+| Bisect the keys into 16 or more segments by the indexes, and read 128 KiB of each | Up to 21% too high, where the compression changed within a segment |
+| **The same, but read all of a segment whose density differs from the next one's** | Chosen. It reads 4% of a uniform range of 64 MiB, and up to 25% of an uneven one. The error was at most 2.5%, plus the recent overwrites |
+
+The figures are those of `TestEstimateOfASpanIsNearItsMeasurement`. Request records, and a range of which over an eighth is recent, are still read whole.
