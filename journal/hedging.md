@@ -44,6 +44,25 @@ each was covered by the rule that a hedge needs a replica below its limit. Witho
 A read that the leaseholder refuses as overloaded now keeps waiting if a follower has answered `not_closed`. With a delay of 1 s on one node, 3,850 such reads had failed.
 A collapsed cluster then failed about half of its reads at their timeout, until that wait [got a limit](bugs/overloaded-reads-time-out.md).
 
+## A stall is no overload
+
+On 30 machines with CPU steal, 4 to 12% of the reads left their region. One stall longer than the detour gave a node a window. The next halving came after the stall, when no read was in flight,
+and so left a window of one. Its eight doublings then needed 0.8 s without a further stall of 20 ms.
+
+The simulation reproduced that with ten local nodes, 60,000 reads a second, and log-normal stalls (median 8 ms) for a fifth of the time. Another region is faster for 0.95% of those reads.
+
+| Rule | Remote reads, with 3 ms per read; with 10 ms | Other tests |
+|---|---|---|
+| Before | 15%; 38% | |
+| Every timely answer without a queue adds one to the window | 1.2%; 24% | A saturated node had 45% of its reads hedged |
+| At the first timely answers, the window becomes the most replies of one check since the halving | 1.5%; 3.9% | Packet loss exhausted the hedge budget |
+| Three quarters of that number | 1.7%; 7.9% | The same |
+| **Half of it** | 2.1%; 30% | All pass |
+| A third | 2.9%; 39% | Reads returned too slowly after a recovery |
+
+A node whose every read takes 10 ms seems to have a queue, so its window still grows slowly. On nine machines, three alternating pairs in each of three regions had more follower hits
+with the new client in six cases, fewer in two, and 100% with both in one. Their CPU steal varied from 0 to 37%, and mattered more than the client.
+
 ## Testing the race
 
 The audit found scan rows that aliased a connection's buffer after a hedge had won. The router's tests had run with hedging off, and a reused buffer usually still holds the old reply.

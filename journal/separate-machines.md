@@ -48,3 +48,8 @@ The first 180 M rows loaded in 132 s, which is 1.4 M rows a second. The rest loa
 | The replacement ran in waves of about 45 ranges, with three to five senders at a time | Each sent 42 MB/s over 66 ms, or 20 MB/s over 146 ms. Both are 2.9 MB per round trip, which suggests the kernel's window for one connection |
 
 No backup ran there, because the machines shared no storage.
+
+## The questions of the second runs
+
+5. Why did the rolling upgrade fail writes, and the replacement run in waves? Neither happens on one machine, whose loopback has no window per round trip. Nine machines with the same load per node should show both.
+6. Do the fixes of the first runs' finds hold on the 30 machines and on the 450 nodes, with the final code?

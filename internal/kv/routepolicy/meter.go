@@ -24,6 +24,8 @@ func (a *Attempt) DeferHedge() {
 // observation summarizes attempts. Each is counted once: when it becomes late, or else when it is answered.
 type observation struct {
 	onTimeCount, lateCount int
+	// replyCount also includes the replies to attempts that were counted as late before.
+	replyCount int
 	// The latencies cover the answered attempts, and are zero if there is none.
 	bestLatency, worstLatency time.Duration
 }
@@ -37,6 +39,7 @@ func (o *observation) addLatencies(best, worst time.Duration) {
 
 func (o *observation) addObservation(other observation) {
 	o.onTimeCount, o.lateCount = o.onTimeCount+other.onTimeCount, o.lateCount+other.lateCount
+	o.replyCount += other.replyCount
 	o.addLatencies(other.bestLatency, other.worstLatency)
 }
 
@@ -63,6 +66,7 @@ func (m *Meter) GetAge(attempt Attempt, now hlc.Instant) time.Duration {
 func (m *Meter) RecordReply(attempt Attempt, now hlc.Instant) {
 	latency := max(m.GetAge(attempt, now), 1)
 	m.observed.addLatencies(latency, latency)
+	m.observed.replyCount++
 	if latency <= m.lateAge && !attempt.isLate {
 		m.observed.onTimeCount++
 	} else if !attempt.isLate {

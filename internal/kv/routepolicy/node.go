@@ -62,6 +62,8 @@ type Node struct {
 	recoveredAt hlc.Instant
 	// isInSlowStart is true from a node's return until it is first slow. As in TCP, each timely answer then adds one to the window.
 	isInSlowStart bool
+	// peakReplyCount is the most replies in one Update since the window was last halved.
+	peakReplyCount int
 }
 
 // Distance is what a node's position says about its latency.
@@ -170,7 +172,8 @@ func (n *Node) Update(readCount int, now hlc.Instant) {
 	if n.window.Load() == 1 && observed.bestLatency != 0 {
 		n.unloadedLatency = observed.bestLatency
 	}
-	n.adjustWindowLocked(readCount, observed.bestLatency, now)
+	n.peakReplyCount = max(n.peakReplyCount, observed.replyCount)
+	n.adjustWindowLocked(readCount, observed, now)
 	if observed.worstLatency != 0 {
 		n.smoothLatencyLocked(observed.worstLatency, now)
 		n.latency.Store(int64(n.mean + n.deviation))
@@ -190,17 +193,23 @@ func (n *Node) smoothLatencyLocked(sample time.Duration, now hlc.Instant) {
 	n.deviation += time.Duration(gain * float64(difference.Abs()-n.deviation))
 }
 
-func (n *Node) adjustWindowLocked(readCount int, recentBestLatency time.Duration, now hlc.Instant) {
+func (n *Node) adjustWindowLocked(readCount int, recent observation, now hlc.Instant) {
 	window, observed, elapsed := float64(n.window.Load()), n.sinceAdjustment, now.Sub(n.adjustedAt)
 	isSlow := observed.lateCount*lateRatio > observed.onTimeCount
 	// Even the best recent read has waited, so twice as many would wait long enough for a hedge.
-	hasQueue := recentBestLatency > max(n.unloadedLatency, n.roundTrip)+MinHedgeDelay/3
+	hasQueue := recent.bestLatency > max(n.unloadedLatency, n.roundTrip)+MinHedgeDelay/3
 	n.isInSlowStart = n.isInSlowStart && !isSlow && window != 0
+	// Updates are at most MinHedgeDelay apart, so the node has served this many reads in half of that time.
+	provenWindow := float64(n.peakReplyCount / 2)
 	switch {
+	case window != 0 && (window < provenWindow || isSlow && provenWindow > 0) && recent.onTimeCount > 0 && recent.lateCount == 0:
+		// A stall has ended. Unlike a saturated node, this one has answered its backlog at once.
+		n.setWindowLocked(provenWindow, now)
 	case n.isInSlowStart && !hasQueue:
 		n.setWindowLocked(max(window+float64(observed.onTimeCount), getDoubledWindow(window, elapsed-observed.worstLatency)), now)
 	case isSlow && (window == 0 || elapsed >= controlInterval):
 		n.slowUntil.Store(int64(now.Add(sampleLifetime)))
+		n.peakReplyCount = recent.replyCount
 		n.setWindowLocked(max(min(float64(readCount), cmp.Or(window, maxWindow))/2, 1), now)
 	case elapsed < controlInterval:
 	case window == 0 || observed.onTimeCount == 0:
