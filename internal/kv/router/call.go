@@ -127,14 +127,12 @@ func (c *call) dispatchAttempt(now hlc.Instant) {
 		}
 	}
 	conn := c.chooseConnection()
-	if conn.isEstablished.Load() && c.needsClockSample(now) {
-		c.waitForClockSample(now)
-		return
-	}
 	if c.measurement.needsSample {
 		conn.requestPing()
 	}
-	if err := conn.sendRequest(c.newSlot(c, now)); err != nil {
+	if err := conn.sendRequest(c.newSlot(c, now)); err == errNoClusterTime {
+		c.waitForClockSample(now)
+	} else if err != nil {
 		c.handleFailure(err, false)
 	}
 }

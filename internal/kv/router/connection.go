@@ -127,6 +127,9 @@ func newConnection(target *node) *connection {
 func (c *connection) sendRequest(request slot) *Error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.isEstablished.Load() && request.needsClockSample(request.timing.SentAt) {
+		return errNoClusterTime // On a new connection, markEstablished checks this after the sample of the handshake.
+	}
 	if err := c.admitLocked(request.kind.isRead()); err != nil {
 		return err
 	}

@@ -77,7 +77,9 @@ func (c *connection) serveStream() error {
 	}
 	dialTimer.Stop()
 	c.replacePredecessor()
-	c.markEstablished()
+	for _, withdrawn := range c.markEstablished() {
+		withdrawn.call.(*call).waitForClockSample(c.node.client.time.ReadMonotonic())
+	}
 	go c.writeRequests(stream)
 	return c.readReplies(reader)
 }
@@ -122,11 +124,12 @@ func (c *connection) exchangeHello(stream net.Conn, reader *dataprotocol.FrameRe
 }
 
 // markEstablished makes the writer send the requests that arrived while the stream was opening.
-func (c *connection) markEstablished() {
+// It withdraws and returns the writes among them that still lack the cluster time.
+func (c *connection) markEstablished() []slot {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.failure != nil {
-		return
+		return nil
 	}
 	c.isEstablished.Store(true)
 	// The answer to the hello is activity for the monitor to see.
@@ -141,6 +144,7 @@ func (c *connection) markEstablished() {
 	}
 	c.restartMeterLocked(now)
 	c.signalWriter()
+	return c.abandonCallsLocked(func(request *slot) bool { return request.needsClockSample(now) })
 }
 
 // writeRequests sends a request at once unless the previous write was less than getWriteInterval or the gatherer's interval ago.

@@ -61,6 +61,10 @@ func (c *call) needsClockSample(now hlc.Instant) bool {
 	return !reading.CanMeasure(maxUnconfirmedDuration)
 }
 
+func (s *slot) needsClockSample(now hlc.Instant) bool {
+	return !s.kind.isRead() && s.call.(*call).needsClockSample(now)
+}
+
 // requestClockSample pings a node of the client's region and the range's voters.
 func (c *call) requestClockSample(now hlc.Instant) {
 	for _, nodeID := range append([]NodeID{c.client.nodes.getLocalNodeID()}, c.entry.GetVoters()...) {

@@ -1,7 +1,6 @@
 package router_test
 
 import (
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
 	"github.com/tidemark-db/tidemark/internal/testing/fakecluster"
-	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 const gatewayClockOffset = 43 * time.Minute
@@ -52,10 +50,8 @@ func TestWriteOnAnEstablishedConnectionWaitsForTheClusterTime(t *testing.T) {
 	}
 }
 
-func TestKnownIssueExpirationOnANewConnectionUsesTheWallClock(t *testing.T) {
-	var violation error
-	if lifetime := measureLifetimeAfterRestart(t, false); lifetime > testTimeout {
-		violation = fmt.Errorf("the lifetime of the write is %v, expected at most %v", lifetime, testTimeout)
+func TestWriteOnANewConnectionWaitsForTheClusterTime(t *testing.T) {
+	if lifetime := measureLifetimeAfterRestart(t, false); lifetime <= 0 || lifetime > testTimeout {
+		t.Errorf("the lifetime of the write is %v, expected above 0 and at most %v", lifetime, testTimeout)
 	}
-	testkit.RequireKnownIssue(t, violation)
 }
