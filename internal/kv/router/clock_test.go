@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
+	"github.com/tidemark-db/tidemark/internal/net/socket"
 	"github.com/tidemark-db/tidemark/internal/testing/fakecluster"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
@@ -194,5 +195,20 @@ func TestRebootedGatewayTakesTheTimeOfARestartedNode(t *testing.T) {
 		expectEqual(t, "error through the restarted node", err, nil)
 		_, err = cluster.GetNode(3).GetGateway().Get(newContext(t), []byte("a"), options)
 		testkit.RequireNoError(t, err)
+	})
+}
+
+func TestGatewayWithOnlySlowSamplesRefusesAStaleness(t *testing.T) {
+	const roundTrip, staleness = 1300 * time.Millisecond, 3 * time.Second
+	config := fakecluster.Config{RoundTrips: socket.RoundTrips{
+		{RegionA: "us-east", RegionB: "eu-west", Duration: roundTrip}, {RegionA: "us-west", RegionB: "eu-west", Duration: roundTrip},
+	}}
+	runInVirtualTime(t, config, func(t *testing.T, cluster *fakecluster.Cluster) {
+		restarted := cluster.GetNode(3)
+		restarted.SetClockAccuracy(hlc.Reading{StepID: 1, MayLag: true}, staleness)
+		getKey(t, restarted.GetGateway(), "a", strong)
+		if result, err := restarted.GetGateway().Get(newContext(t), []byte("a"), router.ReadOptions{Staleness: staleness}); err == nil {
+			t.Errorf("the read is served with an age of %v, expected a refusal", time.Since(result.ReadTimestamp.Time()))
+		}
 	})
 }

@@ -63,6 +63,8 @@ type GatewayConfig struct {
 func NewGateway(config GatewayConfig) *Client {
 	c := newClient(Config{Region: config.Region, MaxPendingBytes: config.MaxPendingBytes}, config.Time)
 	c.gateway, c.homeNodeID, c.replicaSeed = &config, config.NodeID, uint64(config.NodeID)
+	// Like its node, a gateway distrusts a slow sample. A client's clock would run ahead by its round trip, and so shorten a staleness.
+	c.clock = hlc.NewClusterClock(config.Time, hlc.MaxSampleError, 0)
 	c.nodes.addGatewayNode()
 	return c
 }
