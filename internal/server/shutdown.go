@@ -38,7 +38,7 @@ func (p *process) shutDown(ctx context.Context, front *frontend, r *runningNode)
 	defer cancel()
 	isHandedOver := r.waitForHandover(ctx)
 	front.waitForLoadBalancers(drainContext, r.monitor.logger)
-	p.sockets.refuseConnections(!isHandedOver)
+	p.sockets.refuseConnections(!isHandedOver || !r.tryDisableLeading(ctx))
 	front.watches.endWatches()
 	front.endKeepAlives(drainContext)
 
@@ -96,6 +96,12 @@ func (r *runningNode) waitForHandover(ctx context.Context) bool {
 		}
 	}
 	return false
+}
+
+// tryDisableLeading must succeed before the shared port closes, because the recover command then takes the node for stopped.
+func (r *runningNode) tryDisableLeading(ctx context.Context) bool {
+	isDisabled, err := eventloop.Query(ctx, r.storeLoop, r.node.Store.TryDisableLeading)
+	return isDisabled && err == nil
 }
 
 // hasSuccessor reports whether any other node could take a lease.

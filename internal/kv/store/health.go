@@ -44,6 +44,8 @@ type health struct {
 	isDiskFull    bool
 	// isShuttingDown is set by the node itself, and isRetiring by its record in the system group.
 	isShuttingDown, isRetiring bool
+	// isLeadingDisabled is permanent. See Store.TryDisableLeading.
+	isLeadingDisabled bool
 
 	detector peerhealth.DegradationDetector
 	probe    applyProbe
@@ -63,7 +65,7 @@ func (h *health) isDraining() bool { return h.isShuttingDown || h.isRetiring }
 
 // canLead reports whether the node could use a lease now.
 func (h *health) canLead() bool {
-	return h.now < h.liveness.ValidUntil && !h.isDiskStalled
+	return h.now < h.liveness.ValidUntil && !h.isDiskStalled && !h.isLeadingDisabled
 }
 
 // acceptsLeases reports whether peers should give this node leases, or leave elections to it.

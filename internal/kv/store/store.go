@@ -178,6 +178,16 @@ func (s *Store) SetDraining(isDraining bool) {
 	s.detector.setHealthFlag(&s.health.isShuttingDown, isDraining)
 }
 
+// TryDisableLeading keeps a draining node from acquiring any further lease, even of a range that no other replica can lead.
+// It returns false, and has no effect, if the node holds a lease.
+func (s *Store) TryDisableLeading() bool {
+	if s.counts.LeaseCount > 0 {
+		return false
+	}
+	s.detector.setHealthFlag(&s.health.isLeadingDisabled, true)
+	return true
+}
+
 // GetBootCounter returns the log's counter of synced writes as it was at Open.
 func (s *Store) GetBootCounter() meta.DiskCounter { return s.health.bootCounter }
 

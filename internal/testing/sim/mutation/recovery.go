@@ -19,6 +19,8 @@ var recoveryMutations = []Mutation{
 		newEdit("kv/store/rebuild.go", "meta.LogIndex(rebuilt.OlderCopyCount)", "0")),
 	newMutation("A recovery reports a timestamp below the collection threshold", inPackage("kv/store", "TestCopyIsCompleteThroughItsCollectionThreshold"),
 		newEdit("kv/store/inventory.go", "state.LastWrite, state.CollectionThreshold)", "state.LastWrite)")),
+	newMutation("A node acquires a lease after it has closed its port", inPackage("testing/sim", "TestStoppingMajorityAcquiresNoLease"),
+		newEdit("kv/store/health.go", " && !h.isLeadingDisabled", "")),
 	newMutation("A repeated recovery omits the losses of the first", inPackage("cluster/recovery", "TestRepeatedRecoveryReportsTheUnreportedLosses"),
 		newEdit("cluster/recovery/plan.go", "p.buildOutcome(findUnreportedOutcome(reports))", "p.buildOutcome(nil)")),
 	newMutation("A recovery takes a node without a report for stopped", inPackage("cluster/recovery", "TestLostNodeWithoutAReportMayStillRun"),
