@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 	"github.com/tidemark-db/tidemark/internal/tools/localcluster"
 	"github.com/tidemark-db/tidemark/internal/tools/localcluster/clustertest"
@@ -88,4 +89,42 @@ func TestDecommissionOfALostRegionEndsTheWaitAfterAReboot(t *testing.T) {
 	})
 	requireContains(t, cli.requireSuccess("decommission", "--region", string(first.Region)), "Node 1 is removed", "Node 4 is removed")
 	cli.requireSuccess("put", "shipment/0000000001", "delivered")
+}
+
+// The client has cached a descriptor from a generation that the copies have missed, whose only replica they do not know.
+func TestClientFollowsARestoreOfCopiesFromBeforeARecovery(t *testing.T) {
+	testkit.SkipIfShort(t)
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 3})
+	ctx, cli := clustertest.NewContext(t), newCLI(t, cluster.FindProcess(1).GetNode())
+	_, processes := killNodes(t, cluster, func(localcluster.Node) bool { return true })
+	copies := map[*localcluster.Process]string{}
+	for _, process := range processes {
+		copies[process] = copyDirectory(t, process.GetNode().DataDirectory)
+	}
+
+	testkit.RequireNoError(t, cluster.FindProcess(1).Restart())
+	cli.requireSuccess("recover", "--lost-nodes", "2,3", "--confirm-stopped")
+	added, err := cluster.AddNode(ctx, localcluster.RegionUSWest)
+	testkit.RequireNoError(t, err)
+	addedCLI := newCLI(t, added.GetNode())
+	addedCLI.waitForOutput("read_timestamp", "get", "a", "--json", "--max-staleness", "1h", "--route", "local")
+	database, err := cluster.Dial(ctx, localcluster.RegionUSEast)
+	testkit.RequireNoError(t, err)
+	defer database.Close()
+	putKey := func() error {
+		_, err := database.Put(ctx, []byte("a"), nil, client.WriteOptions{})
+		return err
+	}
+	testkit.RequireNoError(t, cluster.FindProcess(1).Kill())
+	addedCLI.requireSuccess("recover", "--lost-nodes", "1", "--confirm-stopped")
+	clustertest.WaitUntil(t, putKey)
+
+	testkit.RequireNoError(t, added.Kill())
+	for process, copied := range copies {
+		directory := process.GetNode().DataDirectory
+		testkit.RequireNoError(t, errors.Join(os.RemoveAll(directory), os.Rename(copied, directory), process.Restart()))
+	}
+	cli.requireSuccess("recover", "--confirm-stopped")
+	clustertest.WaitUntil(t, putKey)
 }

@@ -147,7 +147,8 @@ func (p *planner) chooseLowerBounds(view *system.View) {
 	// Restored copies, and nodes that were once named as lost, have missed recoveries. The present in Unix seconds exceeds their generations.
 	presentSeconds := min(p.WriteLowerBound/hlc.Timestamp(time.Second), math.MaxUint32-sequenceMargin)
 	p.Generation = max(p.Generation, meta.ClusterGeneration(presentSeconds))
-	p.firstSequence, p.nextRangeID = highestSequence+sequenceMargin, highestRangeID+1
+	// Clients may have cached the sequence numbers of those generations too.
+	p.firstSequence, p.nextRangeID = max(highestSequence+sequenceMargin, uint64(p.Generation)*sequenceMargin), highestRangeID+1
 }
 
 // getTimeStep follows chooseLowerBounds.

@@ -79,6 +79,9 @@ func (t *nodeTable) applyTopology(topology *tidemarkv1.Topology) {
 	defer t.mutex.Unlock()
 	roundTrips := apiconvert.DecodeRoundTrips(topology.GetSimulatedRoundTrips())
 	byID, byRegion := maps.Clone(*t.byID.Load()), map[Region][]*node{}
+	if topology.GetGeneration() > t.topology.Load().GetGeneration() {
+		removeUnlistedNodes(byID, topology)
+	}
 	var newAddresses []string
 	for _, record := range topology.GetNodes() {
 		nodeID, region := NodeID(record.GetId()), Region(record.GetRegion())
@@ -107,6 +110,19 @@ func (t *nodeTable) applyTopology(topology *tidemarkv1.Topology) {
 	t.successorID.Store(uint32(t.findSuccessorID()))
 	// A call that sees the topology must also find its nodes.
 	t.topology.Store(topology)
+}
+
+// removeUnlistedNodes takes the first topology of a cluster generation. After a restore, it lacks the nodes that joined after the copies were taken.
+func removeUnlistedNodes(byID map[NodeID]*node, topology *tidemarkv1.Topology) {
+	unlisted := maps.Clone(byID)
+	for _, record := range topology.GetNodes() {
+		delete(unlisted, NodeID(record.GetId()))
+	}
+	for _, member := range unlisted {
+		removed := *member.location.Load()
+		removed.isRemoved, removed.isSystemMember = true, false
+		member.location.Store(&removed)
+	}
 }
 
 // GetTopology implements client.Client.GetTopology.

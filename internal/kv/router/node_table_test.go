@@ -60,3 +60,21 @@ func TestConfiguredAddressInTheRegionPrecedesTheMembersOfOtherRegions(t *testing
 		t.Errorf("the first target is %s, expected a:1", address)
 	}
 }
+
+func TestNewGenerationRemovesTheNodesThatItLacks(t *testing.T) {
+	client := newClient(Config{}, hlc.NewSystemSource())
+	client.homeNodeID = 1
+	original, replacement := &tidemarkv1.Node{Id: 1, Address: "a:1"}, &tidemarkv1.Node{Id: 2, Address: "a:1", IsSystemMember: true}
+	client.nodes.applyTopology(&tidemarkv1.Topology{Generation: 1, Nodes: []*tidemarkv1.Node{original, replacement}})
+	// Within a generation, a topology without the node is merely outdated.
+	for index, expectedID := range []NodeID{2, 1} {
+		generation := uint32(index + 1)
+		client.nodes.applyTopology(&tidemarkv1.Topology{Generation: generation, Nodes: []*tidemarkv1.Node{original}})
+		if nodeID := client.nodes.getLocalNodeID(); nodeID != expectedID {
+			t.Errorf("in generation %d, the local node is %d, expected %d", generation, nodeID, expectedID)
+		}
+	}
+	if targets := client.directory.listTargets(); len(targets) > 0 {
+		t.Errorf("the directory has the targets %+v, expected none", targets)
+	}
+}
