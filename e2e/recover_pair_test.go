@@ -25,6 +25,7 @@ func TestRestartedSurvivorOfTwoExportsAndRecovers(t *testing.T) {
 	cli.waitForOutput("kept", "get", "a", "--max-staleness", "1h", "--route", "local")
 	cli.requireSuccess("export", filepath.Join(t.TempDir(), "rescued.jsonl"), "--max-staleness", "1h")
 	cli.requireSuccess("recover", "--lost-nodes", "2", "--confirm-stopped")
+	cli.requireSuccess("put", "b", "new")
 	cli.waitForOutput("kept", "get", "a")
 }
 

@@ -48,6 +48,8 @@ type Coordinator struct {
 	// survivors is in ascending order of node ID, and lostNodes omits the nodes that have been removed already.
 	survivors []*Report
 	lostNodes []meta.NodeRecord
+	// unwritableRanges is nil before the first call of CountUnwritableRanges.
+	unwritableRanges map[meta.RangeID]bool
 }
 
 // NewCoordinator inspects the cluster, and changes nothing. It fails unless every node either answers or is named as lost.
@@ -105,22 +107,22 @@ func (c *Coordinator) RemoveOutcome(outcome *Outcome) error {
 	})
 }
 
-// CountGrowingRanges returns the number of ranges that take no write until they have been copied to more survivors.
-func (c *Coordinator) CountGrowingRanges() (int, error) {
-	if len(c.survivors) < meta.MinRedundantVoterCount {
-		return 0, nil
-	}
+// CountUnwritableRanges returns the number of ranges that have refused writes in this call and in all earlier ones.
+// A range needs a lease, and with three or more survivors a second copy.
+func (c *Coordinator) CountUnwritableRanges() (int, error) {
 	reports, err := c.inspectNodes(c.survivors)
 	if err != nil {
 		return 0, err
 	}
-	rangeCount := 0
-	for _, replicas := range indexSurvivors(reports).replicas {
-		if !slices.ContainsFunc(replicas, func(r survivingReplica) bool { return r.Applied.Info.Descriptor.ToleratesVoterLoss() }) {
-			rangeCount++
+	unwritable := map[meta.RangeID]bool{}
+	for rangeID, replicas := range indexSurvivors(reports).replicas {
+		isWritable := slices.ContainsFunc(replicas, func(r survivingReplica) bool { return !r.RefusesWrites })
+		if !isWritable && (c.unwritableRanges == nil || c.unwritableRanges[rangeID]) {
+			unwritable[rangeID] = true
 		}
 	}
-	return rangeCount, nil
+	c.unwritableRanges = unwritable
+	return len(unwritable), nil
 }
 
 // Recover suspends the survivors, and commits the plan that their disks give, unless checkPlan returns an error.

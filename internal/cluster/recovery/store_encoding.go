@@ -35,19 +35,21 @@ func parseStoreInventory(v *wire.Validator, m *controlv1.StoreInventory) store.I
 
 func convertReplicaInventory(inventory store.ReplicaInventory) *controlv1.ReplicaInventory {
 	return &controlv1.ReplicaInventory{
-		Id:        uint64(inventory.ID),
-		LastEntry: &controlv1.LogPosition{Term: uint64(inventory.LastEntry.Term), Index: uint64(inventory.LastEntry.Index)},
-		Applied:   convertRangeCopy(inventory.Applied),
-		Logged:    wire.ConvertList(inventory.Logged, convertRangeCopy),
+		Id:            uint64(inventory.ID),
+		LastEntry:     &controlv1.LogPosition{Term: uint64(inventory.LastEntry.Term), Index: uint64(inventory.LastEntry.Index)},
+		Applied:       convertRangeCopy(inventory.Applied),
+		Logged:        wire.ConvertList(inventory.Logged, convertRangeCopy),
+		RefusesWrites: inventory.RefusesWrites,
 	}
 }
 
 func parseReplicaInventory(v *wire.Validator, m *controlv1.ReplicaInventory) store.ReplicaInventory {
 	return store.ReplicaInventory{
-		ID:        meta.ReplicaID(m.GetId()),
-		LastEntry: replica.EntryID{Term: meta.Term(m.GetLastEntry().GetTerm()), Index: meta.LogIndex(m.GetLastEntry().GetIndex())},
-		Applied:   parseRangeCopy(v, m.GetApplied()),
-		Logged:    wire.ParseList(v, m.GetLogged(), parseRangeCopy),
+		ID:            meta.ReplicaID(m.GetId()),
+		LastEntry:     replica.EntryID{Term: meta.Term(m.GetLastEntry().GetTerm()), Index: meta.LogIndex(m.GetLastEntry().GetIndex())},
+		Applied:       parseRangeCopy(v, m.GetApplied()),
+		Logged:        wire.ParseList(v, m.GetLogged(), parseRangeCopy),
+		RefusesWrites: m.GetRefusesWrites(),
 	}
 }
 

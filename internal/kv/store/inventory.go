@@ -30,6 +30,8 @@ type ReplicaInventory struct {
 	Applied   RangeCopy
 	// Logged is empty if the whole log is applied.
 	Logged []RangeCopy
+	// RefusesWrites is false only on a leaseholder that would propose a write now.
+	RefusesWrites bool
 }
 
 // ListLogged returns what the replica would become by applying its whole log: the range itself, and then those that split off it.
@@ -56,13 +58,13 @@ func (s *Store) TakeInventory() (Inventory, error) {
 	var err error
 	s.replicas.visitAll(func(r *localReplica) {
 		if err == nil && r.isInstalled() {
-			err = inventory.addReplica(r, s.storage.requests)
+			err = inventory.addReplica(r, s.storage.requests, s.availability.isWritable(r) && s.availability.isRedundantEnough(r))
 		}
 	})
 	return inventory, err
 }
 
-func (i *Inventory) addReplica(r *localReplica, requests requeststore.Store) error {
+func (i *Inventory) addReplica(r *localReplica, requests requeststore.Store, isWritable bool) error {
 	closed := r.getClosed()
 	machine := replica.Machine{State: *r.state}
 	data := dryRunData{requests: requests, changed: map[requestInputKey]requestInput{}, inventory: i}
@@ -88,9 +90,10 @@ func (i *Inventory) addReplica(r *localReplica, requests requeststore.Store) err
 	}
 	i.HighestTimestamp = max(i.HighestTimestamp, closed, r.state.CollectionThreshold, machine.State.GetWriteLowerBound())
 	added := ReplicaInventory{
-		ID:        r.group.GetID(),
-		LastEntry: replica.EntryID{Index: machine.State.AppliedIndex, Term: machine.State.AppliedTerm},
-		Applied:   describeCopy(&r.machine, closed),
+		ID:            r.group.GetID(),
+		LastEntry:     replica.EntryID{Index: machine.State.AppliedIndex, Term: machine.State.AppliedTerm},
+		Applied:       describeCopy(&r.machine, closed),
+		RefusesWrites: !isWritable,
 	}
 	if added.LastEntry.Index > r.state.AppliedIndex {
 		added.Logged = append([]RangeCopy{describeCopy(&machine, closed)}, rightHalves...)

@@ -16,8 +16,8 @@ import (
 
 const (
 	// recoveryTimeout allows for a node that replays its log and deletes outdated replicas.
-	recoveryTimeout                        = 5 * time.Minute
-	growthPollInterval, growthStallTimeout = time.Second, time.Minute
+	recoveryTimeout                            = 5 * time.Minute
+	writablePollInterval, writableStallTimeout = time.Second, time.Minute
 )
 
 // recoverRun is one run of the recover command.
@@ -142,28 +142,28 @@ func (r *recoverRun) waitForWrites(coordinator *recovery.Coordinator) error {
 	if !r.isConfirmed {
 		return nil
 	}
-	if err := r.waitForGrowth(coordinator); err != nil {
+	if err := r.waitForWritableRanges(coordinator); err != nil {
 		return fmt.Errorf("nothing is left to recover, but some ranges may take no writes yet; see \"tidemark status\", or run the command again to wait: %w", err)
 	}
 	return nil
 }
 
-// waitForGrowth returns nil once every range has the voters that its writes wait for.
-func (r *recoverRun) waitForGrowth(coordinator *recovery.Coordinator) error {
+// waitForWritableRanges returns nil once every range has had a leaseholder that takes writes.
+func (r *recoverRun) waitForWritableRanges(coordinator *recovery.Coordinator) error {
 	line := newProgressLine(r.command.ErrOrStderr())
 	defer line.eraseLine()
 	for previousCount, changedAt := 0, time.Now(); ; {
-		rangeCount, err := coordinator.CountGrowingRanges()
+		rangeCount, err := coordinator.CountUnwritableRanges()
 		switch {
 		case err != nil || rangeCount == 0:
 			return err
 		case rangeCount != previousCount:
 			previousCount, changedAt = rangeCount, time.Now()
-		case time.Since(changedAt) > growthStallTimeout:
-			return meta.NewError(meta.CodeUnavailable, "none of the remaining %s has been copied within %v", formatQuantity(rangeCount, "range"), growthStallTimeout)
+		case time.Since(changedAt) > writableStallTimeout:
+			return meta.NewError(meta.CodeUnavailable, "none of the remaining %s has become writable within %v", formatQuantity(rangeCount, "range"), writableStallTimeout)
 		}
-		line.showProgress("Copying", "writes wait in "+formatQuantity(rangeCount, "range"))
-		if err := retry.SleepFor(r.command.Context(), growthPollInterval); err != nil {
+		line.showProgress("Resuming", "writes wait in "+formatQuantity(rangeCount, "range"))
+		if err := retry.SleepFor(r.command.Context(), writablePollInterval); err != nil {
 			return err
 		}
 	}

@@ -20,7 +20,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/tools/rpcclient"
 )
 
-// fakeSurvivors is three recovered nodes with one range, which has a sole voter until copiedAt.
+// fakeSurvivors is three recovered nodes with one range, which refuses writes until copiedAt.
 type fakeSurvivors struct {
 	recovery.Endpoints
 	outcome  *recovery.Outcome
@@ -33,10 +33,7 @@ func (f *fakeSurvivors) Inspect(address string, _ bool) (*recovery.Report, error
 	report.NodeID = records[slices.IndexFunc(records, func(record meta.NodeRecord) bool { return record.Address == address })].ID
 	report.Self.Address = address
 	descriptor := &meta.Descriptor{RangeID: 1, Replicas: []meta.Replica{{ID: 1, NodeID: 1}, {ID: 2, NodeID: 2}, {ID: 3, NodeID: 3}}}
-	if time.Now().Before(f.copiedAt) {
-		descriptor.Replicas = descriptor.Replicas[:1]
-	}
-	report.Store.Replicas = []store.ReplicaInventory{{Applied: store.RangeCopy{Info: meta.RangeInfo{Descriptor: descriptor}}}}
+	report.Store.Replicas = []store.ReplicaInventory{{Applied: store.RangeCopy{Info: meta.RangeInfo{Descriptor: descriptor}}, RefusesWrites: time.Now().Before(f.copiedAt)}}
 	return report, nil
 }
 
@@ -56,7 +53,7 @@ func TestRecoverIsUnfinishedUntilTheRangesTakeWrites(t *testing.T) {
 		cancelDelay time.Duration
 		expectedErr error
 	}{
-		"interrupted": {growthStallTimeout / 2, context.Canceled},
+		"interrupted": {writableStallTimeout / 2, context.Canceled},
 		"stalled":     {time.Hour, client.ErrUnavailable},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -80,7 +77,7 @@ func TestRecoverIsUnfinishedUntilTheRangesTakeWrites(t *testing.T) {
 				if survivors.outcome != nil {
 					t.Error("the survivors keep the printed outcome, which a later recovery would report as its own")
 				}
-				survivors.copiedAt = time.Now().Add(growthStallTimeout / 2)
+				survivors.copiedAt = time.Now().Add(writableStallTimeout / 2)
 				testkit.RequireNoError(t, finishRecovery(t.Context()))
 				if remaining := time.Until(survivors.copiedAt); remaining > 0 || survivors.outcome != nil {
 					t.Errorf("the rerun returned %v before the copy and left outcome %v, expected it to wait and remove the outcome", remaining, survivors.outcome)

@@ -276,6 +276,7 @@ type ReplicaInventory struct {
 	LastEntry     *LogPosition           `protobuf:"bytes,2,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
 	Applied       *RangeCopy             `protobuf:"bytes,3,opt,name=applied,proto3" json:"applied,omitempty"`
 	Logged        []*RangeCopy           `protobuf:"bytes,4,rep,name=logged,proto3" json:"logged,omitempty"`
+	RefusesWrites bool                   `protobuf:"varint,5,opt,name=refuses_writes,json=refusesWrites,proto3" json:"refuses_writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,6 +337,13 @@ func (x *ReplicaInventory) GetLogged() []*RangeCopy {
 		return x.Logged
 	}
 	return nil
+}
+
+func (x *ReplicaInventory) GetRefusesWrites() bool {
+	if x != nil {
+		return x.RefusesWrites
+	}
+	return false
 }
 
 type RangeCopy struct {
@@ -1601,13 +1609,14 @@ const file_tidemark_control_v1_recovery_proto_rawDesc = "" +
 	"\x10DestroyedReplica\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x02 \x01(\x04R\treplicaId\"\xd5\x01\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\"\xfc\x01\n" +
 	"\x10ReplicaInventory\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\n" +
 	"last_entry\x18\x02 \x01(\v2 .tidemark.control.v1.LogPositionR\tlastEntry\x128\n" +
 	"\aapplied\x18\x03 \x01(\v2\x1e.tidemark.control.v1.RangeCopyR\aapplied\x126\n" +
-	"\x06logged\x18\x04 \x03(\v2\x1e.tidemark.control.v1.RangeCopyR\x06logged\"\x9c\x01\n" +
+	"\x06logged\x18\x04 \x03(\v2\x1e.tidemark.control.v1.RangeCopyR\x06logged\x12%\n" +
+	"\x0erefuses_writes\x18\x05 \x01(\bR\rrefusesWrites\"\x9c\x01\n" +
 	"\tRangeCopy\x12\x12\n" +
 	"\x04info\x18\x01 \x01(\fR\x04info\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
