@@ -105,7 +105,10 @@ func (i *Inventory) addReplica(r *localReplica, requests requeststore.Store, isW
 // describeCopy counts the collection threshold as closed: a snapshot brings its sender's, and no closed timestamp.
 func describeCopy(machine *replica.Machine, closed hlc.Timestamp) RangeCopy {
 	state := &machine.State
-	closed = max(closed, state.LastWrite, state.CollectionThreshold)
+	// Until its first lease, the threshold of a range that a recovery has emptied can be ahead of every clock.
+	if closed = max(closed, state.LastWrite); state.Lease.Holder.Epoch != 0 {
+		closed = max(closed, state.CollectionThreshold)
+	}
 	return RangeCopy{Info: state.GetInfo(), Index: state.AppliedIndex, Closed: closed, Transactions: describeTransactions(machine.Transactions)}
 }
 

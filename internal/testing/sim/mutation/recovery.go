@@ -18,7 +18,7 @@ var recoveryMutations = []Mutation{
 	newMutation("A recovered learner starts at the index of the newest copy", disasters,
 		newEdit("kv/store/rebuild.go", "meta.LogIndex(rebuilt.OlderCopyCount)", "0")),
 	newMutation("A recovery reports a timestamp below the collection threshold", inPackage("kv/store", "TestCopyIsCompleteThroughItsCollectionThreshold"),
-		newEdit("kv/store/inventory.go", "state.LastWrite, state.CollectionThreshold)", "state.LastWrite)")),
+		newEdit("kv/store/inventory.go", "state.Lease.Holder.Epoch != 0", "false")),
 	newMutation("A node acquires a lease after it has closed its port", inPackage("testing/sim", "TestStoppingMajorityAcquiresNoLease"),
 		newEdit("kv/store/health.go", " && !h.isLeadingDisabled", "")),
 	newMutation("A repeated recovery omits the losses of the first", inPackage("cluster/recovery", "TestRepeatedRecoveryReportsTheUnreportedLosses"),

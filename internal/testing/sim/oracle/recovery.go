@@ -71,3 +71,9 @@ func (m *Model) EmptySpan(span meta.Span, threshold hlc.Timestamp) {
 		history.emptiedAt = threshold
 	}
 }
+
+// WasEmptiedAt reports whether threshold is that of the last EmptySpan for the first key of span, if it has one.
+func (m *Model) WasEmptiedAt(span meta.Span, threshold hlc.Timestamp) bool {
+	key, end := m.ListKeys(span)
+	return key == end || m.keys[key].emptiedAt == threshold
+}
