@@ -9,8 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// listingPausePerTable is about 30 times what it takes to list a table. Pebble can only list all, which are 65,000 per terabyte.
-const listingPausePerTable = 50 * time.Microsecond
+// listingPausePerTable is about 12 times what it takes to list a table. Pebble can only list all, which are 65,000 per terabyte.
+const listingPausePerTable = 20 * time.Microsecond
 
 // visibility makes Pebble's changes atomic for readers.
 //
