@@ -45,7 +45,7 @@ type Config struct {
 	MustExist bool
 	// MemoryBytes bounds the block cache, which is allocated as it fills.
 	MemoryBytes int64
-	// IndexBytes bounds the resident indexes and filters of tables, which are in the Go heap. They take 0.3% to 0.8% of the data.
+	// IndexBytes bounds the resident indexes and filters of tables, which are in the Go heap. They take 0.2% to 0.7% of the data.
 	// Zero selects MemoryBytes.
 	IndexBytes int64
 	// DiskBytes is the size of the file system, or zero if it is unknown.
