@@ -77,14 +77,12 @@ func TestLoneWriteSucceedsThroughADelayedGateway(t *testing.T) {
 }
 
 // Neither the forwarded request nor the reply can avoid the gateway's network.
-func TestKnownIssueWriteThroughADelayedGatewayIsLate(t *testing.T) {
-	const failoverDuration = 3500 * time.Millisecond
+func TestDelayedGatewayIsNotReady(t *testing.T) {
 	t.Parallel()
 	gateway, _, _ := startClusterWithRemoteLease(t)
 	gateway.putValue("a", "before")
-	gateway.expectHTTP("/v1/faults", `{"network_delay": "1s"}`, http.StatusOK, "")
-	time.Sleep(failoverDuration)
-	violation := gateway.checkPutLatency()
+	gateway.expectHTTP("/v1/faults", `{"network_delay": "400ms"}`, http.StatusOK, "")
+	gateway.waitForHTTP("/readyz", "", "has a degraded network")
 	gateway.expectHTTP("/v1/faults", "{}", http.StatusOK, "")
-	testkit.RequireKnownIssue(t, violation)
+	gateway.waitForHTTP("/readyz", "", "ok")
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
 	"github.com/tidemark-db/tidemark/internal/kv/store"
 )
 
@@ -104,6 +105,9 @@ func (c *nodeCondition) explainUnreadiness(hasStarted bool) string {
 		return cmp.Or(c.findStartupWork(), "is starting")
 	case c.status.CutOffPeerCount > c.status.LiveVotingPeerCount:
 		return fmt.Sprintf("cannot reach %d of its %d live peers", c.status.CutOffPeerCount, c.status.CutOffPeerCount+c.status.LiveVotingPeerCount)
+	case c.status.Degradation.IsOngoing() && c.status.Degradation.Cause == peerhealth.CauseNetwork:
+		// Its gateway can route around any other cause.
+		return "has a degraded network: " + c.status.Degradation.String()
 	}
 	return ""
 }
