@@ -68,7 +68,7 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 		Local:                r.data,
 		Feed:                 r.node.Store.GetFeed(),
 		MaxWatchCount:        int(p.config.MemoryBytes / memoryBytesPerWatch),
-		IsLive:               r.node.IsLive,
+		IsLive:               r.node.IsConnected,
 		WaitsWhenCutOff:      p.config.WaitsWhenCutOff,
 		Directory:            r.admin,
 		MaxPendingBytes:      p.memory.gatewayBytes,

@@ -19,6 +19,10 @@ const (
 	FlushToBase Version = 7
 	// ParallelSnapshotLinks lets the chunks of a snapshot take several connections, and so arrive out of order.
 	ParallelSnapshotLinks Version = 7
+	// EarlyEpochEnd lets the system group end an epoch meta.MaxEpochEndLead before its TTL.
+	EarlyEpochEnd Version = 7
+	// PriorityEnvelopes lets a store send envelopes on the channel of its closed timestamps.
+	PriorityEnvelopes Version = 7
 
 	// Oldest is the lowest version that this binary can write. It is at most the Latest of the previous release.
 	Oldest = First

@@ -1,6 +1,10 @@
 package meta
 
-import "github.com/tidemark-db/tidemark/internal/base/hlc"
+import (
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+)
 
 // Membership is a node's administrative state.
 type Membership uint8
@@ -73,8 +77,16 @@ type Liveness struct {
 	Epoch Epoch
 	// Expiration is above every timestamp that the node may write or close in Epoch.
 	Expiration hlc.Timestamp
-	// ValidUntil is the instant before which the system group does not end Epoch.
+	// ValidUntil is the instant until which the node counts itself as live. No guarantee may rely on it; see IsGuaranteed.
 	ValidUntil hlc.Instant
+}
+
+// MaxEpochEndLead is how much sooner than its TTL an epoch can end, once another node has taken over one of its leases.
+const MaxEpochEndLead = 400 * time.Millisecond
+
+// IsGuaranteed reports whether the system group cannot have ended Epoch by now.
+func (l Liveness) IsGuaranteed(now hlc.Instant) bool {
+	return l.ValidUntil != 0 && now.Add(MaxEpochEndLead) < l.ValidUntil
 }
 
 // RangeLoad is the rate of requests that only a range's leaseholder can serve.

@@ -1,7 +1,7 @@
 // Package liveness holds the rules of node epochs: the replicated Record, the Holder with which a node
 // computes how long its epoch lasts, and the Timekeeper with which the leader sets the cluster time.
 //
-// Two guarantees follow from them. An epoch ends only after its holder's ValidUntil, or after its
+// Two guarantees follow from them. An epoch ends only once meta.Liveness.IsGuaranteed is false for its holder, or after its
 // process has exited. Record.EndedExpiration is at least every expiration acknowledged in an ended epoch.
 package liveness
 

@@ -69,7 +69,7 @@ func (k *checker) checkProcess(p *testProcess) {
 
 func (k *checker) checkEndedEpoch(node *testNode) {
 	t, record := k.cluster.t, k.ended[node.id]
-	if p := node.process; p != nil && p.agent.IsLive() && p.agent.GetLiveness().Epoch < record.Epoch {
+	if p := node.process; p != nil && p.agent.GetLiveness().IsGuaranteed(p.agent.dependencies.Time.ReadMonotonic()) && p.agent.GetLiveness().Epoch < record.Epoch {
 		t.Fatalf("node %d relies on epoch %d, which has ended", node.id, p.agent.GetLiveness().Epoch)
 	}
 	for epoch := meta.Epoch(1); epoch < record.Epoch; epoch++ {

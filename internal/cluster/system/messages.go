@@ -36,7 +36,8 @@ type request struct {
 type epochEndRequest struct {
 	nodeID meta.NodeID
 	epoch  meta.Epoch
-	// wasLive is what the requester knew. A request made before the node had started does not apply once it has.
+	// wasLive is true if the requester has waited long enough for an epoch that it knew to be live.
+	// Otherwise a live epoch only becomes awaited (awaited_epochs.go).
 	wasLive bool
 }
 

@@ -107,6 +107,9 @@ func (c *testCluster) injectRandomFault(node *testNode) {
 			node.runOnStore(func(agent *Agent) {
 				record, _ := agent.GetNode(target.id)
 				agent.RequestEpochEnd(target.id, record.Epoch)
+				for _, other := range agent.GetView().Nodes {
+					agent.ReportAwaitedEpoch(other.ID, other.Epoch)
+				}
 			})
 		}
 	}

@@ -102,6 +102,9 @@ func (p *Peer) HasDegradedNetwork() bool {
 	return p.Status.IsDegraded && (p.Status.Service[CauseNetwork] >= causes[CauseNetwork].threshold || p.RaftStream.GetDelay() > 0)
 }
 
+// IsUnresponsive reports whether the answer to a request may take seconds, or never arrive.
+func (p *Peer) IsUnresponsive() bool { return !p.IsLive() || p.HasDegradedNetwork() }
+
 // HasFailedRecently reports whether the peer has failed within FailureGracePeriod, even if it has returned since.
 func (p *Peer) HasFailedRecently(now hlc.Instant) bool {
 	return p.FailedAt != 0 && now.Sub(p.FailedAt) < FailureGracePeriod

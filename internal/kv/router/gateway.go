@@ -44,7 +44,7 @@ type GatewayConfig struct {
 	// Feed serves watches from the node's replicas. MaxWatchCount bounds the calls of ServeWatch in progress.
 	Feed          *watch.Feed
 	MaxWatchCount int
-	// IsLive reports whether the node's heartbeats are acknowledged. It is called for every attempt.
+	// IsLive reports whether the node's heartbeats are answered. It is called for every attempt.
 	IsLive func() bool
 	// WaitsWhenCutOff gives a call its whole timeout, although the node has no liveness or reaches no quorum.
 	WaitsWhenCutOff bool

@@ -43,7 +43,7 @@ func (av *availability) isRedundantEnough(r *localReplica) bool {
 	redundancy := av.deps.Cluster.GetRedundancy()
 	if redundancy == meta.RedundancyWaived {
 		// A third node starts without this node's knowledge only after the waiver has expired.
-		return av.now < av.health.liveness.ValidUntil
+		return av.health.liveness.IsGuaranteed(av.now)
 	}
 	return redundancy >= meta.RedundancyOfSystemGroup && r.state.Descriptor.ToleratesVoterLoss()
 }

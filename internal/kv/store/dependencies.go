@@ -77,6 +77,8 @@ type Cluster interface {
 	CompleteCopyset(descriptor *meta.Descriptor) []meta.NodeID
 	// RequestEpochEnd asks that an epoch not be extended. It may be called once per range; requests are coalesced.
 	RequestEpochEnd(nodeID meta.NodeID, epoch meta.Epoch)
+	// ReportAwaitedEpoch says that a lease cannot settle until the epoch ends or its holder answers. It is repeated and coalesced likewise.
+	ReportAwaitedEpoch(nodeID meta.NodeID, epoch meta.Epoch)
 	// ListSystemMembers returns the nodes of the system group. Every node that keeps its epoch reaches one of them.
 	ListSystemMembers() []meta.NodeID
 	// PublishRange delivers info to the directory, retrying until it is recorded or superseded.

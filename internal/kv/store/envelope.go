@@ -54,6 +54,9 @@ const (
 
 // envelope is a message from one replica to another. An outbox combines those for one node.
 type envelope struct {
+	// hasPriority is true if handlePriorityEnvelope has received the envelope. It is not encoded.
+	hasPriority bool
+
 	kind     envelopeKind
 	rangeID  meta.RangeID
 	from, to meta.ReplicaID

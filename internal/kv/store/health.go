@@ -74,7 +74,7 @@ func (h *health) acceptsLeases() bool { return h.canLead() && !h.isDraining() }
 // isLeaseValid is the cheaper substitute for a confirmation. It assumes that the monotonic clock has not stopped.
 // A caller checks it last: a node that was paused before this point may have been replaced, and have missed writes.
 func (h *health) isLeaseValid() bool {
-	return h.deps.Time.ReadMonotonic() < h.liveness.ValidUntil
+	return h.liveness.IsGuaranteed(h.deps.Time.ReadMonotonic())
 }
 
 // measureLag counts from the store's start for a replica that has closed nothing yet.

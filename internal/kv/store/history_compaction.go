@@ -85,7 +85,7 @@ func (s *Store) GetCollectionReport() meta.CollectionReport {
 
 // getHistoryHold returns the lowest timestamp that can be held. That is zero while the node may have missed a hold.
 func (mg *historyCompactor) getHistoryHold() hlc.Timestamp {
-	if mg.now >= mg.health.liveness.ValidUntil {
+	if !mg.health.liveness.IsGuaranteed(mg.now) {
 		return 0
 	}
 	return mg.deps.Cluster.GetHistoryHold()

@@ -40,10 +40,12 @@ func (ls *leaseManager) requestMaxClosed(r *localReplica, predecessor lease.Hold
 		origin: ls.config.NodeID, destination: predecessor.NodeID, leaseSequence: r.state.Lease.Sequence,
 	}
 	p := ls.peers.getPeer(predecessor.NodeID)
-	needsRelays := !p.IsLive() || p.HasDegradedNetwork()
-	if needsRelays && ls.peers.countUnreachable() <= maxUnreachablePeers && (r.isUrgent() || p.relayed.admitRequest(ls.now)) {
+	if p.IsUnresponsive() && ls.peers.countUnreachable() <= maxUnreachablePeers && (p.relayed.admitRequest(ls.now) || r.isUrgent()) {
 		ls.outboxes.sendEnvelope(predecessor.NodeID, &request) // Its messages may only be late, and a relay adds a round trip.
 		ls.sendToRelays(&request)
+		if p.relayed.count <= maxUnansweredRequestCount { // More would delay the updates.
+			ls.outboxes.sendPriorityEnvelope(predecessor.NodeID, &request)
+		}
 	} else if p.IsLive() {
 		ls.outboxes.sendEnvelope(predecessor.NodeID, &request)
 	}
@@ -81,7 +83,11 @@ func (ls *leaseManager) reportMaxClosed(relay meta.NodeID, r *localReplica, requ
 	if r != nil && r.leader != nil && r.state.Lease.Sequence < request.leaseSequence {
 		ls.roles.stepDown(r)
 	}
-	ls.outboxes.sendEnvelope(relay, &envelope{
+	send := ls.outboxes.sendEnvelope
+	if request.hasPriority {
+		send = ls.outboxes.sendPriorityEnvelope
+	}
+	send(relay, &envelope{
 		kind: envelopeMaxClosedTimestamp, rangeID: request.rangeID, from: request.to, to: request.from,
 		origin: ls.config.NodeID, destination: request.origin,
 		leaseSequence: request.leaseSequence, epoch: ls.health.getHolder().Epoch, maxClosed: ls.clock.GetHighWater(),

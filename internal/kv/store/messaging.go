@@ -52,14 +52,21 @@ func (r *localReplica) recordSender(sender meta.Replica) {
 	}
 }
 
+// admitSender consumes the sender's health.startEpoch.
+// A delayed message of an earlier process would be missing from the reports that the current one relies on.
+func (dp *dispatcher) admitSender(p *peer, decoder *wire.Decoder) bool {
+	startEpoch := wire.ReadInt[meta.Epoch](decoder)
+	dp.replicator.recordStartEpoch(p, startEpoch)
+	isEarlierProcess := startEpoch != 0 && startEpoch < p.startEpoch
+	return !isEarlierProcess
+}
+
 // handleEnvelopes takes ownership of payload. It skips the envelopes that it cannot decode, and returns the first such error.
 func (dp *dispatcher) handleEnvelopes(p *peer, payload []byte) error {
 	defer bufferpool.RecycleBuffer(payload)
 	decoder := wire.NewDecoder(payload)
 	p.outbox.readUrgency(decoder, dp.now)
-	// A delayed message of an earlier process would be missing from the reports that the current one relies on.
-	startEpoch := wire.ReadInt[meta.Epoch](decoder)
-	if dp.replicator.recordStartEpoch(p, startEpoch); startEpoch != 0 && startEpoch < p.startEpoch {
+	if !dp.admitSender(p, decoder) {
 		return nil
 	}
 	p.RaftStream.RecordReceipt(wire.ReadInt[peerhealth.MessageSequence](decoder), len(payload))

@@ -126,6 +126,8 @@ func (s *Store) HandleMessage(from meta.NodeID, channel meta.Channel, payload []
 	switch {
 	case from == s.config.NodeID && channel != meta.ChannelTransaction:
 		err = errors.New("the sender is this node")
+	case channel == meta.ChannelClosedTimestamp && isPriorityEnvelope(payload):
+		err = s.dispatcher.handlePriorityEnvelope(s.peers.getOrCreate(from), payload)
 	case channel == meta.ChannelClosedTimestamp:
 		err = s.detector.handlePeerUpdate(s.peers.getOrCreate(from), payload)
 	case s.storage.versions.IsFull():

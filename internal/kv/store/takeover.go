@@ -143,6 +143,9 @@ func (ls *leaseManager) settleLease(r *localReplica) {
 				timeout = livePredecessorTimeout
 			}
 			ls.requestMaxClosed(r, predecessor)
+			if p := ls.peers.getPeer(predecessor.NodeID); p != nil && p.IsUnresponsive() {
+				ls.deps.Cluster.ReportAwaitedEpoch(predecessor.NodeID, predecessor.Epoch)
+			}
 			if ls.now.Sub(settlement.startedAt) > timeout && ls.peers.hasLiveQuorum(r.state.Descriptor) {
 				ls.deps.Cluster.RequestEpochEnd(predecessor.NodeID, predecessor.Epoch)
 			}

@@ -10,6 +10,17 @@ import (
 // waitTimeout is how long a request waits for its range before the caller is told to try again.
 const waitTimeout = time.Second
 
+// settlementWaitTimeout replaces it from a takeover to the end of the predecessor's epoch. No other replica can serve the request
+// sooner, and a caller that is asking them when the lease settles returns several round trips late.
+const settlementWaitTimeout = 2 * time.Second
+
+func (r *localReplica) getWaitTimeout() time.Duration {
+	if r.leader != nil && r.leader.settlement != nil {
+		return settlementWaitTimeout
+	}
+	return waitTimeout
+}
+
 // requestQueue holds requests at their replica until they can start.
 type requestQueue struct {
 	*environment

@@ -195,8 +195,8 @@ func (wt *writer) serveWaiting(r *localReplica) {
 		wt.waiting.failWaiting(r, wt.newNotLeaseholderError(r))
 		return
 	}
-	now := wt.now
-	isExpired := func(since hlc.Instant) bool { return now.Sub(since) >= waitTimeout || wt.availability.mayBeReplaced(r) }
+	now, timeout := wt.now, r.getWaitTimeout()
+	isExpired := func(since hlc.Instant) bool { return now.Sub(since) >= timeout || wt.availability.mayBeReplaced(r) }
 	waiting.operations = slices.DeleteFunc(waiting.operations, func(o operation) bool {
 		isDone := o.try()
 		if !isDone && isExpired(o.addedAt) {

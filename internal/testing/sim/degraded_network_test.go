@@ -142,8 +142,8 @@ func TestWritesResumeBesideADelayedLeaseholder(t *testing.T) {
 	testkit.RequireNoError(t, checkWritesBesideADelayedHolder(t, 2200*time.Millisecond))
 }
 
-// The former holder keeps its epoch, so the successor waits for its floor, which has the same delay.
-func TestKnownIssueDelayedLeaseholderDelaysWrites(t *testing.T) {
+// The former holder's heartbeats would keep its epoch, and its report to the successor has the same delay.
+func TestWritesDoNotWaitForADelayedPredecessor(t *testing.T) {
 	t.Parallel()
-	testkit.RequireKnownIssue(t, checkWritesBesideADelayedHolder(t, 2500*time.Millisecond))
+	testkit.RequireNoError(t, checkWritesBesideADelayedHolder(t, 2500*time.Millisecond))
 }

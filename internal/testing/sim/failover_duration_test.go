@@ -45,11 +45,11 @@ func TestFailoverMeetsItsDocumentedTime(t *testing.T) {
 
 // The last heartbeat, the end of the epoch, its announcement and the write take three round trips of 160 to 200 ms.
 // The holder of key 1 also leads the system group.
-func TestKnownIssueFailoverIsLateIfAllRegionsAreDistant(t *testing.T) {
+func TestFailoverMeetsItsTimeIfAllRegionsAreDistant(t *testing.T) {
 	t.Parallel()
 	p := newManyRangeParameters(3)
 	p.regionLatency = 80 * time.Millisecond
-	testkit.RequireKnownIssue(t, checkFailoverDurations(t, p, 1, 10))
+	testkit.RequireNoError(t, checkFailoverDurations(t, p, 1, 10))
 }
 
 func TestWaitingWriteFollowsTheSettlingEntry(t *testing.T) {

@@ -31,8 +31,8 @@ func TestFollowersTakeOverAStalledHandover(t *testing.T) {
 	testkit.RequireNoError(t, checkStalledHandover(t, 5))
 }
 
-// Every node is a follower, so the predecessor's report has no other connection.
-func TestKnownIssueStalledHandoverWithoutARelayDelaysWrites(t *testing.T) {
+// Every node is a follower, so the predecessor's report needs the connection of its updates.
+func TestFollowersTakeOverAStalledHandoverWithoutARelay(t *testing.T) {
 	t.Parallel()
-	testkit.RequireKnownIssue(t, checkStalledHandover(t, 3))
+	testkit.RequireNoError(t, checkStalledHandover(t, 3))
 }

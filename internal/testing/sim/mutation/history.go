@@ -92,7 +92,7 @@ var historyMutations = []Mutation{
 	newMutation("Snapshots: an incremental one omits a collected deletion", randomSeeds,
 		newEdit("kv/store/snapshot_receive.go", "state.CollectionThreshold > r.state.LastWrite || ", "")),
 	newMutation("A node collects history while it may have missed a hold", inPackage("testing/sim", "TestNodeThatMissesAPartialHoldCollectsNothing"),
-		newEdit("kv/store/history_compaction.go", "if mg.now >= mg.health.liveness.ValidUntil {", "if false {")),
+		newEdit("kv/store/history_compaction.go", "if !mg.health.liveness.IsGuaranteed(mg.now) {", "if false {")),
 	newMutation("A whole snapshot replaces held history", inPackage("testing/sim", "TestFollowerKeepsHeldHistoryThatItsLeaderHasCollected"),
 		newEdit("kv/store/snapshot_receive.go", "hold > r.getClosed()", "true")),
 	newMutation("An incremental snapshot raises the threshold", inPackage("testing/sim", "TestIncrementalSnapshotKeepsHeldHistory"),

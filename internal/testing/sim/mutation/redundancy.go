@@ -19,7 +19,7 @@ var redundancyMutations = []Mutation{
 	newMutation("A third node starts while a leaseholder still waives redundancy", inPackage("testing/sim", "TestThirdNodeStartsOnlyAfterEveryWaiverHasEnded"),
 		newEdit("cluster/system/redundancy.go", "len(l.growth.waiverHolders) > 0 && ", "false && ")),
 	newMutation("A waiver of redundancy outlasts its heartbeat", inPackage("kv/store", "TestWaiverOfRedundancyEndsWithTheHeartbeat"),
-		newEdit("kv/store/availability.go", "return av.now < av.health.liveness.ValidUntil", "return true")),
+		newEdit("kv/store/availability.go", "return av.health.liveness.IsGuaranteed(av.now)", "return true")),
 	newMutation("A third node stops writes while the second is copying", inPackage("testing/sim", "TestWritesContinueWhileTheSecondNodeIsCopying"),
 		newEdit("cluster/system/redundancy.go", "rangeCount > 0 && ", "false && ")),
 	newMutation("A waiting write does not grow its range", inPackage("testing/sim", "TestWriteWaitsNeitherForThePlannerNorForTheThirdCopy"),

@@ -1,0 +1,36 @@
+package system
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+// awaitEpoch repeats the report of requester on the first epoch of target, as a store does, and returns whether that epoch has ended.
+func (c *testCluster) awaitEpoch(requester, target *testNode, duration time.Duration) (hasEnded bool) {
+	const interval = 100 * time.Millisecond
+	for range duration / interval {
+		requester.runOnStore(func(agent *Agent) { agent.ReportAwaitedEpoch(target.id, 1) })
+		c.runFor(interval)
+	}
+	return c.getState().getNode(target.id).liveness.Epoch > 1
+}
+
+func TestPromptHeartbeatsExtendAnAwaitedEpoch(t *testing.T) {
+	c := startTestCluster(t, 9, 10, nil)
+	requireEqual(t, "whether the epoch has ended", c.awaitEpoch(c.listNonMembers()[0], c.listNonMembers()[1], 10*time.Second), false)
+}
+
+// The checker fails the test if the epoch ends while it is guaranteed to the target.
+func TestAwaitedEpochEndsBeforeItsTTL(t *testing.T) {
+	c := startTestCluster(t, 9, 10, func(config *Config) { _ = config.Versions.Activate(clusterversion.EarlyEpochEnd) })
+	requester, target, l := c.listNonMembers()[0], c.listNonMembers()[1], c.findLeader()
+	c.isBlocked = func(from, _ meta.NodeID) bool { return from == target.id }
+	for !c.awaitEpoch(requester, target, 100*time.Millisecond) {
+		if age := l.Time.ReadMonotonic().Sub(l.getSession(target.id).renewedAt); age >= l.config.LivenessTTL-l.config.ClockRateMargin {
+			t.Fatalf("the epoch has not ended %v after the last heartbeat", age)
+		}
+	}
+}
