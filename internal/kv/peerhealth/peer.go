@@ -20,7 +20,7 @@ const (
 	StateFailed State = iota
 	// StateLive means that updates flow both ways, and the peer takes part in Raft.
 	StateLive
-	// StateServing means that the peer also closes timestamps, in an epoch that is not known to have ended, and is not late.
+	// StateServing means that the peer also closes timestamps, in an epoch that is not known to have ended.
 	StateServing
 )
 
@@ -42,7 +42,6 @@ type Peer struct {
 	// isReportingDelay means that the last interval had a recent Status with a RaftDelay.
 	isReportingDelay bool
 	RaftStream       RaftStream
-	lateness         lateness
 }
 
 // RecordStatus takes a status of the peer.
@@ -104,17 +103,17 @@ func (p *Peer) HasDegradedNetwork() bool {
 }
 
 // IsUnresponsive reports whether the answer to a request may take seconds, or never arrive.
-func (p *Peer) IsUnresponsive() bool { return !p.IsLive() || p.IsLate() || p.HasDegradedNetwork() }
+func (p *Peer) IsUnresponsive() bool { return !p.IsLive() || p.HasDegradedNetwork() }
 
 // HasFailedRecently reports whether the peer has failed within FailureGracePeriod, even if it has returned since.
 func (p *Peer) HasFailedRecently(now hlc.Instant) bool {
 	return p.FailedAt != 0 && now.Sub(p.FailedAt) < FailureGracePeriod
 }
 
-// IsOnProbation reports whether the peer has just returned from a pause, a partition or a delay, which may recur.
+// IsOnProbation reports whether the peer has just returned from a pause or a partition, which may recur.
 // One that has restarted says itself when it is ready.
 func (p *Peer) IsOnProbation(now hlc.Instant) bool {
-	return p.FailedAt != 0 && p.startingAt < p.LiveSince && now.Sub(p.LiveSince) < minProbation || p.lateness.wasObservedWithin(minProbation, now)
+	return p.FailedAt != 0 && p.startingAt < p.LiveSince && now.Sub(p.LiveSince) < minProbation
 }
 
 // GetClockLead returns the peer's monotonic clock at the sending of its last status, minus this node's at the receipt.

@@ -23,8 +23,6 @@ type RaftStream struct {
 	announcedAt   hlc.Instant
 	receivedBytes int
 	delay         time.Duration
-	// overdueStatusAge is nonzero if Raft messages have arrived in the last interval, while the statuses were overdue.
-	overdueStatusAge time.Duration
 }
 
 // RecordSend counts a message to the peer.
@@ -55,9 +53,9 @@ func (s *RaftStream) recordStatus(previous, next *Status) {
 func (p *Peer) MeasureRaftDelay(now hlc.Instant) time.Duration {
 	s := &p.RaftStream
 	hasReceived := s.received != s.measured
-	s.measured, s.overdueStatusAge = s.received, 0
+	s.measured = s.received
 	if statusAge := now.Sub(p.ReceivedAt); hasReceived && p.ReceivedAt != 0 && statusAge >= p.Status.Timeout/2 {
-		s.overdueStatusAge = statusAge
+		return max(s.delay, statusAge)
 	}
-	return max(s.delay, s.overdueStatusAge)
+	return s.delay
 }

@@ -100,7 +100,6 @@ func (fd *failureDetector) evaluateNode() {
 		}
 	}
 	hasChanged := detector.FinishInterval(fd.evaluatedPeers, fd.now)
-	fd.detectLatePeer()
 	fd.reportDegradedNodes()
 	if fd.health.isSuspect.Store(detector.IsSuspect()); !hasChanged {
 		return
@@ -114,19 +113,6 @@ func (fd *failureDetector) evaluateNode() {
 	}
 }
 
-func (fd *failureDetector) detectLatePeer() {
-	peerhealth.DetectLatePeer(fd.evaluatedPeers, fd.now)
-	for _, p := range fd.peers.all {
-		if !p.IsLate() {
-			continue
-		}
-		if !slices.Contains(fd.evaluatedPeers, &p.Peer) {
-			p.ResetLateness()
-		}
-		fd.refreshPeer(p)
-	}
-}
-
 // ObserveDegradedNodes makes the store's thread call observe whenever this node or a peer becomes degraded or recovers.
 // observe must not block, and may keep its argument.
 func (s *Store) ObserveDegradedNodes(observe func([]meta.NodeID)) {
@@ -136,7 +122,7 @@ func (s *Store) ObserveDegradedNodes(observe func([]meta.NodeID)) {
 func (fd *failureDetector) reportDegradedNodes() {
 	var nodeIDs []meta.NodeID
 	for _, p := range fd.peers.all {
-		if p == fd.peers.self && fd.health.detector.IsDegraded() || p.IsLate() || p.Status.IsDegraded && fd.now.Sub(p.ReceivedAt) < peerRetention {
+		if p == fd.peers.self && fd.health.detector.IsDegraded() || p.Status.IsDegraded && fd.now.Sub(p.ReceivedAt) < peerRetention {
 			nodeIDs = append(nodeIDs, p.id)
 		}
 	}
@@ -163,7 +149,7 @@ func (ps *peerSet) isSuspect(nodeID meta.NodeID) bool {
 		return ps.health.detector.IsSuspect()
 	}
 	p := ps.getPeer(nodeID)
-	return p != nil && (p.Status.IsSuspect || p.IsLate())
+	return p != nil && p.Status.IsSuspect
 }
 
 // isFit reports whether a peer may get a lease that could also stay where it is.

@@ -63,7 +63,7 @@ func (fd *failureDetector) evaluatePeer(p *peer) peerhealth.State {
 	switch {
 	case !fd.peers.hasRecentUpdate(p) || !p.Status.IsAvailable || fd.exclusions.IsExcluded(p.id):
 		return peerhealth.StateFailed
-	case p.stream == nil || fd.hasEpochEnded(p.id, p.stream.GetEpoch()) || p.IsLate():
+	case p.stream == nil || fd.hasEpochEnded(p.id, p.stream.GetEpoch()):
 		return peerhealth.StateLive
 	}
 	return peerhealth.StateServing

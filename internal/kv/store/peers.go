@@ -86,11 +86,6 @@ func (ps *peerSet) isLive(id meta.NodeID) bool {
 	return p != nil && p.IsLive()
 }
 
-func (ps *peerSet) isLate(id meta.NodeID) bool {
-	p := ps.getPeer(id)
-	return p != nil && p.IsLate()
-}
-
 // isReachable is isLive, but also true for a peer that is heard and has only just failed. A rise of the delay to it looks like that,
 // and repairing a gap in its log would then take three slow round trips.
 func (ps *peerSet) isReachable(id meta.NodeID) bool {

@@ -61,7 +61,7 @@ func (dg *diagnostics) findFault(r *localReplica) meta.RangeFault {
 		return dg.findLeaderFault(r, isLagging)
 	}
 	announcer, _ := dg.peers.findAnnouncer(r)
-	switch isUnserved := announcer == nil && isLagging && !dg.peers.isLate(r.state.Lease.Holder.NodeID); {
+	switch isUnserved := announcer == nil && isLagging; {
 	case isUnserved && (r.isAwaitingVerifiers() || r.isBehindVerifier()):
 		return meta.FaultAwaitedVerifier
 	case isUnserved:

@@ -4,16 +4,12 @@ import "github.com/tidemark-db/tidemark/internal/base/meta"
 
 // A degraded leader's transfer can wait for seconds on its Raft connections, behind lost packets or a queue.
 // Its updates have other connections, and show that it has stopped serving the range. The followers then run an ordinary
-// takeover instead of waiting for the transfer (journal/stalled-handovers.md). They do the same for a late leader,
-// which may not have started a transfer.
+// takeover instead of waiting for the transfer (journal/stalled-handovers.md).
 
-// isLeaderResigning reports whether leaderNodeID is late, or else has a degraded network, is less healthy than this node,
+// isLeaderResigning reports whether leaderNodeID has a degraded network, is less healthy than this node,
 // does not announce r's range, and is not needed for a quorum.
 func (ps *peerSet) isLeaderResigning(r *localReplica, leaderNodeID meta.NodeID) bool {
 	p, detector := ps.getPeer(leaderNodeID), &ps.health.detector
-	if p != nil && p.IsLate() {
-		return true
-	}
 	if p == nil || !p.HasDegradedNetwork() || !p.IsServing() || detector.IsImpaired() || detector.IsDegraded() && !p.Status.IsImpaired {
 		return false
 	}
@@ -26,8 +22,7 @@ func (ps *peerSet) isLeaderResigning(r *localReplica, leaderNodeID meta.NodeID) 
 // isHandoverStalled reports whether r's last leader is resigning, and its Raft messages are late here or at another follower.
 func (ps *peerSet) isHandoverStalled(r *localReplica) bool {
 	leaderNodeID := r.search.Leader.NodeID
-	p := ps.getPeer(leaderNodeID)
-	return ps.isLeaderResigning(r, leaderNodeID) && (p.IsLate() || p.RaftStream.GetDelay() > 0 || r.search.IsCampaigning())
+	return ps.isLeaderResigning(r, leaderNodeID) && (ps.getPeer(leaderNodeID).RaftStream.GetDelay() > 0 || r.search.IsCampaigning())
 }
 
 // isStalledLeader reports whether r seeks a successor of sender, whose handover is stalled.

@@ -14,7 +14,7 @@ var degradedNodeMutations = []Mutation{
 	newMutation("A degraded node ends writes as overloaded", inPackage("testing/sim", "TestNodeThatAloneIsBehindRefusesWritesAsUnavailable"),
 		newEdit("kv/store/degradation.go", "!h.isSuspect.Load()", "true")),
 	newMutation("A degraded predecessor is asked only on its Raft connection", inPackage("testing/sim", "TestFollowersTakeOverAStalledHandover"),
-		newEdit("kv/peerhealth/peer.go", " || p.IsLate() || p.HasDegradedNetwork()", "")),
+		newEdit("kv/peerhealth/peer.go", " || p.HasDegradedNetwork()", "")),
 	newMutation("Late heartbeats extend an awaited epoch", inPackage("testing/sim", "TestWritesDoNotWaitForADelayedPredecessor"),
 		newEdit("cluster/system/awaited_epochs.go", "delay > maxAwaitedHeartbeatDelay", "delay > 100*maxAwaitedHeartbeatDelay")),
 	newMutation("A node relies on an epoch that has ended early", inPackage("cluster/system", "TestAwaitedEpochEndsBeforeItsTTL"),
