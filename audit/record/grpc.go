@@ -39,11 +39,15 @@ func dialGRPC(address string, options ...grpc.DialOption) (grpcEndpoint, error) 
 	return grpcEndpoint{connection, pb.NewKVClient(connection)}, err
 }
 
-// invokeGRPC sends request without a deadline, so that the API's default timeout applies, and cancels it after responseTimeout.
+// grpcResponseTimeout lets the error of a timeout cross the longest delay of chooseDelay.
+// The cancellation of one call on a pipeline fails all others too.
+const grpcResponseTimeout = responseTimeout + 500*time.Millisecond
+
+// invokeGRPC sends request without a deadline, so that the API's default timeout applies, and cancels it after grpcResponseTimeout.
 func invokeGRPC[Request, Reply any](method func(context.Context, Request, ...grpc.CallOption) (Reply, error), request Request) (Reply, history.Call) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	defer time.AfterFunc(responseTimeout, cancel).Stop()
+	defer time.AfterFunc(grpcResponseTimeout, cancel).Stop()
 	var server peer.Peer
 	reply, err := method(ctx, request, grpc.Peer(&server))
 	if err == nil {
