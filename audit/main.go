@@ -80,10 +80,10 @@ func runAudit(config record.Config) (err error) {
 // printResults writes the table of promises and examples of violations. It returns an error if there is a violation.
 func printResults(output io.Writer, results []check.Result) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "PROMISE\tOBSERVATIONS\tVIOLATIONS")
+	fmt.Fprintln(table, "PROMISE\tOBSERVATIONS\tUNAVOIDABLE\tVIOLATIONS")
 	violationCount := 0
 	for _, result := range results {
-		fmt.Fprintf(table, "%s\t%d\t%d\n", result.Promise, result.ObservationCount, result.ViolationCount)
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\n", result.Promise, result.ObservationCount, result.UnavoidableCount, result.ViolationCount)
 		violationCount += result.ViolationCount
 	}
 	if err := table.Flush(); err != nil || violationCount == 0 {

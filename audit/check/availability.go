@@ -84,7 +84,8 @@ func checkReadAvailability(m *model, result *Result) {
 		read := &m.Reads[i]
 		phase, isPromised := m.findFailover(read.Call)
 		if isPromised && isFollowerRead(read) && !isThroughDownNode(read.Call, phase) {
-			result.addObservation(read.Code == history.CodeOK, phase, read)
+			isUnavoidable := func() bool { return m.isExplainedByGatewayNetwork(read.Call, countRounds(read), phase) }
+			result.addBoundedObservation(read.Code == history.CodeOK, isUnavoidable, phase, read)
 		}
 	}
 }
@@ -108,26 +109,33 @@ func checkHedging(m *model, result *Result) {
 	result.addAtP99(sample)
 }
 
+func isAnswered(call history.Call) bool {
+	return call.Code == history.CodeOK || call.Code == history.CodeConditionFailed || call.Code == history.CodeTimestampRefused
+}
+
+func getAnswerDeadline(call history.Call, phase history.Phase) history.Instant {
+	return max(call.Start.Add(maxLatency), phase.Start.Add(phase.ResumeTime))
+}
+
 // observeResumption allows call to wait or fail until the phase's ResumeTime, and requires a prompt answer afterwards.
-func (m *model) observeResumption(result *Result, call history.Call, request any) {
+func (m *model) observeResumption(result *Result, call history.Call, roundCount int, request any) {
 	phase, isPromised := m.findFailover(call)
 	if !isPromised || isThroughDownNode(call, phase) {
 		return
 	}
-	resumedAt := phase.Start.Add(phase.ResumeTime)
-	isAnswered := call.Code == history.CodeOK || call.Code == history.CodeConditionFailed || call.Code == history.CodeTimestampRefused
-	isValid := (isAnswered || call.Start < resumedAt) && call.End <= max(call.Start.Add(maxLatency), resumedAt)
-	result.addObservation(isValid, phase, request)
+	isValid := (isAnswered(call) || call.Start < phase.Start.Add(phase.ResumeTime)) && call.End <= getAnswerDeadline(call, phase)
+	isUnavoidable := func() bool { return m.isExplainedByGatewayNetwork(call, roundCount, phase) }
+	result.addBoundedObservation(isValid, isUnavoidable, phase, request)
 }
 
 func checkResumption(m *model, result *Result) {
 	for i := range m.Reads {
 		if read := &m.Reads[i]; read.Mode == history.ModeStrong && read.Route == history.RouteNearest {
-			m.observeResumption(result, read.Call, read)
+			m.observeResumption(result, read.Call, countRounds(read), read)
 		}
 	}
 	for i := range m.Writes {
-		m.observeResumption(result, m.Writes[i].Calls[0], &m.Writes[i])
+		m.observeResumption(result, m.Writes[i].Calls[0], 1, &m.Writes[i])
 	}
 }
 

@@ -15,6 +15,8 @@ type Result struct {
 	Promise          string
 	ObservationCount int
 	ViolationCount   int
+	// UnavoidableCount is the number of observations that miss the promise, within a bound of unavoidable.go.
+	UnavoidableCount int
 	Examples         []string // The first maxExampleCount violations.
 }
 
@@ -32,6 +34,15 @@ func (r *Result) addObservation(isValid bool, evidence ...any) {
 		}
 		r.Examples = append(r.Examples, string(text))
 	}
+}
+
+// addBoundedObservation is addObservation, except that an invalid one is counted separately if isUnavoidable returns true.
+func (r *Result) addBoundedObservation(isValid bool, isUnavoidable func() bool, evidence ...any) {
+	if !isValid && isUnavoidable() {
+		r.UnavoidableCount++
+		isValid = true
+	}
+	r.addObservation(isValid, evidence...)
 }
 
 var promises = []struct {

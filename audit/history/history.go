@@ -158,11 +158,19 @@ type Expectation struct {
 	IsTolerated bool
 }
 
+// NetworkFault describes the network of the affected nodes, which their clients use too.
+type NetworkFault struct {
+	Delay time.Duration // Of everything that they send.
+	// IsUnbounded says that lost packets or a limited bandwidth can hold up any connection for longer than a request's timeout.
+	IsUnbounded bool
+}
+
 // Phase is a period with one fault, or with none.
 type Phase struct {
 	Expectation
 	Name          string
 	AffectedNodes []NodeIndex
+	NetworkFault  NetworkFault
 	Start, End    Instant // The fault is in effect throughout.
 	// DisturbedFrom and RecoveredAt enclose the injection, the fault and the recovery.
 	DisturbedFrom, RecoveredAt Instant
@@ -182,6 +190,8 @@ type ClockSample struct {
 type ClockStop struct {
 	Nodes      []NodeIndex
 	Start, End Instant
+	// HiddenDuration is the time that their wall clocks missed too. After End, they reached no other node for IsolationDuration.
+	HiddenDuration, IsolationDuration time.Duration
 }
 
 // MemorySample is the resident memory of a node, and the documented limit for its --memory.
@@ -226,6 +236,7 @@ type History struct {
 	WrongClockSamples []ClockSample
 	MemorySamples     []MemorySample
 	ClockStops        []ClockStop
+	ReadinessProbes   []Call // Requests for /readyz, to nodes with a NetworkFault.
 	// TimeOfDayUntil, if nonzero, is when most clocks became wrong for over a minute. Later timestamps are not the time of day.
 	TimeOfDayUntil Instant
 	Recovery       *Recovery `json:",omitempty"`

@@ -9,8 +9,12 @@ import (
 	"github.com/tidemark-db/tidemark/audit/history"
 )
 
+func (in *injection) chooseDelay() time.Duration {
+	return chooseElement(in.random, 150*time.Millisecond, 400*time.Millisecond, time.Second, 2*time.Second)
+}
+
 func (in *injection) chooseDelayFault() jsonObject {
-	return jsonObject{"network_delay": chooseElement(in.random, "150ms", "400ms", "1s", "2s")}
+	return jsonObject{"network_delay": in.chooseDelay().String()}
 }
 
 func (in *injection) chooseLossFault() jsonObject {
@@ -30,11 +34,38 @@ func (in *injection) degradeNodes(faults jsonObject) error {
 	return in.setFaults(faults)
 }
 
-func (in *injection) delayPackets() error { return in.degradeNodes(in.chooseDelayFault()) }
+func (in *injection) delayPackets() error {
+	in.networkFault.Delay = in.chooseDelay()
+	return in.degradeNodes(jsonObject{"network_delay": in.networkFault.Delay.String()})
+}
 
-func (in *injection) losePackets() error { return in.degradeNodes(in.chooseLossFault()) }
+func (in *injection) losePackets() error {
+	in.networkFault.IsUnbounded = true
+	return in.degradeNodes(in.chooseLossFault())
+}
 
-func (in *injection) limitBandwidth() error { return in.degradeNodes(in.chooseBandwidthFault()) }
+func (in *injection) limitBandwidth() error {
+	in.networkFault.IsUnbounded = true
+	return in.degradeNodes(in.chooseBandwidthFault())
+}
+
+// probeReadiness requests /readyz from the affected nodes for duration, as a load balancer does. No probe waits for the previous one.
+func (in *injection) probeReadiness(duration time.Duration) {
+	const interval = 500 * time.Millisecond
+	for delay := time.Duration(0); delay < duration; delay += interval {
+		for _, index := range in.nodes {
+			in.faultRequests.Go(func() {
+				sleepFor(in.ctx, delay)
+				probe := history.Call{Gateway: index, Start: in.getNow()}
+				if err := in.verifyNodeReady(index); err != nil {
+					probe.Code, probe.Message = history.CodeUnavailable, err.Error()
+				}
+				probe.End = in.getNow()
+				in.updateHistory(func(h *history.History) { h.ReadinessProbes = append(h.ReadinessProbes, probe) })
+			})
+		}
+	}
+}
 
 func (in *injection) slowDownDisks() error { return in.degradeNodes(in.chooseSlowDiskFault()) }
 

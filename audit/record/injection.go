@@ -17,6 +17,8 @@ type injection struct {
 	ctx    context.Context
 	random *rand.Rand
 	nodes  []history.NodeIndex // The affected nodes.
+	// networkFault is that of the current fault, if it has a promise of availability.
+	networkFault history.NetworkFault
 }
 
 // forEachNode calls action for each affected node.
@@ -60,7 +62,7 @@ func (in *injection) setFaults(faults jsonObject) error {
 }
 
 func (in *injection) narrowTo(nodes ...history.NodeIndex) *injection {
-	return &injection{in.recorder, in.ctx, in.random, nodes}
+	return &injection{recorder: in.recorder, ctx: in.ctx, random: in.random, nodes: nodes}
 }
 
 func (in *injection) selectOthers() *injection {

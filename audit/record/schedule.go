@@ -90,12 +90,15 @@ func (in *injection) runFault(f fault) (err error) {
 		return err
 	}
 	phase := history.Phase{Name: f.name, Expectation: f.expectation, AffectedNodes: in.nodes, DisturbedFrom: in.getNow()}
-	if f.inject != nil {
+	if in.networkFault = (history.NetworkFault{}); f.inject != nil {
 		if err := f.inject(in); err != nil {
 			return err
 		}
 	}
-	phase.Start = in.getNow()
+	phase.Start, phase.NetworkFault = in.getNow(), in.networkFault
+	if phase.NetworkFault != (history.NetworkFault{}) {
+		in.probeReadiness(f.duration)
+	}
 	if f.run != nil {
 		if err := f.run(in); err != nil {
 			return err

@@ -1,0 +1,60 @@
+package check
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/audit/history"
+)
+
+// verifyBound requires that promise counts the record of prepare as unavoidable, and as a violation after any of the defects.
+func verifyBound(t *testing.T, promise string, prepare func(*record), defects map[string]func(*record)) {
+	t.Helper()
+	defects[""] = func(*record) {}
+	for name, addDefect := range defects {
+		h := createHistory()
+		prepare(h)
+		addDefect(h)
+		var actual Result
+		for _, result := range VerifyPromises(h) {
+			if strings.HasPrefix(result.Promise, promise) {
+				actual = result
+			}
+		}
+		if hasDefect := name != ""; (actual.ViolationCount > 0) != hasDefect || !hasDefect && actual.UnavoidableCount == 0 {
+			t.Errorf("%q with the defect %q: unexpected result %+v", promise, name, actual)
+		}
+	}
+}
+
+func TestDelayedGatewayHasABound(t *testing.T) {
+	verifyBound(t, "writes and strong reads resume", func(h *record) {
+		h.Phases[1].IsNodeDown, h.Phases[1].AffectedNodes, h.Phases[1].NetworkFault.Delay = false, []history.NodeIndex{0}, time.Second
+		h.Writes[failoverPut].Calls[0].End = newInstant(30000)
+		h.ReadinessProbes = []history.Call{createFailure(25000, history.CodeUnavailable)}
+	}, map[string]func(*record){
+		"a millisecond above the bound": func(h *record) { h.Writes[failoverPut].Calls[0].End = newInstant(30001) },
+		"a failure before the timeout":  func(h *record) { h.Writes[failoverPut].Calls[0] = createFailure(25000, history.CodeUnavailable) },
+		"the gateway is ready":          func(h *record) { h.ReadinessProbes[0].Code = history.CodeOK },
+		"the Go client":                 func(h *record) { h.Writes[failoverPut].Calls[0].Interface = history.InterfaceGo },
+		"another node is delayed":       func(h *record) { h.Phases[1].AffectedNodes = []history.NodeIndex{1} },
+		"no network fault":              func(h *record) { h.Phases[1].NetworkFault.Delay = 0 },
+	})
+}
+
+func TestHiddenSuspensionHasABound(t *testing.T) {
+	for _, promise := range []string{"a stale read misses no write", "the read mode chooses"} {
+		verifyBound(t, promise, func(h *record) {
+			hideWrite(h)
+			stopClock(h)
+			h.ClockStops[0].HiddenDuration, h.ClockStops[0].IsolationDuration = 15*time.Second, 2*time.Second
+		}, map[string]func(*record){
+			"the wall clock has run":    func(h *record) { h.ClockStops[0].HiddenDuration = 0 },
+			"older than the suspension": func(h *record) { h.ClockStops[0].HiddenDuration = 6 * time.Second },
+			"peers were reachable":      func(h *record) { h.ClockStops[0].IsolationDuration = time.Second },
+			"the Go client":             func(h *record) { h.Reads[failoverRead].Interface = history.InterfaceGo },
+			"another gateway":           func(h *record) { h.ClockStops[0].Nodes = []history.NodeIndex{1} },
+		})
+	}
+}
