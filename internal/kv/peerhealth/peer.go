@@ -37,6 +37,8 @@ type Peer struct {
 	startingAt hlc.Instant
 	clockLead  time.Duration
 	roundTrips roundTrips
+	// consistentAt is the SentAt of the last status whose round trip was not negative, or zero.
+	consistentAt hlc.Instant
 	// linkDelays holds getLinkDelay, and raftDelays Status.RaftDelay.
 	linkDelays, raftDelays delayHistory
 	// isReportingDelay means that the last interval had a recent Status with a RaftDelay.

@@ -101,6 +101,9 @@ func (fd *failureDetector) handlePeerUpdate(p *peer, payload []byte) error {
 	}
 	fd.replicator.recordFullDisk(p, b.status.IsDiskFull)
 	p.RecordStatus(b.status, fd.now)
+	if p.DetectOwnSuspension() {
+		fd.deps.Time.RecordSuspension()
+	}
 	if fd.replicator.recordStartEpoch(p, b.startEpoch); b.startEpoch == p.startEpoch {
 		fd.replicator.recordWaitVersion(p, b.waitVersion)
 	}

@@ -62,6 +62,20 @@ func TestAnswerFromWithinASuspensionConfirmsNoClock(t *testing.T) {
 	})
 }
 
+func TestPeersRevealASuspensionThatNoClockShows(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newParameters(3), func(s *scenario) {
+		m := s.findSystemFollower()
+		for _, other := range s.machines {
+			s.holdOneWay(other, m, 1<<meta.ChannelSystemReply, 7*time.Second)
+		}
+		s.hidesPauses = true
+		s.suspendWithWallClock(m, 5*time.Second)
+		s.runFor(5*time.Second + s.parameters.node.Store.CloseInterval)
+		oracle.Require(!m.process.readClock().IsTrusted(), "%v trusts its clock after the updates of its peers", m)
+	})
+}
+
 // While the node lagged, it would stamp writes below the history that the others collect.
 func TestResumedNodeFollowsAMissedStep(t *testing.T) {
 	t.Parallel()

@@ -21,6 +21,8 @@ var clockMutations = []Mutation{
 		newEdit("base/hlc/cluster_clock.go", " || !isAfterResume", "")),
 	newMutation("Short suspensions add up undetected", inPackage("testing/sim", "TestRepeatedShortPausesHideNoWrite"),
 		newEdit("base/hlc/cluster_clock.go", "state.carryWallLead(previous.wall, now.Sub(previous.wallReadAt))", "")),
+	newMutation("The updates of peers reveal no suspension", inPackage("testing/sim", "TestPeersRevealASuspensionThatNoClockShows"),
+		newEdit("kv/store/failure_detection.go", "fd.deps.Time.RecordSuspension()", "")),
 	newMutation("The cluster time is confirmed by a slow sample", inPackage("base/hlc", "TestSlowSampleConfirmsNoClockAfterAStep"),
 		newEdit("base/hlc/cluster_clock.go", " || !isAccurate", "")),
 	newMutation("The cluster time is restored across a pause", inPackage("base/hlc", "TestRestoredClockNeedsTheAgreementOfTheWallClock"),
