@@ -9,7 +9,7 @@ import (
 )
 
 // An epoch is awaited while another node has taken over one of its leases, and lacks its maximum closed timestamp.
-// Only a prompt heartbeat then extends it, and it ends meta.MaxEpochEndLead sooner (journal/late-leaseholders.md).
+// It is then not extended after a late heartbeat, and ends meta.MaxEpochEndLead sooner (journal/late-leaseholders.md).
 
 // maxAwaitedHeartbeatDelay is the longest delay, in either direction, with which a heartbeat extends an awaited epoch.
 const maxAwaitedHeartbeatDelay = 750 * time.Millisecond

@@ -34,3 +34,24 @@ func TestAwaitedEpochEndsBeforeItsTTL(t *testing.T) {
 		}
 	}
 }
+
+func TestDelayedHeartbeatsExtendOnlyAnEpochThatIsNotAwaited(t *testing.T) {
+	for _, delayedChannel := range []meta.Channel{meta.ChannelSystemRequest, meta.ChannelSystemReply} {
+		c := startTestCluster(t, 9, 10, nil)
+		requester, target, isResending := c.listNonMembers()[0], c.listNonMembers()[1], false
+		c.interceptMessage = func(from, to meta.NodeID, channel meta.Channel, payload []byte) bool {
+			isDelayed := !isResending && channel == delayedChannel && (from == target.id || to == target.id)
+			if isDelayed {
+				c.scheduleEvent(c.now.Add(1200*time.Millisecond), func() {
+					isResending = true
+					c.getNode(from).Send(to, channel, payload)
+					isResending = false
+				})
+			}
+			return isDelayed
+		}
+		c.runFor(5 * time.Second)
+		requireEqual(t, "the epoch before the reports", target.getEpoch(), 1)
+		requireEqual(t, "whether the awaited epoch has ended", c.awaitEpoch(requester, target, 4*time.Second), true)
+	}
+}

@@ -15,7 +15,7 @@ var degradedNodeMutations = []Mutation{
 		newEdit("kv/store/degradation.go", "!h.isSuspect.Load()", "true")),
 	newMutation("A degraded predecessor is asked only on its Raft connection", inPackage("testing/sim", "TestFollowersTakeOverAStalledHandover"),
 		newEdit("kv/peerhealth/peer.go", " || p.HasDegradedNetwork()", "")),
-	newMutation("Late heartbeats extend an awaited epoch", inPackage("testing/sim", "TestWritesDoNotWaitForADelayedPredecessor"),
+	newMutation("Late heartbeats extend an awaited epoch", inPackage("cluster/system", "TestDelayedHeartbeatsExtendOnlyAnEpochThatIsNotAwaited"),
 		newEdit("cluster/system/awaited_epochs.go", "delay > maxAwaitedHeartbeatDelay", "delay > 100*maxAwaitedHeartbeatDelay")),
 	newMutation("A node relies on an epoch that has ended early", inPackage("cluster/system", "TestAwaitedEpochEndsBeforeItsTTL"),
 		newEdit("base/meta/node.go", "now.Add(MaxEpochEndLead) < l.ValidUntil", "now < l.ValidUntil")),
