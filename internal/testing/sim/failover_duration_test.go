@@ -52,6 +52,23 @@ func TestFailoverMeetsItsTimeIfAllRegionsAreDistant(t *testing.T) {
 	testkit.RequireNoError(t, checkFailoverDurations(t, p, 1, 10))
 }
 
+// A strong read of several ranges needs time for the reply and for a second round. Its caller must not be sent away meanwhile.
+func TestStrongReadWaitsAtTheSuccessorAndEndsInTime(t *testing.T) {
+	t.Parallel()
+	p := newDistantRegionParameters(newParameters(3))
+	for offset := time.Duration(0); offset < p.node.System.HeartbeatInterval; offset += 100 * time.Millisecond {
+		runScenario(t, p, func(s *scenario) {
+			s.runFor(offset)
+			s.holder.crashProcess()
+			deadline, isServed := s.now+nodeFailoverDuration-3*p.regionLatency, false
+			s.requireTakeover()
+			read := meta.Read{Keys: [][]byte{oracle.KeyIndex(0).GetKey()}}
+			s.getLeaseholder(0).process.startLeaseholderRead(read, func(requestErr *meta.Error) { isServed = requestErr == nil })
+			s.requireEvent(deadline-s.now, "the strong read", func() bool { return isServed })
+		})
+	}
+}
+
 func TestWaitingWriteFollowsTheSettlingEntry(t *testing.T) {
 	t.Parallel()
 	runScenario(t, newDistantRegionParameters(newParameters(3)), func(s *scenario) {
