@@ -35,12 +35,25 @@ func (l *leader) isEpochAwaited(node *nodeState, now hlc.Instant) bool {
 	return node.liveness.IsLive && session.awaitedEpoch == node.liveness.Epoch && now < session.awaitedUntil
 }
 
-// isHeartbeatTooLate compares two copies of the cluster time. Their error can cost an epoch, but no guarantee.
+// answerLag is an expiration that a node's heartbeats have not known since missingSince.
+type answerLag struct {
+	expiration   hlc.Timestamp
+	missingSince hlc.Instant
+}
+
+// measureDelay returns a lower bound of the delay toward the node, whose heartbeat knows the expiration known.
+func (a *answerLag) measureDelay(granted, known hlc.Timestamp, now hlc.Instant) time.Duration {
+	if known == 0 || known >= a.expiration {
+		*a = answerLag{expiration: granted, missingSince: now}
+	}
+	return now.Sub(a.missingSince)
+}
+
+// isHeartbeatTooLate runs for every heartbeat. It compares two copies of the cluster time. Their error can cost an epoch, but no guarantee.
 func (l *leader) isHeartbeatTooLate(node *nodeState, r *request, now hlc.Instant) bool {
 	reading := l.Clock.GetReading(now)
 	isComparable := reading.IsTrusted() && r.clocks.Expiration != 0 && r.clocks.StepID == reading.StepID
-	// The answers that were still on their way show a delay toward the node.
-	delay := max(reading.Time.Sub(r.clocks.Time), node.liveness.Expiration.Sub(r.clocks.Expiration))
+	delay := max(reading.Time.Sub(r.clocks.Time), l.getSession(node.id).answerLag.measureDelay(node.liveness.Expiration, r.clocks.Expiration, now))
 	return l.isEpochAwaited(node, now) && isComparable && delay > maxAwaitedHeartbeatDelay
 }
 

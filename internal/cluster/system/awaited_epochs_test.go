@@ -42,7 +42,7 @@ func TestDelayedHeartbeatsExtendOnlyAnEpochThatIsNotAwaited(t *testing.T) {
 		c.interceptMessage = func(from, to meta.NodeID, channel meta.Channel, payload []byte) bool {
 			isDelayed := !isResending && channel == delayedChannel && (from == target.id || to == target.id)
 			if isDelayed {
-				c.scheduleEvent(c.now.Add(1200*time.Millisecond), func() {
+				c.scheduleEvent(c.now.Add(1600*time.Millisecond), func() {
 					isResending = true
 					c.getNode(from).Send(to, channel, payload)
 					isResending = false
