@@ -158,6 +158,10 @@ func (wt *writer) stampWrite(r *localReplica, pending *pendingWrite) (hlc.Timest
 			return 0, wt.newBeyondBoundError("min_timestamp", write.MinTimestamp)
 		}
 	}
+	// No commit is that far ahead, but the fence of a write from before a downtime is. All writes of this node would follow it there.
+	if previous := write.PreviousCommit; wt.clock.IsBeyondBound(previous) && previous.Sub(hlc.ReadTime(wt.deps.Time)) > wt.config.MaxClockOffset+hlc.MaxSampleError {
+		return 0, meta.NewError(meta.CodeUnavailable, "the clock of node %d has not reached the sender's previous commit at %d", wt.config.NodeID, previous)
+	}
 	// Another leaseholder has committed at that timestamp, so it need not be within this node's clock bound.
 	if previous := write.PreviousCommit; previous > lowerBound && !wt.clock.Advance(previous, wt.health.liveness.Expiration) {
 		return 0, meta.NewError(meta.CodeUnavailable, "the liveness of node %d ends before the sender's previous commit at %d", wt.config.NodeID, previous)

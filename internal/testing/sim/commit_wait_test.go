@@ -64,3 +64,16 @@ func TestRequestForAFutureTimestampDelaysNoOtherWrite(t *testing.T) {
 		s.requireEvent(600*time.Millisecond, "the requests for the future", func() bool { return isServed && bounded.acknowledgedAt >= future && ordered.acknowledgedAt > future })
 	})
 }
+
+// A client's clock runs on during a downtime that the cluster time omits, and so do the fences of its writes.
+func TestPreviousCommitSecondsAheadMovesNoClock(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newParameters(3), func(s *scenario) {
+		write := s.makePut(0)
+		write.PreviousCommit = s.readClusterTime().Add(2 * time.Second)
+		s.newWriter(0, write).sendAttempt(s.holder, 0, func() {})
+		s.runFor(100 * time.Millisecond)
+		other := s.startPut(s.holder, 1)
+		s.requireEvent(500*time.Millisecond, "the other write", func() bool { return other.acknowledgedAt != 0 })
+	})
+}
