@@ -33,6 +33,7 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 - [Degraded nodes](degraded-nodes.md)
 - [One verdict on a slow node, pushed to clients](pushed-degradation.md)
 - [Stalled handovers](stalled-handovers.md)
+- [Late leaseholders, and what the audit can demand](late-leaseholders.md)
 - [Growing to three nodes](growth.md)
 - [Split records](split-records.md)
 - [Range merges](range-merges.md)

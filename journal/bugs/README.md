@@ -31,7 +31,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A scan from empty ranges into large values was always overloaded](scan-after-empty-ranges.md)
 - [Each split sent a throttled write to the end of the queue](splits-requeue-writes.md)
 - [Clients that read steadily were disconnected as stalled](steady-readers-closed.md)
-- [Strong reads end late after a failover, and beside a slow node (open)](strong-reads-end-late.md)
+- [Strong reads end late after a failover, and beside a slow node](strong-reads-end-late.md)
 - [A write at the end of a network stall avoids its leaseholder (open)](write-after-stall-avoids-leaseholder.md)
 - [A gRPC write started long after its timeout](write-starts-after-timeout.md)
 

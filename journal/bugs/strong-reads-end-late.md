@@ -1,4 +1,4 @@
-# Strong reads end late after a failover, and beside a slow node (open)
+# Strong reads end late after a failover, and beside a slow node
 
 **Found by** [the audit](../independent-check.md#a-full-run-at-0114cf0). Every one of them got the right answer.
 
@@ -10,9 +10,7 @@
 A busy machine is not needed: in virtual time, a scan ends after about 4 s if the lease moves at 3.3 s to a node 146 ms away.
 The other half waited for one range in each of two failures of a transfer's target. Why those ranges resumed a little later than the rest was not traced.
 
-**No fix was tried.** The 3 s of an epoch protect the data, and shorter pauses between attempts would raise the load of an outage.
-
-**Test.** `TestKnownIssueStrongScanEndsAfterTheFailoverTime`.
+**Fix.** [The epoch ends sooner, and the read waits at the successor](../late-leaseholders.md). **Test.** `TestStrongReadWaitsAtTheSuccessorAndEndsInTime`.
 
 ## A slow former leaseholder
 
