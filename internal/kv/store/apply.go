@@ -29,6 +29,8 @@ type applier struct {
 	loader  inputLoader
 	command replica.Command
 	effect  replica.Effect
+	// appliedRowCount is the sum of countRows over all applied commands.
+	appliedRowCount int
 }
 
 // applyBatch is the one batch into which all replicas apply. It implements replica.Data.
@@ -110,6 +112,7 @@ func (ap *applier) applyEntry(r *localReplica, entry *raftpb.Entry, data replica
 	}
 	r.recordOutcome(entry, effect)
 	ap.pacer.writeCount += len(command.Writes) + len(command.Resolutions)
+	ap.appliedRowCount += countRows(command)
 	if command.IsControl() {
 		ap.scheduler.requestReconcile(r)
 	}
@@ -127,4 +130,15 @@ func (ap *applier) applyEntry(r *localReplica, entry *raftpb.Entry, data replica
 		commandHandlers[command.Kind](ap, r, previous)
 	}
 	return nil
+}
+
+// countRows counts a step as the rows that it writes, and anything else as one.
+func countRows(command *replica.Command) int {
+	rowCount := len(command.Writes) + len(command.Resolutions)
+	for i := range command.Writes {
+		if step := command.Writes[i].Step; step != nil {
+			rowCount += max(len(step.Part.Writes)-1, 0)
+		}
+	}
+	return rowCount
 }

@@ -41,7 +41,7 @@ type Config struct {
 	MaxSortedRunCount int
 	// MergeStepBytes is the input of one step of a merge.
 	MergeStepBytes int64
-	// MaxWritesPerPass is the number of applied writes after which the store starts a sync and sends its messages.
+	// MaxWritesPerPass is the number of applied rows after which the store starts a sync and sends its messages.
 	MaxWritesPerPass int
 	// BacklogStepSize is the most replicas that one pass wakes for timers, or for an event that concerns all ranges of a node.
 	BacklogStepSize int

@@ -48,7 +48,7 @@ type pipeline struct {
 	applier    *applier
 	reconciler *reconciler
 
-	// passStartCount is pacer.writeCount at the start of this pass.
+	// passStartCount is applier.appliedRowCount at the start of this pass.
 	passStartCount int
 	// delayed holds the applies that Faults.ApplyDelay has postponed, in order.
 	delayed []delayedApply
@@ -81,7 +81,7 @@ type delayedApply struct {
 // runStages advances all stages until nothing more can be done without a sync.
 func (pl *pipeline) runStages() {
 	pl.releaseDelayedApplies()
-	pl.passStartCount = pl.pacer.writeCount
+	pl.passStartCount = pl.applier.appliedRowCount
 	for budget := maxReplicasPerPass; pl.err == nil; {
 		// An acknowledgement leaves before the next apply, which may change the voters that it counted.
 		pl.results.deliverResults()
@@ -152,7 +152,7 @@ func (pl *pipeline) persistReady(r *localReplica, ready *raftdriver.Ready, sn *s
 // isPassFull reports whether stage 3 must continue in the next pass. Syncs start and messages leave between passes, so that
 // a backlog keeps the disk and the peers busy while it is applied. A callback of afterSync waits for no further pass.
 func (pl *pipeline) isPassFull() bool {
-	return pl.pacer.writeCount-pl.passStartCount >= pl.config.MaxWritesPerPass && len(pl.log.durable.callbacks) == 0
+	return pl.applier.appliedRowCount-pl.passStartCount >= pl.config.MaxWritesPerPass && len(pl.log.durable.callbacks) == 0
 }
 
 // finishDurable is stage 3.

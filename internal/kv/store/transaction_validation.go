@@ -56,8 +56,7 @@ func (r *localReplica) findLastConflictingEntry(lock *rangeLock) meta.LogIndex {
 		if pending.step == nil {
 			return lock.CoversWrite(pending.write)
 		}
-		return pending.step.Kind == meta.StepCommit && pending.step.Failure == nil &&
-			slices.ContainsFunc(pending.step.Part.Writes, func(write meta.Mutation) bool { return lock.CoversKey(write.Key) })
+		return pending.step.Kind == meta.StepCommit && pending.step.Failure == nil && lock.CoversWritesOf(&pending.step.Part)
 	}
 	if slices.ContainsFunc(r.waiting.stamped, isConflicting) {
 		return r.group.GetLastIndex() + 1

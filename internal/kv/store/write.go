@@ -14,6 +14,9 @@ import (
 // maxEntryBytes is the size at which an entry takes no further write.
 const maxEntryBytes = 1 << 20
 
+// maxCommitEntriesPerSync lets the large commits of a bulk load share a sync, during which their range applies nothing.
+const maxCommitEntriesPerSync = 4
+
 // writer takes admitted writes to their replicas, stamps them and proposes them.
 type writer struct {
 	*environment
@@ -220,7 +223,11 @@ func (wt *writer) serveWaiting(r *localReplica) {
 		wt.mover.requestGrowth(r)
 		isGrowthSlow = wt.mover.measureGrowthWait(r) >= waitTimeout
 	case !r.isPersisting() && now >= r.heldUntil: // While a Ready is in the pipeline, writes collect into one entry.
-		waiting.writes = wt.proposeWrites(r, waiting.writes)
+		for range maxCommitEntriesPerSync {
+			if waiting.writes = wt.proposeWrites(r, waiting.writes); len(waiting.writes) == 0 || waiting.writes[0].step == nil || wt.flow.window.IsFull() {
+				break
+			}
+		}
 	}
 	for len(waiting.writes) > 0 && (isGrowthSlow || isExpired(max(waiting.writes[0].admittedAt, waiting.throttledAt))) {
 		wt.results.finishWrite(&waiting.writes[0], 0, wt.availability.newUnavailableError(r))

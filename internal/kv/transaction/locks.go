@@ -92,6 +92,17 @@ func (l *Lock[Owner]) CoversWrite(write *meta.Write) bool {
 	return l.CoversKey(write.Key) || write.IsRangeDelete && l.conflictsWithSpan(newDeletionLock(write))
 }
 
+// CoversWritesOf reports whether the lock, in either mode, has a key that part writes.
+func (l *Lock[Owner]) CoversWritesOf(part *meta.Transaction) bool {
+	if part.IsInsertion() {
+		first, last := part.GetInsertedBounds()
+		if !l.conflictsWithSpan(spanLock{start: string(first), end: string(last) + "\x00", isExclusive: true}) {
+			return false
+		}
+	}
+	return slices.ContainsFunc(part.Writes, func(write meta.Mutation) bool { return l.CoversKey(write.Key) })
+}
+
 // CoversKey reports whether the lock has key, in either mode.
 func (l *Lock[Owner]) CoversKey(key []byte) bool {
 	index := sort.Search(len(l.keys), func(i int) bool { return l.keys[i].key >= string(key) })

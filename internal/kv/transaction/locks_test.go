@@ -86,6 +86,10 @@ func TestLockTableMatchesModel(t *testing.T) {
 					}
 				}
 			}
+			writes, writtenMask := drawAscendingWrites(t)
+			if expected := lock.Owner.covered&writtenMask != 0; lock.CoversWritesOf(&meta.Transaction{Writes: writes, AbsentSince: 1}) != expected {
+				t.Fatalf("CoversWritesOf of %+v and %v is %t, expected %t", lock, writes, !expected, expected)
+			}
 			table.AddLock(lock)
 			if locks = append(locks, lock); len(locks) > 4 {
 				index := rapid.IntRange(0, 4).Draw(t, "removedIndex")

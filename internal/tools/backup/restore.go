@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,8 @@ import (
 const (
 	taskBytes    = 16 << 20
 	tasksPerNode = 4
+	// A split mostly waits for the directory.
+	splitsPerNode = 32
 	// tasksPerRange fill a range to half of the default split size.
 	tasksPerRange = 2
 	// clockMargin exceeds the difference between two estimates of the cluster time.
@@ -134,9 +137,9 @@ type restoreRun struct {
 }
 
 // runStage calls runTask concurrently with each index below taskCount.
-func (r *restoreRun) runStage(ctx context.Context, stage string, taskCount int, runTask func(ctx context.Context, index int) error) error {
+func (r *restoreRun) runStage(ctx context.Context, stage string, taskCount, countPerNode int, runTask func(ctx context.Context, index int) error) error {
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(tasksPerNode * len(r.cluster.GetTopology().GetNodes()))
+	group.SetLimit(countPerNode * len(r.cluster.GetTopology().GetNodes()))
 	var doneCount atomic.Int64
 	for index := 0; index < taskCount && groupCtx.Err() == nil; index++ {
 		group.Go(func() error {
@@ -152,7 +155,7 @@ func (r *restoreRun) runStage(ctx context.Context, stage string, taskCount int, 
 }
 
 func (r *restoreRun) verifySegments(ctx context.Context) error {
-	return r.runStage(ctx, "Verifying", len(r.tasks), func(ctx context.Context, index int) error {
+	return r.runStage(ctx, "Verifying", len(r.tasks), tasksPerNode, func(ctx context.Context, index int) error {
 		task := r.tasks[index]
 		return r.cluster.runTask(ctx, func(node *rpcclient.Client) error {
 			_, err := node.Backup.VerifySegments(ctx, &controlv1.VerifySegmentsRequest{Source: r.source, Segments: task.segments[task.inheritedCount:]})
@@ -181,7 +184,7 @@ func (r *restoreRun) splitRanges(ctx context.Context) error {
 		stride *= 2
 	}
 	for ; stride >= tasksPerRange; stride /= 2 {
-		err := r.runStage(ctx, "Splitting", (len(r.tasks)+stride-1)/(2*stride), func(ctx context.Context, index int) error {
+		err := r.runStage(ctx, "Splitting", (len(r.tasks)+stride-1)/(2*stride), splitsPerNode, func(ctx context.Context, index int) error {
 			return r.cluster.runTask(ctx, func(node *rpcclient.Client) error {
 				_, err := node.Split(ctx, &tidemarkv1.SplitRequest{Key: r.tasks[(2*index+1)*stride].span.Start})
 				return err
@@ -196,7 +199,7 @@ func (r *restoreRun) splitRanges(ctx context.Context) error {
 
 // unsplitRanges lets the ranges merge once their rows are deleted.
 func (r *restoreRun) unsplitRanges(ctx context.Context) error {
-	return r.runStage(ctx, "Finishing", (len(r.tasks)-1)/tasksPerRange, func(ctx context.Context, index int) error {
+	return r.runStage(ctx, "Finishing", (len(r.tasks)-1)/tasksPerRange, splitsPerNode, func(ctx context.Context, index int) error {
 		return r.cluster.runTask(ctx, func(node *rpcclient.Client) error {
 			_, err := node.Unsplit(ctx, &tidemarkv1.UnsplitRequest{Key: r.tasks[(index+1)*tasksPerRange].span.Start})
 			return err
@@ -204,11 +207,15 @@ func (r *restoreRun) unsplitRanges(ctx context.Context) error {
 	})
 }
 
+// writeRows gives each concurrent call its own range, because a range applies nothing during its syncs.
 func (r *restoreRun) writeRows(ctx context.Context) error {
-	return r.runStage(ctx, "Restoring", len(r.tasks), func(ctx context.Context, index int) (err error) {
-		for task, isDone := r.tasks[index], false; err == nil && !isDone; {
-			task.span.Start, err = r.restoreSpan(ctx, task)
-			isDone = len(task.span.Start) == 0
+	groups := slices.Collect(slices.Chunk(r.tasks, tasksPerRange))
+	return r.runStage(ctx, "Restoring", len(groups), tasksPerNode, func(ctx context.Context, index int) (err error) {
+		for _, task := range groups[index] {
+			for isDone := false; err == nil && !isDone; {
+				task.span.Start, err = r.restoreSpan(ctx, task)
+				isDone = len(task.span.Start) == 0
+			}
 		}
 		return err
 	})

@@ -17,7 +17,7 @@ var importMutations = []Mutation{
 	newMutation("An import's delayed attempt overwrites a later write", inPackage("tools/bulk", "TestDelayedAttemptDoesNotOverwriteAWriteAfterTheImport"),
 		newEdit("tools/bulk/batch.go", "writeOptions.MinTimestamp = writeOptions.MaxTimestamp + 1", "")),
 	newMutation("An import writes rows that were added after its check", inPackage("tools/bulk", "TestImportReportsWhereItStopped"),
-		newEdit("tools/bulk/plan.go", "p.computeDigest(next) != digests[0]", "digest+expectedDigest == 0")),
+		newEdit("tools/bulk/plan.go", "p.computeDigest(next) != digests[0]", "false")),
 	newMutation("An import writes values that have changed after its check", inPackage("tools/bulk", "TestImportWritesNoValueThatWasNotChecked"),
 		newEdit("tools/bulk/plan.go", ", maphash.Bytes(p.seed, row.Value)", "")),
 	newMutation("An import joins two tuples to one key", inPackage("tools/bulk", "TestDifferentTuplesGiveDifferentKeys"),
