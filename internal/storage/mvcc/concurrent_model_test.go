@@ -205,7 +205,7 @@ func (r *concurrentRun) checkRead(random *rand.Rand) {
 
 // runProcess returns the disk after a power loss during a merge, if one is running.
 func (r *concurrentRun) runProcess(fs *vfs.MemFS) *vfs.MemFS {
-	config := history.Config{BufferBytes: 16 << 10, MaxSortedRunCount: 4, MinGapKeyCount: 4}
+	config := history.Config{BufferBytes: 16 << 10, MaxSortedRunCount: 4, MinGapKeyCount: 4, CanFlushToBase: func() bool { return true }}
 	versions, err := history.Open(openPebbleIn(r.t, fs, "", pebbleengine.MinMemoryBytes), config)
 	testkit.RequireNoError(r.t, err)
 	var tasks, readers sync.WaitGroup
