@@ -139,6 +139,7 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 - [Fences for writes with an unknown outcome](write-fences.md)
 - [Names, proxies and containers](names-proxies-containers.md)
 - [Backup, restore and revert](backup.md)
+- [Restores and sorted imports](bulk-loads.md)
 - [Three tiers of tests](test-tiers.md)
 - [The promises at the new target, checked from outside](promises-at-the-new-target.md)
 - [Client tests in virtual time](client-tests-in-virtual-time.md)

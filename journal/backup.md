@@ -59,7 +59,7 @@ The checks of a batch cost one scan and one read of changes if its interval is v
 ## Measurements
 
 All nodes shared 10 cores and one disk of a machine with a load average of 30 to 100, without network delay, and with `--memory 2GiB`. The data was 4 M sample rows of 275 bytes, or 1.1 GB.
-[The benchmarks](../docs/benchmarks.md#backup-and-restore) have the current figures.
+[The benchmarks](../docs/benchmarks.md#restore-and-sorted-import) have the current figures.
 
 | Measure | Result |
 |---|---|
@@ -88,4 +88,4 @@ All stages together take about 9 µs of CPU per row, so 200 MB/s would need over
 | Also no new rows in the read cache; one run | 19.7, in the fourth round | 15% | No gain |
 
 Two later pairs of the first two rows took 33.6 and 26.6 s, and 28.3 and 20.8 s. The last run had only 6% of steal, so steal does not explain the gap.
-None of these changes comes near the target, which probably needs the ingestion of tables.
+None of these changes comes near the target, which [later work](bulk-loads.md) has approached.
