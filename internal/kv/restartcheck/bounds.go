@@ -59,6 +59,7 @@ type Log interface {
 	// GetPosition returns a Position with a zero Term if the log does not hold index.
 	GetPosition(index meta.LogIndex) Position
 	GetAppliedPosition() Position
+	GetHardState() raftpb.HardState
 }
 
 // isAcknowledgementLost reports whether the verifier leads with an acknowledgement that log does not bear out.
@@ -150,8 +151,13 @@ func (b *Bounds) IsReached(log Log) bool {
 	return applied.Term >= b.term && len(b.ListAhead(applied)) == 0
 }
 
-// RevealsLostEntries reports whether message is a heartbeat that commits beyond the end of log. Its sender counts on
-// an acknowledgement that the replica has forgotten, and must be deposed.
+// RevealsLostEntries reports whether message is a heartbeat that commits entries that log may lack. Its sender counts on
+// an acknowledgement that the replica has forgotten, and must be deposed. A heartbeat names no entry's term, and only a log that ends
+// in the sender's term is known to match: any other can hold the entries that the acknowledged ones had overwritten.
 func RevealsLostEntries(message *raftpb.Message, log Log) bool {
-	return message.Type == raftpb.MsgHeartbeat && meta.LogIndex(message.Commit) > log.GetLastPosition().Index
+	if message.Type != raftpb.MsgHeartbeat || message.Commit <= log.GetHardState().Commit {
+		return false
+	}
+	last := log.GetLastPosition()
+	return meta.LogIndex(message.Commit) > last.Index || last.Term < meta.Term(message.Term)
 }

@@ -13,6 +13,7 @@ type testLog []meta.Term
 
 func (l testLog) GetLastPosition() Position    { return l.GetPosition(meta.LogIndex(len(l))) }
 func (l testLog) GetAppliedPosition() Position { return l.GetPosition(1) }
+func (testLog) GetHardState() raftpb.HardState { return raftpb.HardState{Commit: 1} }
 
 func (l testLog) GetPosition(index meta.LogIndex) Position {
 	if index == 0 || int(index) > len(l) {
@@ -57,6 +58,24 @@ func TestForbiddenVotes(t *testing.T) {
 	} {
 		if isForbidden := bounds.IsForbiddenVote(&test.message, log); isForbidden != test.isForbidden {
 			t.Errorf("%s: IsForbiddenVote is %t, expected %t", name, isForbidden, test.isForbidden)
+		}
+	}
+}
+
+func TestHeartbeatCommitsOnlyALogThatEndsInItsTerm(t *testing.T) {
+	for name, test := range map[string]struct {
+		log         testLog
+		commitIndex uint64
+		isLost      bool
+	}{
+		"matching":          {testLog{1, 3, 4}, 2, false},
+		"too short":         {testLog{1, 4}, 3, true},
+		"overwritten":       {testLog{1, 3, 3}, 2, true},
+		"committed already": {testLog{1, 3}, 1, false},
+	} {
+		heartbeat := raftpb.Message{Type: raftpb.MsgHeartbeat, Term: 4, Commit: test.commitIndex}
+		if isLost := RevealsLostEntries(&heartbeat, test.log); isLost != test.isLost {
+			t.Errorf("%s: RevealsLostEntries is %t, expected %t", name, isLost, test.isLost)
 		}
 	}
 }

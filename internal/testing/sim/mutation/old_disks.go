@@ -135,6 +135,8 @@ var oldDiskMutations = []Mutation{
 	newMutation("A leader keeps counting what a system voter's old disk has lost", inPackage("cluster/system", "TestLeaderThatCountsALostAcknowledgementIsDeposed"),
 		newEdit("kv/restartcheck/bounds.go", "report.isAcknowledgementLost(log)", "false"),
 		newEdit("cluster/system/replica.go", "restartcheck.RevealsLostEntries(&message, &r.group)", "restartcheck.RevealsLostEntries(&message, &r.group) && false")),
+	newMutation("A heartbeat commits an old disk's overwritten entry", inPackage("kv/restartcheck", "TestHeartbeatCommitsOnlyALogThatEndsInItsTerm"),
+		newEdit("kv/restartcheck/bounds.go", " || last.Term < meta.Term(message.Term)", "")),
 	newMutation("A leader relies on what a restarted follower's earlier process has applied", inPackage("testing/sim", "TestOldDiskGetsAReplicaThatItsCopyLacks"),
 		newEdit("kv/store/replication.go", "follower.Applied = 0\n", "")),
 	newMutation("A replica that is behind its verifier follows a request to campaign", inPackage("kv/store", "TestReplicaBehindItsVerifierIgnoresARequestToCampaign"),
