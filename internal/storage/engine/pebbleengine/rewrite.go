@@ -217,8 +217,15 @@ func (e *Engine) rewriteSpan(span pebble.KeyRange, tables []tableSpan) error {
 	start := span.Start
 	for _, end := range e.listSliceEnds(span, tables) {
 		startTime := time.Now()
-		if err := e.rewriteSlice(pebble.KeyRange{Start: start, End: end}); err != nil || !e.pacer.sleepFor(e.pacer.chargeWork(startTime)) {
+		if err := e.rewriteSlice(pebble.KeyRange{Start: start, End: end}); err != nil {
 			return err
+		}
+		pause := e.pacer.chargeWork(startTime)
+		if e.isDiskLow.Load() {
+			pause = time.Millisecond // It lets a waiting ingestion take commitMutex.
+		}
+		if !e.pacer.sleepFor(pause) {
+			return nil
 		}
 		start = end
 	}
