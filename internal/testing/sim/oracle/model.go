@@ -79,6 +79,8 @@ type keyHistory struct {
 	valuelessCall *WriteCall
 	// newest is the range with the highest version and lease sequence that has been seen to hold the key.
 	newest meta.RangeInfo
+	// highestClosed is closed, including the promises that a recovery has dropped. Replicas have collected by those too.
+	highestClosed hlc.Timestamp
 }
 
 // findVersion returns the index of the version that a read at the given timestamp returns.

@@ -122,7 +122,7 @@ func (c *ProcessChecker) checkView(info meta.RangeInfo, closed, threshold hlc.Ti
 
 func (c *ProcessChecker) checkTimestamps(key KeyIndex, closed, threshold hlc.Timestamp) {
 	state, history := &c.keys[key], &c.model.keys[key]
-	history.closed = max(history.closed, closed)
+	history.closed, history.highestClosed = max(history.closed, closed), max(history.highestClosed, history.closed, closed)
 	switch {
 	case closed < state.closed && c.readable&(1<<key) != 0:
 		Fail("the closed timestamp of key %s on node %d falls from %d to %d", key, c.nodeID, state.closed, closed)
@@ -130,8 +130,8 @@ func (c *ProcessChecker) checkTimestamps(key KeyIndex, closed, threshold hlc.Tim
 		Fail("node %d closes %d for key %s, beyond the clock bound of every node", c.nodeID, closed, key)
 	case threshold < history.emptiedAt:
 		Fail("node %d serves key %s from %d, although its history before %d is lost", c.nodeID, key, threshold, history.emptiedAt)
-	case threshold > history.emptiedAt && threshold.Add(c.model.retention) > history.closed:
-		Fail("node %d collects key %s up to %d, within the retention period before %d", c.nodeID, key, threshold, history.closed)
+	case threshold > history.emptiedAt && threshold.Add(c.model.retention) > history.highestClosed:
+		Fail("node %d collects key %s up to %d, within the retention period before %d", c.nodeID, key, threshold, history.highestClosed)
 	}
 	state.closed, state.threshold = closed, threshold
 	history.closedByNode[c.nodeID] = max(history.closedByNode[c.nodeID], closed)
