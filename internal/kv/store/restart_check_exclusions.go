@@ -15,12 +15,14 @@ func (wc *restartChecks) isExcludedVerifier(c *restartCheck, nodeID meta.NodeID)
 }
 
 // listUncovered returns the absent nodes that may have verified something that the replica lacks, in ascending order.
-func (wc *restartChecks) listUncovered(c *restartCheck, absent restartcheck.Absences) []meta.NodeID {
-	if len(absent) == 0 || !c.MayVote() {
+func (wc *restartChecks) listUncovered(r *localReplica, absent restartcheck.Absences) []meta.NodeID {
+	// A restart loses a descriptor that a verifier has reported. Only a former voter may then know that it has been replaced.
+	c, isDescriptorLogged := r.check, r.check.GetDescriptorVersion() <= r.state.Descriptor.Version
+	if len(absent) == 0 || isDescriptorLogged && !c.MayVote() {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(absent)), func(nodeID meta.NodeID) bool {
-		return wc.isExcludedVerifier(c, nodeID) || c.hasPassed && !c.HasReport(nodeID)
+		return wc.isExcludedVerifier(c, nodeID) || isDescriptorLogged && c.hasPassed && !c.HasReport(nodeID)
 	})
 }
 
@@ -44,7 +46,7 @@ func (wc *restartChecks) logCurrentExclusions() {
 	var spans []restartcheck.UncoveredSpan
 	sizeBytes := 0
 	for _, r := range wc.checked {
-		if nodeIDs := wc.listUncovered(r.check, wc.exclusions.GetCurrent()); len(nodeIDs) > 0 {
+		if nodeIDs := wc.listUncovered(r, wc.exclusions.GetCurrent()); len(nodeIDs) > 0 {
 			spans = append(spans, restartcheck.UncoveredSpan{Span: r.state.Descriptor.Span, Nodes: nodeIDs})
 			if sizeBytes += spans[len(spans)-1].EstimateSize(); sizeBytes > restartcheck.MaxUncoveredBytes {
 				return
@@ -52,7 +54,7 @@ func (wc *restartChecks) logCurrentExclusions() {
 		}
 	}
 	for _, r := range wc.checked {
-		r.check.loggedUncovered = wc.listUncovered(r.check, wc.exclusions.GetCurrent())
+		r.check.loggedUncovered = wc.listUncovered(r, wc.exclusions.GetCurrent())
 	}
 	slices.SortFunc(spans, func(a, b restartcheck.UncoveredSpan) int { return bytes.Compare(a.Span.Start, b.Span.Start) })
 	wc.hasCoverageGrown = false
@@ -63,7 +65,7 @@ func (wc *restartChecks) logCurrentExclusions() {
 // logUncoveredReplica precedes the record of a voter for which the logged exclusions would claim too much.
 func (wc *restartChecks) logUncoveredReplica(r *localReplica) {
 	c := r.check
-	nodeIDs := wc.listUncovered(c, wc.exclusions.GetLogged())
+	nodeIDs := wc.listUncovered(r, wc.exclusions.GetLogged())
 	if !slices.ContainsFunc(nodeIDs, func(nodeID meta.NodeID) bool { return !slices.Contains(c.loggedUncovered, nodeID) }) {
 		wc.hasCoverageGrown = wc.hasCoverageGrown || len(nodeIDs) < len(c.loggedUncovered)
 		return

@@ -137,6 +137,8 @@ var oldDiskMutations = []Mutation{
 		newEdit("cluster/system/replica.go", "restartcheck.RevealsLostEntries(&message, &r.group)", "restartcheck.RevealsLostEntries(&message, &r.group) && false")),
 	newMutation("A heartbeat commits an old disk's overwritten entry", inPackage("kv/restartcheck", "TestHeartbeatCommitsOnlyALogThatEndsInItsTerm"),
 		newEdit("kv/restartcheck/bounds.go", " || last.Term < meta.Term(message.Term)", "")),
+	newMutation("An exclusion relies on a descriptor that the old disk lacks", inPackage("kv/store", "TestExclusionDoesNotCoverAReplicaThatLacksItsNewestDescriptor"),
+		newEdit("kv/store/restart_check_exclusions.go", "r.check.GetDescriptorVersion() <= r.state.Descriptor.Version", "true")),
 	newMutation("A leader relies on what a restarted follower's earlier process has applied", inPackage("testing/sim", "TestOldDiskGetsAReplicaThatItsCopyLacks"),
 		newEdit("kv/store/replication.go", "follower.Applied = 0\n", "")),
 	newMutation("A replica that is behind its verifier follows a request to campaign", inPackage("kv/store", "TestReplicaBehindItsVerifierIgnoresARequestToCampaign"),
