@@ -146,12 +146,20 @@ func (s *simulation) needsLostNode(descriptor *meta.Descriptor) bool {
 	return !descriptor.HasQuorum(func(member meta.Replica) bool { return member.NodeID != s.growth.lostNodeID })
 }
 
+// hasLostMajority also holds if only the lost node had applied the promotion of a third voter, so that no survivor can campaign with it.
+func (s *simulation) hasLostMajority(r rangeState) bool {
+	return s.needsLostNode(r.Descriptor) || !slices.ContainsFunc(s.listProcesses(), func(p *process) bool {
+		held, isHeld := p.node.Store.FindRange(r.key.GetKey())
+		return isHeld && !s.needsLostNode(held.Descriptor)
+	})
+}
+
 // awaitsLostParticipant reports whether the status of r's leaseholder names a transaction that needs a range without a majority.
 func (s *simulation) awaitsLostParticipant(r rangeState) bool {
 	p := s.getLeaseholder(r.key).getRunningProcess()
 	return p != nil && slices.ContainsFunc(p.node.Store.GetStatus().StuckTransactions, func(stuck store.StuckTransaction) bool {
 		return stuck.RangeID == r.Descriptor.RangeID && slices.ContainsFunc(s.listRanges(), func(other rangeState) bool {
-			return slices.Contains(stuck.AwaitedRanges, other.Descriptor.RangeID) && (s.needsLostNode(other.Descriptor) || s.dependsOnLostParent(other))
+			return slices.Contains(stuck.AwaitedRanges, other.Descriptor.RangeID) && (s.hasLostMajority(other) || s.dependsOnLostParent(other))
 		})
 	})
 }
