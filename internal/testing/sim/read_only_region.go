@@ -47,9 +47,9 @@ func (s *simulation) toggleReadOnly() {
 	}
 }
 
-// mayVote is false for a machine that stays read-only until a recovery.
+// mayVote is false for a machine that stays read-only until the next recovery.
 func (m *machine) mayVote() bool {
-	return m.region != readOnlyRegion || m.simulation.parameters.togglesReadOnly
+	return m.region != readOnlyRegion || m.simulation.parameters.togglesReadOnly || m.process != nil && !m.process.isReadOnly()
 }
 
 func (p *process) isReadOnly() bool {

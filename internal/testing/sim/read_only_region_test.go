@@ -172,3 +172,16 @@ func TestLeasePreferenceInsideARangeTakesEffect(t *testing.T) {
 		})
 	})
 }
+
+// The cluster refuses to decommission the only voter of a region, so the simulation must not wait for that.
+func TestNodeMayVoteOnceARecoveryHasPromotedItsRegion(t *testing.T) {
+	t.Parallel()
+	p := newParameters(3)
+	p.readOnlyMachineCount = 1
+	runScenario(t, p, func(s *scenario) {
+		m := s.machines[3]
+		oracle.Require(!m.mayVote(), "%v may vote in a read-only region", m)
+		s.recoverFromLoss(100)
+		oracle.Require(m.mayVote(), "%v may not vote after the recovery", m)
+	})
+}
