@@ -50,10 +50,27 @@ It now counts as cold for its first 2 s, and the longest read was 88, 95 and 419
 
 A new store wrote its first states into a write buffer of the smallest size, whose list of chunks is copied for each new chunk. That took 2 s for 250,000 ranges, and grew with the square.
 
+## The start of 1 M ranges
+
+A timeline of each node's CPU time showed that 10 to 14 s of a new cluster's 62 were idle. The gains below come from single profiles, on a busy machine.
+
+| Cause | Change | Gain |
+|---|---|---|
+| The coordinator of `init` asked itself to join, and held that call for 5 s, on the goroutine that creates the cluster | It holds only other nodes' calls | 5 s, at any size |
+| Readiness used the lags of a census from the time of the elections, until their timers had expired | The sweep starts again once no replica is unserved | 7 to 8 s |
+| The collector marked a growing heap at each doubling | `GOGC` is 800 until the node serves, within the memory limit | Not measured by itself |
+| Three maps had an entry for each range, and each insertion missed the cache | Bitmaps for the ranges shared with a peer, and a table for loading | 1.9 s of each node's opening |
+| The directory went through the general merge | [Whole pages](system-leadership.md#the-directorys-load) | About 4 s on each member, extrapolated from 250,000 |
+
+The builds alternated on 12 shared cores of a machine with a load average of 30 to 83 on 32 cores. [Benchmarks](../docs/benchmarks.md#failures) has the new figures.
+Commit 2d09ae0a took 64, 85 and 53 s for a new cluster, and 58 and 37 s after a kill; the script's time limit ended its second restart.
+With 250,000 ranges, its longest reads in a failover were 1,076, 97 and 99 ms, and its node was ready again after 11.2, 9.2 and 10.9 s.
+The takeover itself has not changed, and its longest read follows the machine's load in both builds.
+
 ## What is left
 
-The start of 1 M ranges is spread over many steps: the first node builds the directory and opens its store before the others can join, and the elections then take about 20 µs per replica.
-A quarter of the CPU time is the garbage collector's, and a fifth of the store thread's is cache misses on replicas. Smaller replicas would help all of these.
+The start of 1 M ranges is spread over many steps: the first node builds the directory and opens its store before the others can join, which takes about 5 s each time, and the elections then take 13 µs per replica on one thread.
+A sixth of the CPU time is the garbage collector's, and a fifth of the store thread's is cache misses on replicas. Smaller replicas would help all of these.
 
 The margin of a failover is about a factor of two. With up to 22% of CPU steal, no read failed and the longest took 92 to 369 ms. With over 50%, about 200 failed in each of two runs.
 Under the same steal, a restart of all nodes with 1 M ranges took about 150 s. The takeover of a whole copyset in one record would widen that margin.

@@ -26,6 +26,20 @@ The addresses are not saved on disk. That would let a node restart without DNS, 
 A seed's name stands for each of its addresses. One IPv4 and one IPv6 address count as one host, or `localhost` would have a silent seed.
 A name that lists 450 nodes yields 16, because every node calls every seed at its start.
 
+## An hour without DNS
+
+Three nodes of commit 2d09ae0a had only names, and a mock name server. It was silent for 30 minutes, and then denied the names for 30 more.
+Idle periods of 150 s, in which connections close, alternated with 150 s of about 23 HTTP requests a second through all nodes.
+None of 8,407 puts and 33,628 reads with a staleness of 3 s failed, and every read matched the puts. The longest read took 100 ms, and the longest put 881 ms, on a busy machine and without a control run.
+
+## Latency behind a load balancer
+
+`go test ./e2e -v -run RollingRestartBehind` logs the longest request of each kind. For the [benchmarks](../docs/benchmarks.md#failures), it ran at commit 831e685a with round trips of 66, 64 and 146 ms, and downtimes of 0, 1.2, 1.5 and 1.8 s.
+The first three hid nginx's weakness: it avoids a node for 2 s after a refusal, by when the node had started. With 1.8 s, its first request waited for the node's first heartbeat.
+Strong reads took up to 509 ms behind HAProxy, and 834 ms behind nginx.
+
+A starting node cannot keep its ports closed, because peers and probes need them. It would have to relay requests before it has a transport, which is not built.
+
 ## Stopping behind a load balancer
 
 | Option | Result |

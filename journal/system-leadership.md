@@ -36,6 +36,18 @@ It had passed because the election took 0.3 s longer than the write followed the
 A member opened a directory of 250,000 ranges in 1.4 s of CPU time, because each entry searched the tree three times, and each page was split. Appending whole pages takes 0.35 s, most of it for decoding and the counts.
 Saving the pages themselves would be faster still, and would be a new disk format.
 
+## On 27 nodes
+
+Nine loopback addresses of one busy machine had three nodes each, with 15,000 ranges, 3,000 reads and 400 writes a second, and the usual round trips. The two builds alternated.
+The leader's three nodes got SIGSTOP. Later all nodes were killed, lost their boot markers and time anchors, and restarted after 9 s. No answer was wrong, and each restart had one leader.
+
+| Seconds | 2d09ae0a | beb4d30b |
+|---|---|---|
+| Longest write after the leader's host froze | 4.25, 4.68, 4.48 | 3.38, 3.19, 3.37 |
+| Longest request of the restart's first second | Failed after 5, 4.7, 4.5 | 4.1, 3.9, 3.9 |
+
+A directory of this size loads at once, so the second row shows only the overlap of the wait. In four other freezes, the new leader took requests after 0.8 to 0.9 s.
+
 ## The second leader at 450 nodes
 
 It did not recur with 27 or 60 nodes on one machine. One guess was that the leader stalls while it sends 450 changed records to each of 450 nodes. `BenchmarkGroup` measured 74 ms for its longest step, so that is not the cause by itself.
