@@ -31,15 +31,16 @@ func (q *callQueue) takeFirst() waitingCall {
 	return first
 }
 
-// takeExpired appends to expired the calls that must go on at now.
-func (q *callQueue) takeExpired(expired []*call, now hlc.Instant) []*call {
+// takeCalls moves the calls that isSelected picks to the end of taken.
+func (q *callQueue) takeCalls(taken []*call, isSelected func(waitingCall) bool) []*call {
 	*q = slices.DeleteFunc(*q, func(waiting waitingCall) bool {
-		if waiting.expiresAt <= now {
-			expired = append(expired, waiting.call)
+		isTaken := isSelected(waiting)
+		if isTaken {
+			taken = append(taken, waiting.call)
 		}
-		return waiting.expiresAt <= now
+		return isTaken
 	})
-	return expired
+	return taken
 }
 
 // waitingCalls holds the calls that have no attempt in flight. They cost no timer and no goroutine of their own,
@@ -116,19 +117,23 @@ func (w *waitingCalls) startWheelLocked() {
 }
 
 func (w *waitingCalls) runWheel() {
-	var due []*call
+	var due, shed []*call
 	for isRunning := true; isRunning; {
 		time.Sleep(minCheckInterval)
-		due, isRunning = w.advanceWheel(due[:0], w.client.time.ReadMonotonic())
+		due, shed, isRunning = w.advanceWheel(due[:0], w.client.time.ReadMonotonic())
 		for _, c := range due {
 			c.resumeAfterWait(nil)
 		}
 		clear(due)
+		for _, c := range shed {
+			w.client.memory.Release(callOverheadBytes)
+			c.operation.failCall(errWriteShed)
+		}
 	}
 }
 
-// advanceWheel appends the calls that go on now to due, and reports whether others still wait.
-func (w *waitingCalls) advanceWheel(due []*call, now hlc.Instant) (_ []*call, isRunning bool) {
+// advanceWheel appends the calls that go on now to due, and reports whether others still wait. Those in shed must fail.
+func (w *waitingCalls) advanceWheel(due []*call, now hlc.Instant) (_, shed []*call, isRunning bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for w.tick < getTick(now) {
@@ -141,8 +146,10 @@ func (w *waitingCalls) advanceWheel(due []*call, now hlc.Instant) (_ []*call, is
 		due = append(due, w.forBudget.takeFirst().call)
 	}
 	if now.Sub(w.sweptAt) >= maxCheckInterval {
-		due, w.sweptAt = w.forDirectory.takeExpired(w.forBudget.takeExpired(due, now), now), now
+		isExpired := func(waiting waitingCall) bool { return waiting.expiresAt <= now }
+		due, w.sweptAt = w.forDirectory.takeCalls(w.forBudget.takeCalls(due, isExpired), isExpired), now
+		shed = w.forBudget.takeCalls(nil, func(waiting waitingCall) bool { return waiting.call.isShedWrite(now) })
 	}
 	w.isRunning = w.pausedCount+len(w.forBudget)+len(w.forDirectory) > 0
-	return due, w.isRunning
+	return due, shed, w.isRunning
 }

@@ -25,6 +25,8 @@ const (
 	maxSmallWriteBytes = 16<<10 - 512
 )
 
+var errWriteShed = meta.NewError(meta.CodeOverloaded, "nodes refuse this client's writes, and it has no budget left to retry this one")
+
 // sheddingState is shared by a client's connections, except that a gateway's bulk connections have their own.
 type sheddingState struct {
 	// endsAt is an hlc.Instant. Until then, refused writes fail at once.
@@ -174,6 +176,12 @@ func namesOtherLeaseholder(refusal *Error, sender *node) bool {
 // isRedirectedWrite reports whether a refused write goes on to the leaseholder. Those of a flood would only queue for the budget of retries.
 func (c *call) isRedirectedWrite(refusal *Error) bool {
 	return c.IsWrite() && namesOtherLeaseholder(refusal, c.target) && !c.client.monitor.getSheddingState(c.isBulk).isShedding(c.client.time.ReadMonotonic())
+}
+
+// isShedWrite reports whether a call fails instead of queueing for the budget of retries. A write of a flood would be refused
+// seconds later, and would meanwhile delay those whose outcome is unknown.
+func (c *call) isShedWrite(now hlc.Instant) bool {
+	return c.IsWrite() && !c.isStep && !c.retry.IsAmbiguous && c.client.monitor.getSheddingState(c.isBulk).isShedding(now)
 }
 
 // releaseWritesLocked moves creditBytes of the queued writes to the backlog.

@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -162,5 +163,23 @@ func TestBatchWaitsLongerAndItsRefusalFailsNoLaterOne(t *testing.T) {
 		l.waitForRefusals(t, refusalCount+1)
 		l.refusal.Store(nil)
 		expectResults(nil)
+	})
+}
+
+func TestWritesOfAFloodDoNotQueueForTheRetryBudget(t *testing.T) {
+	const writeCount = 20_000
+	runWithRefusingLeaseholder(t, errNodeBusy, time.Hour, func(t *testing.T, l *refusingLeaseholder) {
+		l.startWrites(t, writeCount)(router.ErrOverloaded)
+		l.refusal.Store(meta.NewError(meta.CodeUnavailable, "the lease is moving"))
+		var shedCount atomic.Int64
+		for index := range writeCount / 2 {
+			l.db.WriteAsync(router.Write{Key: []byte(formatKey(index))}, func(result router.WriteResult) {
+				if errors.Is(result.Err, router.ErrOverloaded) {
+					shedCount.Add(1)
+				}
+			})
+		}
+		time.Sleep(500 * time.Millisecond)
+		expectAtMost(t, "writes that still wait", writeCount/2-shedCount.Load(), 3000)
 	})
 }
