@@ -49,7 +49,10 @@ type heapLimiter struct {
 	budgetBytes  int64
 	requestPools []*budget.Pool
 	loan         cacheLoan
-	// neededBytes and adjustedAt are those of the last collection.
+	// residentBytes is that of the memoryPlan, or zero.
+	residentBytes int64
+	// nativeBytes, neededBytes and adjustedAt are those of the last collection.
+	nativeBytes int64
 	neededBytes int64
 	adjustedAt  time.Time
 	hasWarned   bool
@@ -57,8 +60,8 @@ type heapLimiter struct {
 }
 
 // startHeapLimiter adjusts the limits after every collection, until stopAdjusting. With GOMEMLIMIT it does nothing.
-func startHeapLimiter(budgetBytes int64, logger *slog.Logger) *heapLimiter {
-	limiter := &heapLimiter{budgetBytes: budgetBytes, logger: logger, isStopped: os.Getenv("GOMEMLIMIT") != ""}
+func startHeapLimiter(plan memoryPlan, logger *slog.Logger) *heapLimiter {
+	limiter := &heapLimiter{budgetBytes: plan.goHeapBytes, residentBytes: plan.residentBytes, logger: logger, isStopped: os.Getenv("GOMEMLIMIT") != ""}
 	limiter.held.collectGarbage = runtime.GC
 	limiter.handleCollection()
 	return limiter
@@ -86,7 +89,7 @@ func (l *heapLimiter) handleCollection() {
 	if l.isStopped {
 		return
 	}
-	l.neededBytes, l.adjustedAt = measureNeededBytes(), time.Now()
+	l.nativeBytes, l.neededBytes, l.adjustedAt = measureNativeBytes(), measureNeededBytes(), time.Now()
 	l.applyLimitsLocked()
 	l.held.setShort(l.isShort.Load())
 	// The next collection finds this object unreachable. A pointer keeps it out of the allocator's shared tiny blocks.
@@ -95,7 +98,7 @@ func (l *heapLimiter) handleCollection() {
 
 func (l *heapLimiter) applyLimitsLocked() {
 	l.loan.adjustLoan(l.budgetBytes, l.neededBytes)
-	debug.SetMemoryLimit(max(l.budgetBytes-l.loan.lentBytes, l.neededBytes))
+	debug.SetMemoryLimit(max(getGarbageLimit(l.budgetBytes-l.loan.lentBytes, l.residentBytes, l.nativeBytes), l.neededBytes))
 	l.limitRequestsLocked(l.neededBytes)
 }
 
@@ -111,7 +114,7 @@ func (l *heapLimiter) setCacheLoan(loan cacheLoan) {
 func (l *heapLimiter) applyPlan(plan memoryPlan) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.budgetBytes, l.hasWarned = plan.goHeapBytes, false
+	l.budgetBytes, l.residentBytes, l.hasWarned = plan.goHeapBytes, plan.residentBytes, false
 	if cache := l.loan.cache; cache != nil {
 		l.loan = plan.newCacheLoan(cache)
 		if l.isStopped {

@@ -18,7 +18,7 @@ import (
 func TestHeapLimitStaysAboveLiveHeap(t *testing.T) {
 	t.Setenv("GOMEMLIMIT", "")
 	defer debug.SetMemoryLimit(math.MaxInt64)
-	defer startHeapLimiter(32<<20, slog.New(slog.DiscardHandler)).stopAdjusting()
+	defer startHeapLimiter(memoryPlan{goHeapBytes: 32 << 20}, slog.New(slog.DiscardHandler)).stopAdjusting()
 	live := make([]byte, 128<<20)
 	for deadline := time.Now().Add(testTimeout); debug.SetMemoryLimit(-1) < int64(len(live))*9/8; runtime.GC() {
 		if time.Now().After(deadline) {

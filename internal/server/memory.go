@@ -8,6 +8,8 @@ import (
 // memoryPlan divides Config.MemoryBytes. All parts are upper bounds that fill on demand.
 // What they leave of the Go heap holds replicas, the directory, connections and garbage.
 type memoryPlan struct {
+	// residentBytes is the sum of all parts.
+	residentBytes int64
 	// engineBytes is Pebble's block cache.
 	engineBytes int64
 	// indexBytes holds the indexes of tables, in the Go heap. The read cache shrinks as they grow, since a miss without one costs four times as much.
@@ -61,13 +63,15 @@ func planMemory(totalBytes int64) memoryPlan {
 	engineBytes = min(engineBytes, max(totalBytes/32, largeEngineBytes))
 	cacheBytes = max(cacheBytes-programBytes-totalBytes/16, cacheBytes/4)
 	// The runtime's limit is soft, so it keeps a distance from the budget.
-	goHeapBytes := totalBytes - cacheBytes - textBytes - min(totalBytes/32, largeMarginBytes+totalBytes/128)
+	residentBytes := totalBytes - min(totalBytes/32, largeMarginBytes+totalBytes/128)
+	goHeapBytes := residentBytes - cacheBytes - textBytes
 	if !pebbleengine.UsesGoHeap {
 		goHeapBytes -= engineBytes + engineBytes/4 // malloc keeps freed blocks.
 	}
 	maxLoanBytes := max(goHeapBytes-minHeadroomBytes-2*bufferBytes, 0)
 	clientBytes := int(max(totalBytes/8, 3*meta.MaxRequestBytes))
 	return memoryPlan{
+		residentBytes:     residentBytes,
 		engineBytes:       engineBytes,
 		indexBytes:        totalBytes / 6,
 		bufferBytes:       bufferBytes,

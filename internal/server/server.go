@@ -75,7 +75,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer p.sockets.closeSockets()
 	defer context.AfterFunc(ctx, p.guardedFS.StopWaiting)()
-	p.limiter = startHeapLimiter(p.memory.goHeapBytes, config.Logger)
+	p.limiter = startHeapLimiter(p.memory, config.Logger)
 	defer p.limiter.stopAdjusting()
 	socket.StartPauseDetection()
 	for {
