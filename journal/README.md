@@ -119,6 +119,7 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 - [Independent check](independent-check.md)
 - [The final checks](final-checks.md)
 - [The checks at the new target](checks-at-the-new-target.md)
+- [Further seeds, and the open finds of clocks and recovery](further-seeds.md)
 - [An independent check of transactions, expiry and deletion](independent-check-of-transactions.md)
 
 ## Tools

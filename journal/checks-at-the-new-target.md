@@ -22,7 +22,7 @@ A seed now costs about eight times as much as before the first release, which is
 | 4100401372, with `-pauses-and-restores` | A lagging replica's changes arrived behind later ones in a watch's buffer, which was then out of order. The watch stopped advancing | Fixed: the sort starts at the oldest arrival |
 | 4101101669, with `-transactions` | A first recovery cut a copy from before a split into two learners. A second one, after a further loss, kept one half, and did not report a transaction that it thereby divided | Fixed: a range that is recovered from a learner leaves all later transactions unverified |
 | 4100700334 | Node 3 lost its disk as one of two system voters. The oracle expected that voter to be node 2 | The oracle was corrected, and another model checked the change |
-| 4101304519, at 4a63c05f | A power loss preceded a simulated restore, so only one node had a copy, and the cluster had written it off. `recover` did nothing, and that node never rejoined | Open. The simulation stops a copy's attempts to rejoin during a restore, so it is probably no bug of the product |
+| 4101304519, at 4a63c05f | A power loss preceded a simulated restore, so only one node had a copy, and the cluster had written it off. `recover` did nothing, and that node never rejoined | [A bug of the simulation](further-seeds.md), which stopped a copy's attempts to rejoin during a restore |
 
 ## The audit
 

@@ -42,7 +42,7 @@ A leaseholder in that state can start a write that much later after its timeout.
 ## Open
 
 `recover` accepted two nodes as lost that were still finishing a request after SIGTERM. They acknowledged nothing further.
-A stopping node closes its port so that proxies can repeat a write elsewhere, so the runbook says to wait for the exit.
+A stopping node closes its port so that proxies can repeat a write elsewhere, so the runbook says to wait for the exit. It now [takes no lease after that](further-seeds.md#the-open-finds).
 
 With one of three nodes stopped for 12 s, a crash and reboot of another stops the cluster until the first returns. Commit 5fbf26e resumed at once.
 [Seals](seals.md#boot-markers) has the reason. The case is listed as a known issue again.
