@@ -38,6 +38,9 @@ type memoryPlan struct {
 // minBacklogBytes holds several snapshot chunks or writes of the largest size.
 const minBacklogBytes = 8 << 20
 
+// minBaseFlushBufferBytes is the write buffer from which store.Config.FlushesToBase is set. A smaller one fills no table.
+const minBaseFlushBufferBytes = 16 << 20
+
 // maxBufferBytes bounds the log that a restart replays.
 const maxBufferBytes = 128 << 20
 

@@ -208,6 +208,7 @@ func (p *process) newNodeConfig(nodeID meta.NodeID) node.Config {
 	config.Store.RetainedLogBytes, config.Store.CopiedRecordBytes = p.memory.retainedLogBytes, p.memory.copiedRecordBytes
 	config.Store.IncomingSnapshotBytes, config.IntakeBytes = p.memory.intakeBytes, p.memory.intakeBytes
 	config.InboxBytes = max(config.InboxBytes, 3*p.memory.intakeBytes) // The windows of incoming snapshots must fit.
+	config.Store.FlushesToBase = p.memory.bufferBytes >= minBaseFlushBufferBytes
 	config.System.Versions = p.versions
 	config.System.RandomSeed = rand.Uint64()
 	config.System.Address = p.config.AdvertiseAddress

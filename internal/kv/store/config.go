@@ -41,6 +41,8 @@ type Config struct {
 	MaxSortedRunCount int
 	// MergeStepBytes is the input of one step of a merge.
 	MergeStepBytes int64
+	// FlushesToBase saves a bulk load a third of its disk writes. The smallest nodes lack its memory (journal/bulk-loads.md).
+	FlushesToBase bool
 	// MaxWritesPerPass is the number of applied rows after which the store starts a sync and sends its messages.
 	MaxWritesPerPass int
 	// BacklogStepSize is the most replicas that one pass wakes for timers, or for an event that concerns all ranges of a node.
@@ -85,6 +87,7 @@ func NewConfig(nodeID meta.NodeID) Config {
 		BufferBytes:            128 << 20,
 		MaxSortedRunCount:      32,
 		MergeStepBytes:         32 << 20,
+		FlushesToBase:          true,
 		MaxWritesPerPass:       2048,
 		BacklogStepSize:        2048,
 		CensusStepSize:         8192,
