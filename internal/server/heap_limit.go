@@ -51,8 +51,9 @@ type heapLimiter struct {
 	loan         cacheLoan
 	// residentBytes is that of the memoryPlan, or zero.
 	residentBytes int64
-	// nativeBytes, neededBytes and adjustedAt are those of the last collection.
+	// nativeBytes is the decaying peak of measureNativeBytes, less the cache's loan. Single samples vary by 20 MiB.
 	nativeBytes int64
+	// neededBytes and adjustedAt are those of the last collection.
 	neededBytes int64
 	adjustedAt  time.Time
 	hasWarned   bool
@@ -89,7 +90,8 @@ func (l *heapLimiter) handleCollection() {
 	if l.isStopped {
 		return
 	}
-	l.nativeBytes, l.neededBytes, l.adjustedAt = measureNativeBytes(), measureNeededBytes(), time.Now()
+	l.nativeBytes = max(measureNativeBytes()-l.loan.lentBytes, l.nativeBytes-l.nativeBytes/1024)
+	l.neededBytes, l.adjustedAt = measureNeededBytes(), time.Now()
 	l.applyLimitsLocked()
 	l.held.setShort(l.isShort.Load())
 	// The next collection finds this object unreachable. A pointer keeps it out of the allocator's shared tiny blocks.
@@ -98,7 +100,7 @@ func (l *heapLimiter) handleCollection() {
 
 func (l *heapLimiter) applyLimitsLocked() {
 	l.loan.adjustLoan(l.budgetBytes, l.neededBytes)
-	debug.SetMemoryLimit(max(getGarbageLimit(l.budgetBytes-l.loan.lentBytes, l.residentBytes, l.nativeBytes), l.neededBytes))
+	debug.SetMemoryLimit(max(getGarbageLimit(l.budgetBytes-l.loan.lentBytes, l.residentBytes, l.nativeBytes+l.loan.lentBytes), l.neededBytes))
 	l.limitRequestsLocked(l.neededBytes)
 }
 
@@ -114,7 +116,7 @@ func (l *heapLimiter) setCacheLoan(loan cacheLoan) {
 func (l *heapLimiter) applyPlan(plan memoryPlan) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.budgetBytes, l.residentBytes, l.hasWarned = plan.goHeapBytes, plan.residentBytes, false
+	l.budgetBytes, l.residentBytes, l.nativeBytes, l.hasWarned = plan.goHeapBytes, plan.residentBytes, 0, false
 	if cache := l.loan.cache; cache != nil {
 		l.loan = plan.newCacheLoan(cache)
 		if l.isStopped {
