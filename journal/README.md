@@ -81,6 +81,7 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 - [HTTP gets](http-get.md)
 - [Unary gRPC](unary-grpc.md)
 - [Limits on clients](client-limits.md)
+- [Reserving a reply's memory before it is read](reply-memory.md)
 - [Request IDs and write order](request-ids.md)
 - [Security](security.md)
 - [Import and export](import-export.md)

@@ -35,7 +35,20 @@ A wait counts from the scheduled start, so the report now has `longest_send_dela
 | Longest delay before the generator called the client, ms | 546 | 475 | 612 | 618 |
 
 So most of the wait precedes the call. That is still the client's cost: 89% of the sending goroutines' CPU time is in `GetAsyncBatch`, and half of that dispatches reads one by one that the batch's connection did not admit.
-Hedging takes another 16% of the process's CPU time, under the connection's mutex. Refusing a whole batch at once was not tried. The target of 250 ms has not been reached.
+Hedging takes another 16% of the process's CPU time, under the connection's mutex. Refusing a whole batch at once was not tried.
+
+### A limit by the rate of answers
+
+With `--max-procs 1` the generator kept up, and reads still waited over a second. So blaming it was wrong. One run each on a shared machine, except for the last row:
+
+| Cause | Change | Longest wait afterwards |
+|---|---|---|
+| The oldest read's age shows an overload late, and then closes the connection until its queue is nearly empty | The reads in flight are limited to the measured rate times the permitted delay | 147 to 245 ms instead of 283 to 595, but 391 and 520 in every third second |
+| Every 3 s, the whole excess probed the other regions | A saturated node's window restarts at 16, and refused reads respect it | Not separable from the machine's load |
+| Each worker of a miss queue ran for a whole time slice | It yields after each full group | The same |
+| All three, on an idle machine | | [183 to 205 ms](../docs/benchmarks.md#data-larger-than-memory) instead of 967, 1,200 and 1,899; 9.3, 3.7 and 13.9% had left the region |
+
+Limiting connections to other regions from the first local refusal was tried and removed. The probes remained, and a failover just after a refusal would have met that limit.
 
 ## Point reads beside scans
 
@@ -69,4 +82,20 @@ The earlier ratio of 18 beside scans, from a busy machine, did not recur with ei
 
 The export's delay is probably the 50 ms before the node reacts. So one large read of 2 ms now adds the processors at once. That change was not measured.
 
-**What remains.** A page of 3 MB leaves several times its size as garbage: 61% is buffers that the pool lacked, 17% the copy of each part, and 12% the frame reader's buffer.
+## Garbage and the poller
+
+| Finding beside eight scans | Change | Result |
+|---|---|---|
+| A page of 3 MB left several times its size as garbage | The copies of parts and the frame reader's buffers are recycled | 470 to 200 MB of garbage a second. **The p99 did not change** on an idle machine: 3.2, 5.5 and 67 ms against 2.9 to 3.4 |
+| In a trace, nobody polled the sockets for 4% of the time, in gaps of 12 ms. A thread that the network wakes runs its goroutine itself | A large step first wakes an idle processor | Seven such gaps in 2 s became one |
+| The replica refused pages for lack of memory, after reading them, and they went to another region | It reserves the buffer first, and shortens the reply | 120 refusals became 33 |
+| `sync.Pool` keeps one buffer per processor and class | Large classes have one list of weak pointers | No clear change of the garbage |
+
+**Together, these did not lower the p99.** In two alternating pairs on an idle machine, it was 4.4 and 4.0 ms beside an export against 4.2 and 5.4 before, and 3.1 and 2.8 ms beside scans against 2.6 and 3.7.
+A third pair lost much of its CPU time to the host. Small cached gets and scans per CPU-second were 5,900 and 6,250 over HTTP against 6,140 and 6,100, and 7,590 and 8,130 over gRPC against 7,060 and 7,590.
+
+With idle cores, the floor is the 1 ms of the reads alone. The time series shows two parts of the rest:
+
+- In a neighbour's first second, some reads take 15 to 50 ms with either build. One stall of 93 ms moved reads out of the region for over a second.
+  The node probably still has one processor then: `RecordBlocking` asks for more only after a large step, and the scaler runs behind the other steps. Adding them before a count or a scan of thousands of rows was not tried.
+- Later seconds have a p99 of about 3 ms, while the generator's own longest delay rises from 1 to 3 ms. It shares no runtime with the nodes, which points to the kernel's scheduling. A generator on another machine would tell.

@@ -122,7 +122,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A follower that catches up on many splits exceeds its memory](missed-splits-exceed-memory.md)
 - [Overload is not contained (partly open)](overload-is-not-contained.md)
 - [Reads timed out instead of being refused](overloaded-reads-time-out.md)
-- [A flood of multi-key gets exceeded `--memory` (reduced, still open)](refused-gets-exceed-memory.md)
+- [A flood of multi-key gets exceeded `--memory`](refused-gets-exceed-memory.md)
 - [A refused offer lifted the rate limit of snapshots](refused-offer-lifts-rate-limit.md)
 - [A restart of 450 nodes flooded the system group](restart-floods-system-group.md)
 - [One caller's scans got those of others refused](scans-refuse-other-callers.md)

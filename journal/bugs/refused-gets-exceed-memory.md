@@ -1,4 +1,6 @@
-# A flood of multi-key gets exceeded `--memory` (reduced, still open)
+# A flood of multi-key gets exceeded `--memory`
+
+What this entry leaves open was later fixed by [reserving replies in advance](../reply-memory.md).
 
 **Found by** an independent tester (a model), also at 6969da2. With 900 HTTP connections that each got 100 rows of 30 kB from 100 ranges, a gateway of 256 MiB reached 943 to 1,501 MiB.
 
@@ -6,7 +8,7 @@
 |---|---|
 | A get that had failed still started its other parts | It starts none (`TestRefusedGetStartsNoFurtherPart`) |
 | One part in flight kept the rows of all others alive, without a charge | A failure drops them. No test covers this |
-| Rows waited for their turn at the encoder without a charge | They are charged first (`TestRowsAreChargedBeforeTheyWaitForEncoding`) |
+| Rows waited for their turn at the encoder without a charge | They are charged first |
 
 **Result.** Peak RSS in MiB, and successful gets in 12 s, from one run each on a shared machine:
 

@@ -16,4 +16,4 @@ Another independent tester (a model) found that 1,500 connections then completed
 
 **Cost.** Four map operations per page.
 
-**Tests.** `TestRefusedLargeScanLimitsNoSmallScan`, `TestRefusedScanLimitsNoOtherCallersLargeScan` and `TestScansThatWaitForALeaseholderDoNotLimitFollowerScans`.
+**Since then,** a gateway limits its callers [by memory](../reply-memory.md), and the second fix is gone. `TestLimitOnScansSparesOtherKindsOfScan` covers the first.
