@@ -52,6 +52,19 @@ What a correct node can do is to send its callers elsewhere. So it now fails `/r
 Such a read may be older by the length of the pause, until a second after the node can reach a peer. The node now notices from the first current update of any peer, whose round trip is negative.
 A client's timestamp is not used as evidence, because one wrong client could then stop the reads of a cut-off region.
 
+## Full runs
+
+Each had 68 faults, with `--rate 300 --duration 1s --seed 2`. The order and the parameters of the faults differed nonetheless, so the rows compare only roughly.
+The last two ran at a load average of 45 or more on 32 cores, and drew neither 50 kB/s nor 30% packet loss.
+
+| Build | Violations | Unavoidable | Causes of the violations |
+|---|---|---|---|
+| [Before](checks-at-the-new-target.md#the-audit) | 596 | Not separated | |
+| With awaited epochs and the bounds | 86 | 377 | 37 from writes stamped ahead, 39 from delays, 10 from a low bandwidth |
+| With all changes of this page | 271 | 449 | 269 from one forward step of five clocks while the system leader failed, 1 slow disk, 1 low bandwidth |
+
+In neither of the last two was a request late after a node was only killed, paused or isolated.
+
 ## What remains
 
 - **A saturated leaseholder.** The queue often builds seconds after the fault begins, so the audit allows only 2 s. The heartbeats pass until then, and the epoch can end only a TTL later. The last late requests ended 4 to 11 s after the start of the fault.
