@@ -52,4 +52,4 @@ Only the sum was measured in alternating runs on a quiet machine. The evidence f
 - A reader of changes used to skip the base. Each series now has a stored timestamp bound, which is the format of cluster version 7. One bound for all keys would make every watch and incremental backup read the whole base after a restart.
 - A new key that is soon overwritten or deleted reaches the base, where it used to end in a sorted run. Rows with a TTL below two retention periods are exempt.
 - Keys under a range tombstone take the old path until it is merged. That includes a restore just after `delete-range`.
-- In the scenario `ascending-local`, on an overloaded machine, nodes of 256 MiB peaked at 269, 270 and 271 MiB, against 259 with this path off and 250 at commit 2d09ae0a. The cause was not found, so nodes below 512 MiB keep the old path. At 2 GiB the peak was unchanged.
+- In the scenario `ascending-local`, on an overloaded machine, nodes of 256 MiB peaked at 269, 270 and 271 MiB, against 259 with this path off and 250 at commit 2d09ae0a. The cause was not found, so nodes below 512 MiB keep the old path, and then peaked at 249 MiB in one run. Nodes of 512 MiB peaked at 489.
