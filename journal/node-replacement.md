@@ -95,6 +95,15 @@ The receiver used 2.6 to 3.2 cores, half of them to write tables. One sender use
 
 A learner that needed a second snapshot waited behind all first snapshots of its sender, which could explain the waves on 30 machines. It now goes first. That effect was not measured.
 
+## What remains
+
+The phase `replace` had measured 124 MB/s at commit db19698d, with a read p99 of 1.2 times the usual one. [Its rate has doubled](../docs/benchmarks.md), but that p99 now misses its target.
+The cause was not traced. The throttle ignores latencies below 1 ms, and does not see the time that a read spends outside the store.
+On an overloaded machine, with 60 ranges, one run reached 119 MB/s, and its p99 rose from 6.7 to 25.6 ms.
+
+The roofline is the disk: `dd` would take 11.3 of the run's 15.5 s. The steady rate with large ranges equals that of `dd`.
+The rest includes the kill, the deletion and the start of the node. Small ranges moved at about 60 a second, probably because each holds one of 128 assignments for two seconds. A higher bound was not measured.
+
 ## The split size
 
 A terabyte was about 90,000 ranges at 16 MiB, and is a quarter of that at 64 MiB. History counts an eighth: it leaves, and a range does not.
