@@ -40,6 +40,7 @@ A previous commit that is over a second ahead is now refused until the clock is 
 ## What no system can do
 
 The audit counts two kinds of requests as *unavoidable* if they stay within a bound, and as violations otherwise. The Go client has no such allowance.
+These were the first bounds. [A review](test-strictness.md#the-changes-after-2d09ae0a) has narrowed them, and the [audit's manual](../audit/README.md) has the current ones.
 
 **Requests through a slow node's own gateway.** A write needs a second disk, and a strong read needs the word of another node. So the gateway must send a message, and afterwards its reply.
 With a delay d on all that it sends, that takes over 2d, which exceeds the audit's 2 s from d = 1 s on. The bound adds d for the reply, d for each documented round, and d for one redirect, because the audit moves leases all the time.

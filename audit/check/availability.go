@@ -84,7 +84,10 @@ func checkReadAvailability(m *model, result *Result) {
 		read := &m.Reads[i]
 		phase, isPromised := m.findFailover(read.Call)
 		if isPromised && isFollowerRead(read) && !isThroughDownNode(read.Call, phase) {
-			isUnavoidable := func() bool { return m.isExplainedByGatewayNetwork(read.Call, countRounds(read), phase) }
+			// Two rounds with the longest delay end before the timeout, and a follower read needs no redirect.
+			isUnavoidable := func() bool {
+				return phase.NetworkFault.IsUnbounded && !isAnswered(read.Call) && m.isExplainedByGatewayNetwork(read.Call, countRounds(read), phase)
+			}
 			result.addBoundedObservation(read.Code == history.CodeOK, isUnavoidable, phase, read)
 		}
 	}

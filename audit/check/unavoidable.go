@@ -13,8 +13,6 @@ import (
 const (
 	// requestTimeout is the API's default.
 	requestTimeout = 5 * time.Second
-	// readinessTimeout is the time after which a load balancer counts a probe as failed. It is the default of Kubernetes.
-	readinessTimeout = time.Second
 	// maxPeerContactDelay is the time in which a node that can reach its peers again has a connection, and a message on it.
 	maxPeerContactDelay = time.Second
 )
@@ -37,21 +35,24 @@ func (m *model) isExplainedByGatewayNetwork(call history.Call, roundCount int, p
 	if !isThroughAffectedNode(call, phase) || !m.hasFailedReadiness(call, phase) {
 		return false
 	}
+	timeoutAt := call.Start.Add(requestTimeout)
 	if phase.NetworkFault.IsUnbounded {
-		return true
+		return isAnswered(call) || call.End >= timeoutAt
 	}
 	// The ordinary limit allows for a lease transfer, whose redirect adds a round.
 	delay := phase.NetworkFault.Delay
 	answeredAt := getAnswerDeadline(call, phase).Add(time.Duration(roundCount+1) * delay)
-	hasTimedOut := min(call.End, answeredAt) >= call.Start.Add(requestTimeout)
-	return delay > 0 && (isAnswered(call) || hasTimedOut) && call.End <= answeredAt.Add(delay)
+	hasTimedOut := min(call.End, answeredAt) >= timeoutAt
+	exceedsMaxLatency := time.Duration(roundCount+2)*delay >= maxLatency
+	return exceedsMaxLatency && (isAnswered(call) || hasTimedOut) && call.End <= answeredAt.Add(delay)
 }
 
-// hasFailedReadiness reports whether a probe of the call's gateway has failed during phase, at most its ResumeTime after the call's start.
+// hasFailedReadiness reports whether a probe of the call's gateway has failed during phase, within its ResumeTime of the call's start.
+// A slow success is no failure, because the fault alone causes that.
 func (m *model) hasFailedReadiness(call history.Call, phase history.Phase) bool {
 	return slices.ContainsFunc(m.ReadinessProbes, func(probe history.Call) bool {
-		hasFailed := probe.Code != history.CodeOK || probe.End > probe.Start.Add(readinessTimeout)
-		return hasFailed && probe.Gateway == call.Gateway && probe.Start >= phase.Start && probe.Start <= call.Start.Add(phase.ResumeTime)
+		isInInterval := probe.Start >= phase.Start && time.Duration(probe.Start-call.Start).Abs() <= phase.ResumeTime
+		return probe.Code != history.CodeOK && probe.Gateway == call.Gateway && isInInterval
 	})
 }
 

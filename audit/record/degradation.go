@@ -9,6 +9,12 @@ import (
 	"github.com/tidemark-db/tidemark/audit/history"
 )
 
+// Only these values make history.NetworkFault.IsUnbounded true. A stall of 2 s takes five losses of one packet.
+const (
+	highLossPercent   = 30
+	lowBytesPerSecond = 50_000
+)
+
 func (in *injection) chooseDelay() time.Duration {
 	return chooseElement(in.random, 150*time.Millisecond, 400*time.Millisecond, time.Second, 2*time.Second)
 }
@@ -18,11 +24,11 @@ func (in *injection) chooseDelayFault() jsonObject {
 }
 
 func (in *injection) chooseLossFault() jsonObject {
-	return jsonObject{"network_loss_percent": chooseElement(in.random, 5, 30)}
+	return jsonObject{"network_loss_percent": chooseElement(in.random, 5, highLossPercent)}
 }
 
 func (in *injection) chooseBandwidthFault() jsonObject {
-	return jsonObject{"network_bytes_per_second": chooseElement(in.random, 50_000, 500_000)}
+	return jsonObject{"network_bytes_per_second": chooseElement(in.random, lowBytesPerSecond, 500_000)}
 }
 
 func (in *injection) chooseSlowDiskFault() jsonObject {
@@ -40,13 +46,15 @@ func (in *injection) delayPackets() error {
 }
 
 func (in *injection) losePackets() error {
-	in.networkFault.IsUnbounded = true
-	return in.degradeNodes(in.chooseLossFault())
+	faults := in.chooseLossFault()
+	in.networkFault.IsUnbounded = faults["network_loss_percent"] == highLossPercent
+	return in.degradeNodes(faults)
 }
 
 func (in *injection) limitBandwidth() error {
-	in.networkFault.IsUnbounded = true
-	return in.degradeNodes(in.chooseBandwidthFault())
+	faults := in.chooseBandwidthFault()
+	in.networkFault.IsUnbounded = faults["network_bytes_per_second"] == lowBytesPerSecond
+	return in.degradeNodes(faults)
 }
 
 // probeReadiness requests /readyz from the affected nodes for duration, as a load balancer does. No probe waits for the previous one.
