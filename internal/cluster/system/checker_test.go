@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 	"testing"
 
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
@@ -67,9 +68,17 @@ func (k *checker) checkProcess(p *testProcess) {
 	}
 }
 
+// reliesOnEpoch allows for an older release, which relies on the whole validity, until clusterversion.EarlyEpochEnd is active.
+func (p *testProcess) reliesOnEpoch() bool {
+	if !p.agent.config.Versions.IsActive(clusterversion.EarlyEpochEnd) {
+		return p.agent.IsLive()
+	}
+	return p.agent.GetLiveness().IsGuaranteed(p.agent.dependencies.Time.ReadMonotonic())
+}
+
 func (k *checker) checkEndedEpoch(node *testNode) {
 	t, record := k.cluster.t, k.ended[node.id]
-	if p := node.process; p != nil && p.agent.GetLiveness().IsGuaranteed(p.agent.dependencies.Time.ReadMonotonic()) && p.agent.GetLiveness().Epoch < record.Epoch {
+	if p := node.process; p != nil && p.reliesOnEpoch() && p.agent.GetLiveness().Epoch < record.Epoch {
 		t.Fatalf("node %d relies on epoch %d, which has ended", node.id, p.agent.GetLiveness().Epoch)
 	}
 	for epoch := meta.Epoch(1); epoch < record.Epoch; epoch++ {

@@ -46,6 +46,10 @@ func TestGoldenStepsAndVotes(t *testing.T) {
 			return step.AppendTo(nil)
 		})
 	}
+	golden.AddFormat(f, "step with AbsentSince", func(step *meta.Step) []byte {
+		step.Kind = meta.StepCommit
+		return step.AppendTo(nil)
+	})
 	for kind := range meta.VoteFinal + 1 {
 		golden.AddFormat(f, fmt.Sprintf("vote %d", kind), func(vote *meta.Vote) []byte {
 			vote.Kind = kind

@@ -37,6 +37,7 @@ func TestReadsAreRefusedByTheirWaitingTime(t *testing.T) {
 		age                     time.Duration
 		isExpectedAdmitted      bool
 	}{
+		{"a short queue on a busy connection", 0, kindShortRead, spillReadCount, spillReadCount, short, true},
 		{"a burst", 0, kindShortRead, spillReadCount, spillReadCount, medium, true},
 		{"a few reads that wait for the disk", 0, kindShortRead, spillReadCount, minDelayedReadCount - 1, long, true},
 		{"slow reads on a connection that is not busy", 0, kindShortRead, spillReadCount - 1, spillReadCount - 1, long, true},

@@ -149,6 +149,8 @@ func TestRestartWithAllClocksSetBackHidesNoWrite(t *testing.T) {
 			timestamp := max(reading.Time.Add(-followerReadAge), reading.MinStalenessTimestamp)
 			oracle.Require(timestamp >= written, "a read at %d misses the write at %d", timestamp, written)
 			s.requireEvent(followerReadAge+hlc.MaxSampleError, "a measurable staleness", func() bool { return s.holder.process.canMeasureStaleness(followerReadAge) })
+			timestamp = s.holder.process.readClock().Time.Add(-followerReadAge)
+			oracle.Require(timestamp >= written, "the first read with an exact staleness, at %d, misses the write at %d", timestamp, written)
 			s.requireProgress()
 		})
 	}
