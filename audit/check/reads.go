@@ -84,20 +84,17 @@ func checkAcknowledgedWrites(m *model, result *Result) {
 
 // observeRecency requires that read's timestamp includes every version that a client knew of staleness before it started.
 // Together with observeSnapshot and checkWriteOrder, that makes timestamp order a linearization of each key.
-func (m *model) observeRecency(result *Result, read *history.Read, staleness, hiddenDuration time.Duration) {
+func (m *model) observeRecency(result *Result, read *history.Read, staleness time.Duration) {
 	for _, key := range read.Keys {
 		v := m.findNewestKnown(key, read.Start.Add(-staleness))
-		isUnavoidable := func() bool {
-			return m.findNewestKnown(key, read.Start.Add(-staleness-hiddenDuration)).Timestamp <= read.Timestamp
-		}
-		result.addBoundedObservation(v.Timestamp <= read.Timestamp, isUnavoidable, read, "missed", v)
+		result.addObservation(v.Timestamp <= read.Timestamp, read, "missed", v)
 	}
 }
 
 func checkStrongReads(m *model, result *Result) {
 	for _, read := range m.successfulReads {
 		if read.Mode == history.ModeStrong && !m.trustsStoppedClock(read) {
-			m.observeRecency(result, read, 0, 0)
+			m.observeRecency(result, read, 0)
 		}
 	}
 }
@@ -109,7 +106,7 @@ func checkExports(m *model, result *Result) {
 		case read.Mode != history.ModeExport:
 		case read.Code == history.CodeOK:
 			m.observeSnapshot(result, read)
-			m.observeRecency(result, read, read.Staleness, 0)
+			m.observeRecency(result, read, read.Staleness)
 		case read.Staleness > 0:
 			result.addObservation(false, read)
 		}

@@ -27,9 +27,6 @@ func checkReadModes(m *model, result *Result) {
 	for _, read := range m.successfulReads {
 		oldest := history.Timestamp(read.Start.Add(-read.Staleness - maxClockOffset))
 		newest := history.Timestamp(read.End.Add(-read.Staleness + maxClockOffset))
-		isUnavoidable := func() bool {
-			return read.Timestamp < oldest && oldest-history.Timestamp(m.getHiddenDuration(read)) <= read.Timestamp
-		}
 		switch {
 		case read.Mode == history.ModeTimestamp:
 			result.addObservation(read.Timestamp == read.Bound, read)
@@ -37,9 +34,9 @@ func checkReadModes(m *model, result *Result) {
 			result.addObservation(read.Timestamp >= read.Bound, read)
 		case !m.isTimeOfDay(read.Call): // checkStaleness needs no time of day.
 		case read.Mode == history.ModeStaleness:
-			result.addBoundedObservation(oldest <= read.Timestamp && read.Timestamp <= newest, isUnavoidable, read)
+			result.addObservation(oldest <= read.Timestamp && read.Timestamp <= newest, read)
 		case read.Mode == history.ModeMaxStaleness:
-			result.addBoundedObservation(oldest <= read.Timestamp, isUnavoidable, read)
+			result.addObservation(oldest <= read.Timestamp, read)
 		}
 	}
 }
@@ -48,7 +45,7 @@ func checkReadModes(m *model, result *Result) {
 func checkStaleness(m *model, result *Result) {
 	for _, read := range m.successfulReads {
 		if read.Mode == history.ModeStaleness || read.Mode == history.ModeMaxStaleness {
-			m.observeRecency(result, read, read.Staleness+read.Staleness/25+time.Second, m.getHiddenDuration(read))
+			m.observeRecency(result, read, read.Staleness+read.Staleness/25+time.Second)
 		}
 	}
 }

@@ -7,14 +7,12 @@ import (
 	"github.com/tidemark-db/tidemark/audit/history"
 )
 
-// This file has the bounds for the two kinds of requests for which no system can meet a promise's ordinary limit.
+// This file has the bounds for the requests through a slow gateway, for which no system can meet a promise's ordinary limit.
 // journal/late-leaseholders.md has the arguments.
 
 const (
 	// requestTimeout is the API's default.
 	requestTimeout = 5 * time.Second
-	// maxPeerContactDelay is the time in which a node that can reach its peers again has a connection, and a message on it.
-	maxPeerContactDelay = time.Second
 )
 
 // countRounds returns the documented number of rounds of requests in which a gateway answers read.
@@ -54,15 +52,4 @@ func (m *model) hasFailedReadiness(call history.Call, phase history.Phase) bool 
 		isInInterval := probe.Start >= phase.Start && time.Duration(probe.Start-call.Start).Abs() <= phase.ResumeTime
 		return probe.Code != history.CodeOK && probe.Gateway == call.Gateway && isInInterval
 	})
-}
-
-// getHiddenDuration returns for how long both clocks of the read's gateway had stood still, if no peer could have told it yet. Otherwise it returns zero.
-func (m *model) getHiddenDuration(read *history.Read) time.Duration {
-	for _, stop := range m.ClockStops {
-		isThroughStoppedNode := read.Interface != history.InterfaceGo && slices.Contains(stop.Nodes, read.Gateway)
-		if isThroughStoppedNode && read.End >= stop.End && read.Start <= stop.End.Add(stop.IsolationDuration+maxPeerContactDelay) {
-			return stop.HiddenDuration
-		}
-	}
-	return 0
 }

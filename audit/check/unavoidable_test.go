@@ -66,19 +66,3 @@ func TestSaturatedGatewayMayFailOnlyAtTheTimeout(t *testing.T) {
 		})
 	}
 }
-
-func TestHiddenSuspensionHasABound(t *testing.T) {
-	for _, promise := range []string{"a stale read misses no write", "the read mode chooses"} {
-		verifyBound(t, promise, func(h *record) {
-			hideWrite(h)
-			stopClock(h)
-			h.ClockStops[0].HiddenDuration, h.ClockStops[0].IsolationDuration = 15*time.Second, 2*time.Second
-		}, map[string]func(*record){
-			"the wall clock has run":    func(h *record) { h.ClockStops[0].HiddenDuration = 0 },
-			"older than the suspension": func(h *record) { h.ClockStops[0].HiddenDuration = 6 * time.Second },
-			"peers were reachable":      func(h *record) { h.ClockStops[0].IsolationDuration = time.Second },
-			"the Go client":             func(h *record) { h.Reads[failoverRead].Interface = history.InterfaceGo },
-			"another gateway":           func(h *record) { h.ClockStops[0].Nodes = []history.NodeIndex{1} },
-		})
-	}
-}

@@ -190,8 +190,6 @@ type ClockSample struct {
 type ClockStop struct {
 	Nodes      []NodeIndex
 	Start, End Instant
-	// HiddenDuration is the time that their wall clocks missed too. After End, they reached no other node for IsolationDuration.
-	HiddenDuration, IsolationDuration time.Duration
 }
 
 // MemorySample is the resident memory of a node, and the documented limit for its --memory.

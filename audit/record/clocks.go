@@ -58,12 +58,10 @@ func (r *recorder) leaveTimeOfDay() {
 
 // addClockStop records that the affected nodes' clocks have not run since start.
 // To a node, a stop looks like a step of its wall clock, which it ignores for a minute. If most do, the cluster time slews.
-func (in *injection) addClockStop(start history.Instant, hiddenDuration, isolationDuration time.Duration) {
+func (in *injection) addClockStop(start history.Instant) {
 	recentNodes := map[history.NodeIndex]bool{}
 	in.updateHistory(func(h *history.History) {
-		h.ClockStops = append(h.ClockStops, history.ClockStop{
-			Nodes: in.nodes, Start: start, End: in.getNow(), HiddenDuration: hiddenDuration, IsolationDuration: isolationDuration,
-		})
+		h.ClockStops = append(h.ClockStops, history.ClockStop{Nodes: in.nodes, Start: start, End: in.getNow()})
 		for _, stop := range h.ClockStops {
 			for _, index := range stop.Nodes {
 				if stop.End.Add(outageDuration) > start {

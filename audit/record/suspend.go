@@ -52,8 +52,7 @@ func (in *injection) suspendNodes() error {
 	if err != nil {
 		return err
 	}
-	hiddenDuration := chooseElement(in.random, 0, suspendDuration)
-	faults := jsonObject{"clock_offset": (-hiddenDuration).String()}
+	faults := jsonObject{"clock_offset": chooseElement(in.random, 0, -suspendDuration).String()}
 	isolationDuration := chooseElement(in.random, 0, 2*time.Second, 2*time.Second)
 	if isolationDuration > 0 {
 		faults["blocked_nodes"] = in.listUnaffectedNodeIDs()
@@ -63,7 +62,7 @@ func (in *injection) suspendNodes() error {
 	}
 	stoppedAt := in.getNow()
 	sleepFor(in.ctx, pollInterval+suspendDuration) // A signal is asynchronous, and the clock must not go back.
-	in.addClockStop(stoppedAt, hiddenDuration, isolationDuration)
+	in.addClockStop(stoppedAt)
 	err = in.forEachNode(func(_ history.NodeIndex, n *node) error {
 		return errors.Join(rewindMonotonicClock(n.process.Pid, address, suspendDuration), n.ensureRunning())
 	})
