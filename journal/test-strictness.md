@@ -149,3 +149,37 @@ These mutations were no longer caught:
 | A recovery trusts votes that were deleted early | The time of the loss also covers the scenario | The test checks the stored bound itself |
 | The cluster time continues an untrusted clock | The suspension was detected at the keeper's start, which stops it anyway | It is also detected earlier |
 | A shutdown fails the last calls of a pipeline | The call ended before the listeners closed | A second call follows later |
+
+## The changes after 2d09ae0a
+
+A second model, which wrote none of them, read the changed and removed lines of the tests and checkers in 2d09ae0a..560c62f7.
+
+| Change of the audit | Was the old check impossible? | Now |
+|---|---|---|
+| Reads may miss writes after a suspension that no clock shows | Only together with the reads of a cut-off region. But they are wrong answers, and the [same excuse](bugs/lenient-audit.md) was removed before | Violations again |
+| Writes and strong reads through a delayed gateway may be late | Yes from 1 s on, but not at 150 ms | **Weaker.** It applies only if the delays add up to the ordinary 2 s. It still grants a redirect to every request |
+| Its 3 s reads may time out | No: two rounds of 2 s end before the timeout | Violations again |
+| Any outcome is accepted through a gateway with packet loss or a low bandwidth | At 30%, and probably at 50 kB/s. It was not shown for 5% or 500 kB/s, nor for an immediate error | **Weaker.** Only the severe values count, and no failure before the timeout |
+| Such a gateway must fail `/readyz` | New. A probe of over a second counted, which the delay alone causes, and so did one from long before | An error within 3.5 s of the request |
+| gRPC calls are canceled after 7.5 s instead of 7 | Yes: a timeout's error arrives after exactly 7 s | Kept |
+
+With these bounds, one run of ten network faults at `--rate 300` had no wrong answer. Of 19,553 writes and strong reads, 307 were unavoidable and 8 were violations.
+
+| Other change | Verdict |
+|---|---|
+| The checker of epochs lets any epoch end 400 ms early | Weaker: it also allowed that before the version gate, while the previous release relies on the whole validity. Restored there, and two tests fail without the gate |
+| `TestNewLeaderWaitsAFullTTL` now needs an outage of the group | **Weaker in availability**, by design: after a prompt failover, a node has 1.5 s to find the leader instead of 3. A new test bounds the epoch's end from both sides |
+| `TestRestartWithAllClocksSetBackHidesNoWrite` applies the floor | The old check used a timestamp that nodes refuse. It now also checks the first exact staleness that is served |
+| A restart or a step ends a skew in the oracle (608cd9cd) | Correct: the injected skew ends at the same events |
+| The retention counts from the highest timestamp ever closed | The old check was wrong after a restore. They differ only until the new cluster has closed that timestamp |
+| A transaction may await a range whose third voter only the lost node had applied | **Weaker**, in progress before `recover` of a growing cluster. It also holds if no running survivor has the range. Acknowledged writes must still survive |
+| No node of a promoted region is decommissioned | A narrower workload than necessary if that region has two nodes. No check changed |
+| The known issue of a late write through a delayed gateway became a test of `/readyz` | **Not fixed.** Its 2 s were impossible, and only the audit now bounds that write |
+| The known issue of a late strong scan was deleted | **Weaker.** With a takeover 400 ms sooner, it still fails, at about 3.7 s. But its fake cluster lets no request wait at a successor. The replacement reads one key and leaves time for a second round, so only the audit times a scan |
+| The known issue of retry records in a catch-up measures the logs | **Narrower:** it bounds what a sender keeps, and no longer the receiver's memory |
+| The short read queue has one read fewer | Weaker: that connection is never limited. A busy one with a short queue is tested again, but no longer just after an overload |
+| The test that rows are charged before their encoding was deleted, and two others ignore spare bytes | Weaker. A scan's rows must now stay reserved until the reset, and nothing after it |
+| The tests of per-caller scan limits were deleted | So was that mechanism. Shortened pages have their own tests |
+| Golden formats omit `AbsentSince` | The new format had no golden value, and now has one |
+| `TestReplacedLeaseholderResolvesNothing`, a recovery's threshold, the three other former known issues, a resumed restore, blank lines in unquoted exports | As strict or stricter |
+| A sweep's model allows for a running flush; setups for `recover`, the heap limit and snapshots; renamed fields and mutations | They follow the code, with the same assertions otherwise |
