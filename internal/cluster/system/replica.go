@@ -115,10 +115,11 @@ func (r *replica) isRemoved() bool {
 func (r *replica) isAbandoned(now hlc.Instant) bool {
 	view := r.GetView()
 	record, _ := view.GetNode(r.config.NodeID)
-	return r.state == nil && !record.IsSystemMember && view.Version > r.id.getVersion() && now.Sub(r.logChangedAt) >= r.config.LivenessTTL
+	isLaterView := newMemberID(r.config.NodeID, view.Version) > r.id
+	return r.state == nil && !record.IsSystemMember && isLaterView && now.Sub(r.logChangedAt) >= r.config.LivenessTTL
 }
 
-// getVersion returns the view version at which the replica's addition was proposed.
+// getVersion returns the low 32 bits of the view version at which the replica's addition was proposed.
 func (id memberID) getVersion() ViewVersion { return ViewVersion(id >> 32) }
 
 func (r *replica) handleMessage(message *memberMessage) {
