@@ -68,6 +68,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A bandwidth fault starved small messages](bandwidth-fault-starves-messages.md)
 - [`export` and `import` failed on a slow link](bulk-on-slow-link.md)
 - [A catch-up reset a slow link](catch-up-resets-slow-link.md)
+- [Every rejection repeated the whole window](rejections-repeat-the-window.md)
 - [A distant Go client never connected](distant-client.md)
 - [Writes failed through a distant relay](distant-relay.md)
 - [Some requests did not go around a failed link](gaps-in-relays.md)
