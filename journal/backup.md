@@ -51,10 +51,11 @@ The first design compared each interval with the backup and wrote what was missi
 | Give every row the check of `revert`, since the timestamp at which the restore found its prefix empty | Chosen |
 
 Only the leaseholder's check is needed for safety, and it fails once the history is collected. After a conflict, the node reads the batch's changes from a replica, and leaves those keys out.
-A hold keeps that history. Its timestamp also tells a resuming command the start, so neither the system group nor the log has a new format.
+If the batch conflicts again, the node halves it. Repeating it whole failed beside about 1,000 writes a second to random keys, because another key changed during every attempt.
+A hold keeps the history of those changes. Its timestamp also tells a resuming command the start, so neither the system group nor the log has a new format.
 The call to the nodes has a new name, because an older node would ignore the start timestamp.
 
-The checks of a batch cost one scan and one read of changes if its interval is vacant, and the log omits them. A successful restore no longer waits for interrupted calls, because all their keys have changed.
+The checks of a batch cost one scan and one read of changes for each vacant part of its interval, and the log omits them. Checking every key of a batch once a client had written between two of them limited a restore to about 6,000 rows a second. A successful restore no longer waits for interrupted calls, because all their keys have changed.
 
 ## Measurements
 

@@ -1,8 +1,10 @@
 package transaction
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -22,13 +24,16 @@ type Rows struct {
 	ReadChanges func(query meta.ChangeQuery) (meta.ChangePage, error)
 }
 
-// hasChange reports whether a key from first through last has a version or a range tombstone in (after, through].
-func (r Rows) hasChange(first, last []byte, after, through hlc.Timestamp) (bool, error) {
+// findChangedKey returns the lowest key from first through last that has a version or a range tombstone in (after, through].
+func (r Rows) findChangedKey(first, last []byte, after, through hlc.Timestamp) (key []byte, isFound bool, _ error) {
 	query := meta.ChangeQuery{Span: newClosedSpan(first, last), After: after, Through: through, MaxBytes: changePageBytes}
 	for {
 		page, err := r.ReadChanges(query)
-		if err != nil || page.IsLast || len(page.Changes) > 0 {
-			return len(page.Changes) > 0, err
+		if len(page.Changes) > 0 {
+			return slices.MinFunc(page.Changes, func(a, b meta.Change) int { return bytes.Compare(a.Key, b.Key) }).Key, true, err
+		}
+		if err != nil || page.IsLast {
+			return nil, false, err
 		}
 		query.Position = page.Next
 	}
@@ -38,18 +43,30 @@ func newClosedSpan(first, last []byte) meta.Span {
 	return meta.Span{Start: first, End: slices.Concat(last, []byte{0})}
 }
 
-// isVacant reports whether part is an insertion whose checks all hold, because the span of its keys has neither a row nor a change.
-func (r Rows) isVacant(part *meta.Transaction, at hlc.Timestamp) (bool, error) {
+// countVacantKeys returns how many checks of an insertion hold from startIndex on, because the span of their keys has neither a row nor a change.
+func (r Rows) countVacantKeys(part *meta.Transaction, startIndex int, at hlc.Timestamp) (int, error) {
 	if !part.IsInsertion() {
-		return false, nil
+		return 0, nil
 	}
-	first, last := part.GetInsertedBounds()
+	writes := part.Writes[startIndex:]
+	cutWritesAt := func(key []byte) {
+		writes = writes[:sort.Search(len(writes), func(i int) bool { return bytes.Compare(writes[i].Key, key) >= 0 })]
+	}
 	var found versionList
-	if resumeKey, err := r.Scan(newClosedSpan(first, last), at, 1, 0, &found); err != nil || len(found) > 0 || resumeKey != nil {
-		return false, err
+	resumeKey, err := r.Scan(newClosedSpan(writes[0].Key, writes[len(writes)-1].Key), at, 1, 0, &found)
+	if len(found) > 0 {
+		cutWritesAt([]byte(found[0].key))
+	} else if resumeKey != nil {
+		cutWritesAt(resumeKey)
 	}
-	isChanged, err := r.hasChange(first, last, part.AbsentSince, at)
-	return !isChanged, err
+	if err != nil || len(writes) == 0 {
+		return 0, err
+	}
+	changedKey, isChanged, err := r.findChangedKey(writes[0].Key, writes[len(writes)-1].Key, part.AbsentSince, at)
+	if isChanged {
+		cutWritesAt(changedKey)
+	}
+	return len(writes), err
 }
 
 // Verdict is the outcome of a validation.
@@ -64,8 +81,13 @@ type Verdict struct {
 // The caller's lock keeps those from changing.
 func Validate(part *meta.Transaction, at hlc.Timestamp, rows Rows) (Verdict, error) {
 	v := &validator{verdict: Verdict{ValidUntil: hlc.MaxTimestamp}}
-	isVacant, err := rows.isVacant(part, at)
-	for i := 0; i < part.CountChecks() && !isVacant && v.verdict.Failure == nil && err == nil; i++ {
+	var err error
+	for i := 0; i < part.CountChecks() && v.verdict.Failure == nil && err == nil; i++ {
+		var vacantCount int
+		vacantCount, err = rows.countVacantKeys(part, i, at)
+		if i += vacantCount; err != nil || i == part.CountChecks() {
+			break
+		}
 		check := part.GetCheck(i)
 		if check.IfTimestamp > 0 {
 			v.expected.WriteRow(check.Key, nil, check.IfTimestamp, 0)
@@ -74,7 +96,7 @@ func Validate(part *meta.Transaction, at hlc.Timestamp, rows Rows) (Verdict, err
 		v.compareRows()
 		if since := check.GetAbsentSince(); since != 0 && v.verdict.Failure == nil && err == nil {
 			var isChanged bool
-			if isChanged, err = rows.hasChange(check.Key, check.Key, since, at); isChanged {
+			if _, isChanged, err = rows.findChangedKey(check.Key, check.Key, since, at); isChanged {
 				v.verdict.Failure = meta.NewConflict(check.Key, 0)
 			}
 		}

@@ -3,6 +3,7 @@ package transaction
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -100,6 +101,49 @@ func TestAbsenceChecksFailOnlyForTheirOwnKeys(t *testing.T) {
 		})
 		if err != nil || (verdict.Failure != nil) != expectsFailure {
 			t.Fatalf("failure %+v and error %v, expected a failure: %t", verdict.Failure, err, expectsFailure)
+		}
+	})
+}
+
+func TestInsertionReadsOnlyTheKeysThatFollowARowOrChange(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const keyStride, since, present = 8, 1, 3
+		rowKeys, deletedKeys := rapid.SliceOfN(rapid.ByteMin(1), 0, 4).Draw(t, "rowKeys"), rapid.SliceOfN(rapid.ByteMin(1), 0, 4).Draw(t, "deletedKeys")
+		part := &meta.Transaction{AbsentSince: since}
+		for key := keyStride; key < 256; key += keyStride {
+			part.Writes = append(part.Writes, meta.Mutation{Key: []byte{byte(key)}})
+		}
+		selectKeys := func(keys []byte, span meta.Span) []byte {
+			return slices.DeleteFunc(slices.Clone(keys), func(key byte) bool { return !span.ContainsKey([]byte{key}) })
+		}
+		writeFirstRow := func(span meta.Span, rows meta.RowWriter) {
+			if keys := selectKeys(rowKeys, span); len(keys) > 0 {
+				rows.WriteRow([]byte{slices.Min(keys)}, nil, since, 0)
+			}
+		}
+		getCount := 0
+		verdict, err := Validate(part, present, Rows{
+			Scan: func(span meta.Span, _ hlc.Timestamp, _, _ int, rows meta.RowWriter) ([]byte, error) {
+				writeFirstRow(span, rows)
+				return nil, nil
+			},
+			Get: func(keys [][]byte, _ hlc.Timestamp, rows meta.RowWriter) error {
+				getCount++
+				writeFirstRow(newClosedSpan(keys[0], keys[0]), rows)
+				return nil
+			},
+			ReadChanges: func(query meta.ChangeQuery) (meta.ChangePage, error) {
+				page := meta.ChangePage{IsLast: true}
+				for _, key := range selectKeys(deletedKeys, query.Span) {
+					page.Changes = append(page.Changes, meta.Change{Kind: meta.ChangeDelete, Key: []byte{key}, Timestamp: since + 1})
+				}
+				return page, nil
+			},
+		})
+		storedKeys := slices.Concat(rowKeys, deletedKeys)
+		expectsFailure := slices.ContainsFunc(storedKeys, func(key byte) bool { return key%keyStride == 0 })
+		if err != nil || (verdict.Failure != nil) != expectsFailure || getCount > len(storedKeys) {
+			t.Fatalf("failure %+v and error %v after %d gets, expected a failure: %t, and at most %d gets", verdict.Failure, err, getCount, expectsFailure, len(storedKeys))
 		}
 	})
 }

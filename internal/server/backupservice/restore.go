@@ -79,7 +79,10 @@ func (r *spanRestore) writeRows(ctx context.Context, span meta.Span, rows []meta
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(batchConcurrency)
 	for _, next := range planBatches(ranges, rows) {
-		group.Go(func() error { return r.writeBatch(ctx, next, first.ReadTimestamp, len(first.Items) > 0) })
+		next.expectsChanges = len(first.Items) > 0
+		group.Go(func() error {
+			return repeatOrDivideBatch(ctx, next, func(ctx context.Context, b batch) error { return r.writeBatch(ctx, b, first.ReadTimestamp) })
+		})
 	}
 	return group.Wait()
 }
@@ -88,13 +91,15 @@ func (r *spanRestore) writeRows(ctx context.Context, span meta.Span, rows []meta
 type batch struct {
 	span meta.Span
 	rows []meta.Change
+	// expectsChanges is true if a key may have changed since the restore's start.
+	expectsChanges bool
 }
 
 // planBatches returns batches that cover ranges, which are adjacent and contain rows.
 func planBatches(ranges []router.Range, rows []meta.Change) (batches []batch) {
 	start, rowCount, sizeBytes, rangeCount := ranges[0].Start, 0, 0, 0
 	endBatch := func(end []byte) {
-		batches = append(batches, batch{meta.Span{Start: start, End: end}, rows[:rowCount]})
+		batches = append(batches, batch{span: meta.Span{Start: start, End: end}, rows: rows[:rowCount]})
 		start, rows, rowCount, sizeBytes, rangeCount = end, rows[rowCount:], 0, 0, 0
 	}
 	for i, next := range ranges {
@@ -111,22 +116,42 @@ func planBatches(ranges []router.Range, rows []meta.Change) (batches []batch) {
 	return batches
 }
 
-// writeBatch commits the rows that have not expired at now, and whose keys have not changed since the restore's start.
-// The leaseholder checks the latter. So the changes need to be read only after a failure, or if expectsChanges.
-func (r *spanRestore) writeBatch(ctx context.Context, b batch, now hlc.Timestamp, expectsChanges bool) error {
-	states := make([]rowState, len(b.rows))
+// repeatOrDivideBatch calls writeBatch until that has succeeded once for each row of b. It halves a batch that conflicts
+// although its changes were read, because clients may change another of its thousands of keys during every attempt.
+func repeatOrDivideBatch(ctx context.Context, b batch, writeBatch func(context.Context, batch) error) error {
+	var needsDivision bool
 	canRetry := func(err error) bool {
-		return !errors.Is(err, router.ErrInvalidArgument) && !errors.Is(err, router.ErrHistoryCollected)
+		return !needsDivision && !errors.Is(err, router.ErrInvalidArgument) && !errors.Is(err, router.ErrHistoryCollected)
 	}
-	if err := retry.RepeatAttempt(ctx, canRetry, func() error {
-		if expectsChanges {
-			if err := r.updateRowStates(ctx, b, states); err != nil {
-				return err
-			}
+	err := retry.RepeatAttempt(ctx, canRetry, func() error {
+		err := writeBatch(ctx, b)
+		needsDivision = b.expectsChanges && len(b.rows) > 1 && errors.Is(err, router.ErrConditionFailed)
+		b.expectsChanges = true
+		return err
+	})
+	if !needsDivision {
+		return err
+	}
+	left, right, middle := b, b, len(b.rows)/2
+	left.rows, left.span.End = b.rows[:middle], b.rows[middle].Key
+	right.rows, right.span.Start = b.rows[middle:], b.rows[middle].Key
+	group, ctx := errgroup.WithContext(ctx)
+	for _, half := range []batch{left, right} {
+		group.Go(func() error { return repeatOrDivideBatch(ctx, half, writeBatch) })
+	}
+	return group.Wait()
+}
+
+// writeBatch commits the rows that have not expired at now, and whose keys have not changed since the restore's start.
+// The leaseholder checks the latter. So the changes need to be read only if b.expectsChanges.
+func (r *spanRestore) writeBatch(ctx context.Context, b batch, now hlc.Timestamp) error {
+	states := make([]rowState, len(b.rows))
+	if b.expectsChanges {
+		if err := r.updateRowStates(ctx, b, states); err != nil {
+			return err
 		}
-		expectsChanges = true
-		return r.commitUnchangedRows(ctx, b.rows, states, now)
-	}); err != nil {
+	}
+	if err := r.commitUnchangedRows(ctx, b.rows, states, now); err != nil {
 		return err
 	}
 	r.mutex.Lock()
