@@ -415,6 +415,26 @@ func TestRestoreKeepsConcurrentWritesAndDeletions(t *testing.T) {
 	c.requireRows(expected)
 }
 
+func TestRestoreKilledDuringVerificationKeepsLaterChanges(t *testing.T) {
+	t.Parallel()
+	testkit.SkipIfShort(t)
+	c, directory := startBackupCluster(t, 1), t.TempDir()
+	c.putRows("a/", 1000, 50_000)
+	expected := c.readRows("", 0)
+	c.runBackup(directory)
+	// The attempt repeats if the restore was faster than the kill.
+	for len(c.readRows("", 0)) == len(expected) {
+		c.cli.requireSuccess("delete-range", "--all")
+		restore := c.cli.startCommand("restore", "--from", directory)
+		restore.waitForOutput("Verifying")
+		restore.stopProcess(os.Kill)
+	}
+	c.cli.requireSuccess("delete", "a/00042")
+	delete(expected, "a/00042")
+	c.cli.requireSuccess("restore", "--from", directory)
+	c.requireRows(expected)
+}
+
 func TestRestoreDoesNotResumeWithoutItsHold(t *testing.T) {
 	t.Parallel()
 	testkit.SkipIfShort(t)

@@ -81,7 +81,7 @@ func (c *Cluster) RunRestore(ctx context.Context, options RestoreOptions) (Resto
 	r.record.Timestamp, r.result.Timestamp = snapshot.Timestamp, snapshot.Timestamp
 	r.tasks = planRestoreTasks(snapshot.span, snapshot.segments, taskBytes)
 	r.source = &controlv1.BackupSource{Location: backupformat.ConvertLocation(options.Location), ChainId: r.record.ChainID}
-	for _, runStep := range []func(context.Context) error{r.verifySegments, r.beginRecord, r.splitRanges, r.writeRows, r.unsplitRanges} {
+	for _, runStep := range []func(context.Context) error{r.beginRecord, r.verifySegments, r.splitRanges, r.writeRows, r.unsplitRanges} {
 		if err := runStep(ctx); err != nil {
 			return RestoreResult{}, err
 		}
@@ -154,14 +154,19 @@ func (r *restoreRun) runStage(ctx context.Context, stage string, taskCount, coun
 	return ctx.Err()
 }
 
+// verifySegments ends a new restore whose backup is damaged, so that its record excludes no other restore. It has written no row yet.
 func (r *restoreRun) verifySegments(ctx context.Context) error {
-	return r.runStage(ctx, "Verifying", len(r.tasks), tasksPerNode, func(ctx context.Context, index int) error {
+	err := r.runStage(ctx, "Verifying", len(r.tasks), tasksPerNode, func(ctx context.Context, index int) error {
 		task := r.tasks[index]
 		return r.cluster.runTask(ctx, func(node *rpcclient.Client) error {
 			_, err := node.Backup.VerifySegments(ctx, &controlv1.VerifySegmentsRequest{Source: r.source, Segments: task.segments[task.inheritedCount:]})
 			return err
 		})
 	})
+	if err != nil && !r.result.IsResumed && !IsTransient(err) && ctx.Err() == nil {
+		_ = r.cluster.endRestore(ctx, r.record) // If the record remains, the next restore's error names --cancel.
+	}
+	return err
 }
 
 // beginRecord lets a later command resume the restore.
