@@ -19,7 +19,8 @@ Ignoring the heartbeat's commit index would have been safe too. But its sender w
 The deposition can cost a needless election if a follower that holds only older terms gets a heartbeat before the append that has the same commit index.
 A scripted scenario of a range did not reproduce that failure, so both fixes of old disks have unit tests.
 
-One undetected pause of under 500 ms still adds to the error of a slow sample. With a writer's lead, the three could exceed the documented second. No seed has shown that.
+One undetected pause of under 500 ms also added to the error of a slow sample. No seed showed that, but a unit test had a trusted clock 970 ms behind, and a writer's can lead by 500 ms.
+The pause and the sample now share one bound of 500 ms. With both clocks at their limits, 10 ms for reading the clocks and the drift since each one's last sample can still exceed the documented second.
 
 ## The missed mutation
 

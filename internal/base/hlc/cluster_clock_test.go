@@ -235,3 +235,19 @@ func TestSlowShortestRoundTripConfirmsNoClockThatIsFarBehind(t *testing.T) {
 		}
 	}
 }
+
+// With the lead of a writer's clock, a larger lag would exceed the tolerance of a staleness.
+func TestPauseAndSlowSampleShareOneErrorBound(t *testing.T) {
+	for _, inbound := range []time.Duration{0, 100 * time.Millisecond, 600 * time.Millisecond, 730 * time.Millisecond} {
+		for _, pause := range []time.Duration{0, 100 * time.Millisecond, 400 * time.Millisecond, 490 * time.Millisecond} {
+			source := &manualSource{now: 1}
+			clock := NewClusterClock(source, testBound, 0)
+			_, clockError := exchangeSample(clock, 0, 0, inbound)
+			source.wallOffset += pause
+			clock.DetectSuspension(source.now)
+			if lag, isTrusted := pause-clockError, clock.GetReading(source.now).IsTrusted(); isTrusted != (lag <= MaxSampleError) {
+				t.Errorf("IsTrusted is %t with a lag of %v, of which %v are a pause", isTrusted, lag, pause)
+			}
+		}
+	}
+}
