@@ -254,6 +254,10 @@ func TestCrashKeepsAPrefixWithAllSyncedRecords(t *testing.T) {
 				t.Fatalf("seed %d: error %v, %d records, counter %d; synced %d of %d records, counter %d",
 					seed, err, len(records), log.GetCounter(), model.syncedCount, len(model.records), model.counter)
 			}
+			// A boot marker distinguishes two copies of a log only by their counters.
+			if len(records) > model.syncedCount && log.GetCounter() == model.counter {
+				t.Fatalf("seed %d: %d unsynced records were replayed, and the counter is still %d", seed, len(records)-model.syncedCount, model.counter)
+			}
 			model.records, model.syncedCount, model.counter = records, len(records), log.GetCounter()
 			if _, _, err := replayLog(t, fs, testDirectory, log.GetOldestSegment()); err != nil {
 				t.Fatalf("seed %d: replay from the oldest segment: %v", seed, err)

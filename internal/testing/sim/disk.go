@@ -44,9 +44,13 @@ func (d *disk) cloneDisk() *disk {
 
 // losePower keeps an independent prefix of what each log has not made durable.
 func (d *disk) losePower(r random) {
-	drawKeptCount := func(count int) int { return drawElement(r, 0, count, r.IntN(count+1)) }
-	d.storeLog.Crash(drawKeptCount(d.storeLog.GetUnsyncedCount()))
-	d.systemLog.Crash(drawKeptCount(d.systemLog.GetUnsyncedCount()))
+	d.storeLog.Crash(drawKeptCount(r, d.storeLog))
+	d.systemLog.Crash(drawKeptCount(r, d.systemLog))
+}
+
+func drawKeptCount(r random, log *memlog.Log) int {
+	unsyncedCount := log.GetUnsyncedCount()
+	return drawElement(r, 0, unsyncedCount, r.IntN(unsyncedCount+1))
 }
 
 // attachLog makes the syncs of log complete after the disk's latency, and after any stall.

@@ -55,8 +55,9 @@ func injectOldDisk(s *simulation, p *process, duration time.Duration) {
 
 // copyDisk returns what a snapshot of the block device would hold.
 func (m *machine) copyDisk() *disk {
-	backup := m.disk.cloneDisk()
-	backup.losePower(m.simulation.random)
+	backup, r := m.disk.cloneDisk(), m.simulation.random
+	backup.storeLog.TruncateUnsynced(drawKeptCount(r, backup.storeLog))
+	backup.systemLog.TruncateUnsynced(drawKeptCount(r, backup.systemLog))
 	return backup
 }
 

@@ -140,8 +140,16 @@ func (l *Log) FailSyncs(err error) { l.failure = err }
 func (l *Log) GetUnsyncedCount() int { return len(l.entries) - l.syncedCount }
 
 // Crash makes the first keepCount unsynced records and rotations durable, and discards the others and the
-// pending syncs. keepCount may exceed GetUnsyncedCount.
+// pending syncs. keepCount may exceed GetUnsyncedCount. Keeping any advances the counter, as each block of a raftlog.Log does.
 func (l *Log) Crash(keepCount int) {
+	if min(keepCount, l.GetUnsyncedCount()) > 0 {
+		l.counter++
+	}
+	l.TruncateUnsynced(keepCount)
+}
+
+// TruncateUnsynced is Crash for a clone, and leaves the counter unchanged: the original may reach the next one with more records.
+func (l *Log) TruncateUnsynced(keepCount int) {
 	l.syncedCount += min(keepCount, l.GetUnsyncedCount())
 	l.entries, l.appendSegment = l.entries[:l.syncedCount], l.getSyncedSegment()
 	l.pendingSyncs, l.failure = nil, nil

@@ -36,6 +36,21 @@ func TestCrashKeepsSyncedRecordsAndTheChosenPrefix(t *testing.T) {
 	}
 }
 
+// A boot marker would accept a clone that has the original's counter and fewer records.
+func TestCrashThatKeepsRecordsAdvancesTheCounterBeyondAClone(t *testing.T) {
+	log := New()
+	log.Append([]byte("a"))
+	log.Append([]byte("b"))
+	clone := log.Clone()
+	clone.TruncateUnsynced(1)
+	log.Crash(2)
+	checkRecords(t, clone, 0, "a")
+	checkRecords(t, log, 0, "ab")
+	if log.GetCounter() != 1 || clone.GetCounter() != 0 {
+		t.Fatalf("the log has counter %d and its clone %d, expected 1 and 0", log.GetCounter(), clone.GetCounter())
+	}
+}
+
 func TestRemovalNeedsASyncedSegment(t *testing.T) {
 	log := New()
 	log.Append([]byte("a"))
