@@ -14,6 +14,8 @@
 | 5202100339 at 802186f4 | A transaction awaited a range whose third voter only the lost disk had applied. The simulation expected a majority there | It also takes the survivors' descriptors. Only the seed checked this |
 | 9914475, on a branch | A restore drops the oracle's closed timestamps above the oldest copy, but a newer copy had collected by them | The retention counts from the highest timestamp ever closed. Only the seed checked this |
 | 5202403768 at b7e487f8, with `-pauses-and-restores` | The simulation decommissioned the only node of a region that a recovery had promoted, which the cluster refuses | It no longer asks for that |
+| 2905420617 at 985e6437 | The simulated log kept unsynced records through a crash without advancing its counter. The next process applied them, and a copy without them then matched the boot marker and asked no verifier. Each block of the real log has its own counter | Such a crash advances the simulated counter, and the real log's crash test requires the same |
+| 5204002558 at d74aee47, with `-pauses-and-restores` | A restore committed a transaction that was prepared in the copies, and that the original cluster never committed. The oracle compared it with later versions that the restore drops | The oracle inserts such a commit below those versions. Only the seed checked this |
 
 Ignoring the heartbeat's commit index would have been safe too. But its sender would keep the lost acknowledgement, and never send those entries again.
 The deposition can cost a needless election if a follower that holds only older terms gets a heartbeat before the append that has the same commit index.

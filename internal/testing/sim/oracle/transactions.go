@@ -95,7 +95,15 @@ func (c *TransactionCall) CheckCommit(nodeID meta.NodeID, timestamp hlc.Timestam
 func (c *TransactionCall) CheckPlannedCommit(timestamp hlc.Timestamp) {
 	if c.committedAt == 0 {
 		for _, call := range c.writes {
-			c.model.keys[call.key].plannedAt = timestamp
+			history := &c.model.keys[call.key]
+			history.plannedAt = timestamp
+			// The original cluster may have aborted the transaction and written later versions, which RecoverSpan has yet to drop.
+			if c.model.isFromRestoredLog(timestamp) {
+				earlierCount := history.findVersion(timestamp) + 1
+				laterVersions := slices.Clone(history.versions[earlierCount:])
+				history.versions = history.versions[:earlierCount]
+				defer func() { history.versions = append(history.versions, laterVersions...) }()
+			}
 		}
 	}
 	c.CheckCommit(0, timestamp)
