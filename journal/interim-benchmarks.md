@@ -116,3 +116,41 @@ Through gateways, with 500,000 keys, 3,000 commits and 10,000 reads a second, in
 | Restore into one node; nine runs, with 6 to 30% of CPU steal where it was recorded | **41 to 69 MB/s** | 200 MB/s |
 | `import` of an export of the same rows into one node, with its check of the file; one run, with 27% of CPU steal | **28 MB/s** | 200 MB/s |
 | Bytes written per byte until the command ends: restore; import | **2.1; 2.2** | 2 |
+
+## The main job before commit 2d09ae0a
+
+Here the previous release is 5fbf26e.
+
+Alone on the machine, the cost is about that of the previous release. Beside other work it was up to 22% less efficient. The target of 450,000 reads per CPU-second, at 800,000 reads a second, is **missed**.
+
+| Thousands of reads per CPU-second | Commit 379097b | Commit 5fbf26e | Later commits |
+|---|---|---|---|
+| 800,000 reads a second, alone on the machine | Not run | 268, 240, 240 | **272, 269, 244** |
+| 800,000 a second, on 16 cores | Not run | 288, 314, 282 | **289, 270, 266** |
+| 100,000 a second, on 16 cores | 16, 16, 17 | 88, 86, 85 | 78, 80, 66 |
+| 100,000 a second, alone on the machine | Not run | 86, 98, 91 | 99, 88, 93 |
+
+No request failed, and CPU steal was at most 2%. Read p99 is now 1.7 to 4.7 ms, against 2.0 to 5.5 ms for the release and 20 ms for the first version, which needs six cores for the low rate.
+
+```sh
+go run ./benchmarks/steady --baseline PATH --repeats 3 --pacing-interval 500us --reads-per-second 800000 --retention 5s --warm-up 15s --duration 20s
+```
+
+That is the first row, at commit 77dc25c5: three nodes, 5,000 ranges and 800,000 keys, measured for four retention periods. The next two rows are commit c84b7322, and the last is 5ae98c23.
+The second has `--retention 10s --warm-up 30s --duration 40s`, the third `--warm-up 10s`, and the last `--warm-up 25s`. The default retention of 20 s merges less often.
+
+## 512 clients at commit 265a2529
+
+A read took 29, 25 and 23 µs of CPU time, against 19 µs in each run of Valkey. At 10,000 reads a second it took 104, 99 and 95 µs, against 75, 74 and 74 µs.
+
+## The target's load before commit 2d09ae0a
+
+In one run of commit db19698d without CPU steal, no request failed and no answer was wrong. While a region's only node is down or lacks a range, that region reads from another, which sets the p99.
+
+| Phase, in order | Duration, s | Read p99, ms | Longest read, ms | Follower hits, % |
+|---|---|---|---|---|
+| Rolling upgrade from commit 846f2e48 | 35 | 73 | 158 | 55.0 |
+| No event | 10 | 3.5 | 11 | 100 |
+| Three times the load | 10 | 5.8 | 17 | 100 |
+| Full backup | 24 | 7.3 | 75 | 100 |
+| A node is killed, erased and replaced | 34 | 71 | 95 | 67.9 |
