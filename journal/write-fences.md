@@ -14,4 +14,7 @@ A canceled write that is never answered blocks its key on that gateway for the r
 **Found in a review of the code.** The Python and Node.js clients dropped the expiration of a write without a request ID if an earlier attempt had been refused, so that write had no fence.
 A repeat whose refusal the replicas had recorded did not end its fence. And each write of a hot key started one timer for every expired fence of that key.
 
-**Tests.** `internal/kv/router/write_fence_test.go`. On real processes, the audit's `checkFence` compares each late commit with its expiration and its caller's next write.
+**Canceled commits.** Nothing read the result of an attempt that continued after its commit was canceled, so an interrupted `restore` blocked the keys of its batches for 60 s.
+A definite result of that attempt now ends the fences. A waiting write then loads the last commit again, because another range can have chosen the commit timestamp.
+
+**Tests.** `write_fence_test.go` and `commit_fence_test.go` in `internal/kv/router`. On real processes, the audit's `checkFence` compares each late commit with its expiration and its caller's next write.

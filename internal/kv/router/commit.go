@@ -33,6 +33,8 @@ type commitCall struct {
 	// availableAt is startedAt, or the end of the last wait for an unavailable range.
 	availableAt   hlc.Instant
 	needsOneRange bool
+	// canceledAttempt is nil unless ctx was canceled during an attempt.
+	canceledAttempt *commitAttempt
 }
 
 // Commit implements client.Client.Commit.
@@ -81,7 +83,6 @@ func (c *commitCall) waitForEarlierWrites() *Error {
 			return err
 		}
 	}
-	c.header.PreviousCommit = max(c.header.PreviousCommit, c.client.lastCommit.Load())
 	if startAt := c.getEarliestStart(&c.header, c.startedAt); startAt > c.startedAt && !c.waitUntil(startAt, nil) {
 		return errCanceled
 	}
@@ -104,6 +105,7 @@ func (c *commitCall) runAttempts(parts []transaction.Part) (Timestamp, *Error) {
 		attempt.sendSteps(requests)
 		if !c.client.waitForCall(c.ctx, attempt.finished) {
 			// The attempt goes on, so that its locks are released as soon as it has all votes.
+			c.canceledAttempt = attempt
 			return 0, newUnknownOutcomeError(errCanceled, c.lifetime.expiration)
 		}
 		if c.coordinator.GetStatus() == transaction.StatusDone {
@@ -235,8 +237,26 @@ func (c *commitCall) updateFences(timestamp Timestamp, err *Error) {
 			c.client.fences.settleFences(c.whole.Writes[i].Key, func(fence *writeFence) bool { return fence.requestID == c.header.RequestID })
 		}
 	case err.Code == meta.CodeOutcomeUnknown && err.Timestamp != 0:
+		fences := make([]*writeFence, len(c.whole.Writes))
 		for i := range c.whole.Writes {
-			c.client.fences.addFence(c.whole.Writes[i].Key, c.lifetime)
+			fences[i] = c.client.fences.addFence(c.whole.Writes[i].Key, c.lifetime)
 		}
+		if c.canceledAttempt != nil {
+			go c.settleCanceledCommit(fences)
+		}
+	}
+}
+
+// settleCanceledCommit waits for canceledAttempt, and settles fences unless that attempt or an earlier one can still commit.
+func (c *commitCall) settleCanceledCommit(fences []*writeFence) {
+	<-c.canceledAttempt.finished
+	c.coordinator.Abandon(errCanceled)
+	timestamp, err := c.coordinator.GetResult()
+	if err != nil && err.Code == meta.CodeOutcomeUnknown {
+		return
+	}
+	c.updateFences(timestamp, err) // lastCommit must cover timestamp before a waiting write resumes.
+	for _, fence := range fences {
+		c.client.fences.settleFence(fence)
 	}
 }

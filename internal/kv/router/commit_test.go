@@ -127,19 +127,6 @@ func TestRefusedCommitAbortsItsOtherParts(t *testing.T) {
 	})
 }
 
-func TestCanceledCommitIsDecidedAndFencesAllItsKeys(t *testing.T) {
-	runCommitTest(t, func(t *testing.T, test *commitTest) {
-		test.delayStep("prepare z", 100*time.Millisecond, nil)
-		_, err := test.commitKeys(newCanceledContext(t))
-		expiration := getErrorTimestamp(t, err, router.ErrOutcomeUnknown)
-		time.Sleep(100 * time.Millisecond)
-		expectEqual(t, "steps", test.takeSteps(), committedSteps)
-		if next := putKey(t, test.db, "z", "next"); expiration == 0 || next <= expiration {
-			t.Errorf("the next write committed at %d, expected above the commit's expiration %d", next, expiration)
-		}
-	})
-}
-
 func TestCommitWaitsForTheFenceOfAnyWrittenKey(t *testing.T) {
 	runCommitTest(t, func(t *testing.T, test *commitTest) {
 		defer delayWrites(test.cluster)()

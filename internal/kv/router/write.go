@@ -238,6 +238,6 @@ func (w *writeCall) deliverResult(result WriteResult, isSettled bool) {
 		return
 	}
 	if fence := group.recordResult(index, result); fence != nil && isSettled {
-		client.fences.settleFences([]byte(fence.key), func(other *writeFence) bool { return other == fence })
+		client.fences.settleFence(fence)
 	}
 }

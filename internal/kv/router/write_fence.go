@@ -66,6 +66,10 @@ func (t *fenceTable) settleFences(key []byte, isSettled func(*writeFence) bool) 
 	})
 }
 
+func (t *fenceTable) settleFence(fence *writeFence) {
+	t.settleFences([]byte(fence.key), func(other *writeFence) bool { return other == fence })
+}
+
 // deleteFencesLocked copies the key's slice, because waiting writes share it.
 func (t *fenceTable) deleteFencesLocked(key string, isObsolete func(*writeFence) bool) {
 	if remaining := slices.DeleteFunc(slices.Clone(t.byKey[key]), isObsolete); len(remaining) > 0 {
@@ -158,6 +162,7 @@ func (c *call) getEarliestStart(write *meta.Write, now hlc.Instant) hlc.Instant 
 	return now
 }
 
+// waitForFences raises write.PreviousCommit to the expirations of unsettled fences, and to lastCommit, which covers the settled ones.
 func (c *call) waitForFences(write *meta.Write, fences []*writeFence) *Error {
 	now := c.client.time.ReadMonotonic()
 	present := c.client.getReading(now).Time
@@ -178,6 +183,7 @@ func (c *call) waitForFences(write *meta.Write, fences []*writeFence) *Error {
 			write.PreviousCommit = max(write.PreviousCommit, fence.expiration)
 		}
 	}
+	write.PreviousCommit = max(write.PreviousCommit, c.client.lastCommit.Load())
 	return nil
 }
 
