@@ -1,6 +1,19 @@
 # The checks at the new target
 
-The last change of the product is d1f31238. All runs shared one machine of 32 cores, which mostly lost 40 to 55% of its CPU time to its host.
+## The latest checks
+
+| Check | Commit | Result |
+|---|---|---|
+| 310,000 new seeds, over a quarter with pauses and restores | d9cbf922 | Seed 5208104608 failed, and is not diagnosed |
+| 618 mutations | From 3f4b6164 on | "History: a restart forgets the changes that a flush wrote to the base" is missed |
+| The 111 scripts, and upgrades from four releases | d74aee47 | Passed |
+| A recorder of the promises | 9dc7276f | No violation |
+| The fault suite | 560c62f7 | `client-limits` and `light-writes` failed, of 40 scenarios |
+| The audit | 9dc7276f | **Failed**, with 261 violations |
+
+## The first checks
+
+Their last change of the product was d1f31238. All runs shared one machine of 32 cores, which mostly lost 40 to 55% of its CPU time to its host.
 
 | Check | Commit | Result |
 |---|---|---|

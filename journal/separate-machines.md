@@ -53,3 +53,15 @@ No backup ran there, because the machines shared no storage.
 
 5. Why did the rolling upgrade fail writes, and the replacement run in waves? Neither happens on one machine, whose loopback has no window per round trip. Nine machines with the same load per node should show both.
 6. Do the fixes of the first runs' finds hold on the 30 machines and on the 450 nodes, with the final code?
+
+## The second runs
+
+The sections above describe commit 846f2e48. Its full restart took 14 s with two leaders, its rolling upgrade failed 8,948 writes, and its growth 39,234.
+
+Nine machines with `--memory 1280MiB` were loaded to within 2.5 GB of their reserve. History and catch-ups then made the disks low in turn, and 30% of the writes failed during a rolling upgrade.
+So the 30 machines got 4 GiB and less data, and their figures are not comparable with the first run's.
+
+Their upgrade exposed [repeated Raft windows](bugs/rejections-repeat-the-window.md): nodes sent 5 to 29 GB where about 5 were needed. With the fix on all nodes, restarts failed no write. The upgrade itself was not repeated.
+In the burst, failed reads ranged from none to 883,000 by generator, so the generators were probably too small.
+
+On 450 nodes, the first leader came 4 s after the restart, instead of 6. It and its successor were each silent for over 600 ms, and were replaced. The cause was not traced.
