@@ -10,7 +10,7 @@ import (
 
 // Command is a change of a State.
 type Command struct {
-	// Elapsed is the time since the leader's previous command, or since its election. It is subtracted from each hold's TTL
+	// Elapsed is the time since the leader's previous command, or since its election, without its pauses. It is subtracted from each hold's TTL
 	// before Operation applies, even if that is refused. So no time from before a renewal counts against it.
 	Elapsed   time.Duration
 	Operation Operation

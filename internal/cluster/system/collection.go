@@ -56,7 +56,9 @@ type collectionCommand struct{ collection.Command }
 func (l *leader) createCollectionCommand(operation collection.Operation) collectionCommand {
 	previous := max(l.lastCollectionCommandAt, l.startedAt)
 	l.lastCollectionCommandAt = l.Time.ReadMonotonic()
-	return collectionCommand{collection.Command{Elapsed: l.lastCollectionCommandAt.Sub(previous), Operation: operation}}
+	// Each heartbeat causes a command, so a longer gap is a pause of the leader, in which nobody could renew a hold.
+	elapsed := min(l.lastCollectionCommandAt.Sub(previous), l.config.LivenessTTL)
+	return collectionCommand{collection.Command{Elapsed: elapsed, Operation: operation}}
 }
 
 func (c collectionCommand) applyTo(s *state) error {
