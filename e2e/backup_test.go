@@ -512,7 +512,8 @@ func TestRevertUndoesAPeriodAndSkipsLaterWrites(t *testing.T) {
 	c.requireRows(before)
 	requireContains(t, c.cli.requireSuccess(arguments...), "Restored 2,398 keys and deleted 1.", "p/00001", "p/00002", "p/02000", "p/02001")
 	c.requireRows(expected)
-	requireContains(t, c.cli.requireSuccess(arguments...), "Restored 0 keys and deleted 0. Skipped 4.")
+	// A repeat after a success cannot tell the revert's writes from those of clients.
+	requireContains(t, c.cli.requireSuccess(arguments...), "Restored 0 keys and deleted 0. Skipped 2,403.")
 	c.cli.requireFailure(exitUsage, "expected from < to", "revert", "--prefix", "p/", "--from", to.String(), "--to", from.String())
 }
 

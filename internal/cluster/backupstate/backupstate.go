@@ -23,11 +23,12 @@ const (
 // ChainHoldPrefix starts the label of the hold that keeps the history for a chain's next run.
 const ChainHoldPrefix = "backup chain "
 
-const restoreHoldPrefix = "unfinished restore "
+// RestoreHoldPrefix starts the labels of the holds at a restore's start timestamp.
+const RestoreHoldPrefix = "unfinished restore "
 
 // IsHoldLabel reports whether label is that of a chain or a restore. Neither continues after a recovery.
 func IsHoldLabel(label string) bool {
-	return strings.HasPrefix(label, ChainHoldPrefix) || strings.HasPrefix(label, restoreHoldPrefix)
+	return strings.HasPrefix(label, ChainHoldPrefix) || strings.HasPrefix(label, RestoreHoldPrefix)
 }
 
 // LateWriteWindow is the time after the end of a Restore in which a paused or cut-off node can still commit its rows.
@@ -35,7 +36,7 @@ const LateWriteWindow = 8 * time.Second
 
 // Restore has found the keys with Prefix empty, and has not written all its rows yet.
 type Restore struct {
-	// ID is a random number other than zero.
+	// ID is not zero, and differs between restores with different start timestamps.
 	ID        uint64
 	ChainID   string
 	Timestamp hlc.Timestamp
@@ -98,7 +99,7 @@ func (s *State) FindRestore(prefix []byte) Restore {
 }
 
 // GetHoldLabel returns the label of the holds at the restore's start timestamp.
-func (r Restore) GetHoldLabel() string { return restoreHoldPrefix + strconv.FormatUint(r.ID, 16) }
+func (r Restore) GetHoldLabel() string { return RestoreHoldPrefix + strconv.FormatUint(r.ID, 16) }
 
 // NewConflictError refuses an operation that r excludes.
 func (r Restore) NewConflictError() error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -53,16 +54,16 @@ func (c *Cluster) createLastingHold(ctx context.Context, timestamp hlc.Timestamp
 	})
 }
 
-func (c *Cluster) listHolds(ctx context.Context, label string) ([]*tidemarkv1.Hold, error) {
+func (c *Cluster) listHolds(ctx context.Context, labelPrefix string) ([]*tidemarkv1.Hold, error) {
 	response, err := callAnyNode(ctx, c, func(ctx context.Context, node *rpcclient.Client) (*tidemarkv1.ListHoldsResponse, error) {
 		return node.ListHolds(ctx, &tidemarkv1.ListHoldsRequest{})
 	})
-	return slices.DeleteFunc(response.GetHolds(), func(hold *tidemarkv1.Hold) bool { return hold.GetLabel() != label }), err
+	return slices.DeleteFunc(response.GetHolds(), func(hold *tidemarkv1.Hold) bool { return !strings.HasPrefix(hold.GetLabel(), labelPrefix) }), err
 }
 
-// releaseHolds ends the holds with label below limit, also those of interrupted commands.
-func (c *Cluster) releaseHolds(ctx context.Context, label string, limit hlc.Timestamp) error {
-	holds, err := c.listHolds(ctx, label)
+// releaseHolds ends the holds with labelPrefix below limit, also those of interrupted commands.
+func (c *Cluster) releaseHolds(ctx context.Context, labelPrefix string, limit hlc.Timestamp) error {
+	holds, err := c.listHolds(ctx, labelPrefix)
 	for _, hold := range holds {
 		if err == nil && hold.GetTimestamp() < int64(limit) {
 			err = c.releaseHold(ctx, hold.GetId())

@@ -4,7 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"math/rand/v2"
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/retry"
 	"github.com/tidemark-db/tidemark/internal/cluster/backupstate"
+	"github.com/tidemark-db/tidemark/internal/kv/router"
 	"github.com/tidemark-db/tidemark/internal/storage/backupformat"
 	"github.com/tidemark-db/tidemark/internal/tools/rpcclient"
 	controlv1 "github.com/tidemark-db/tidemark/proto/tidemark/control/v1"
@@ -55,38 +57,77 @@ func (c *Cluster) RunRestore(ctx context.Context, options RestoreOptions) (Resto
 	if err != nil {
 		return RestoreResult{}, err
 	}
-	r := &restoreRun{cluster: c, record: state.FindRestore(options.Prefix)}
-	switch record := r.record; {
-	case record.ID == 0:
-		r.record = backupstate.Restore{ID: rand.Uint64() | 1, ChainID: snapshot.Chain.GetId(), Prefix: options.Prefix}
-		r.startTimestamp, err = c.checkEmpty(ctx, options.Prefix)
-	case record.ChainID == snapshot.Chain.GetId() && bytes.Equal(record.Prefix, options.Prefix) &&
-		(options.Timestamp == 0 || options.Timestamp == record.Timestamp):
-		snapshot.Timestamp, r.result.IsResumed = record.Timestamp, true
-		r.startTimestamp, err = c.findStartTimestamp(ctx, record)
-	default:
-		err = record.NewConflictError()
+	r := &restoreRun{
+		cluster: c, options: options, snapshot: snapshot, record: state.FindRestore(options.Prefix), hold: lastingHold{stopRenewing: func() {}},
+		source: &controlv1.BackupSource{Location: backupformat.ConvertLocation(options.Location), ChainId: snapshot.Chain.GetId()},
 	}
-	if err != nil {
+	defer func() { r.hold.stopRenewing() }()
+	if err := r.beginAttempt(ctx); err != nil {
 		return RestoreResult{}, err
 	}
-	release, err := c.holdHistory(ctx, r.startTimestamp, r.record.GetHoldLabel())
-	if err != nil {
-		return RestoreResult{}, err
-	}
-	defer release()
 	if err := snapshot.readManifests(ctx); err != nil {
-		return RestoreResult{}, err
+		return RestoreResult{}, r.addResumeAdvice(err)
+	}
+	if err := snapshot.checkTimestamp(); err != nil {
+		return RestoreResult{}, r.refuseAttempt(ctx, err)
 	}
 	r.record.Timestamp, r.result.Timestamp = snapshot.Timestamp, snapshot.Timestamp
+	if err := r.beginRecord(ctx); errors.Is(err, router.ErrConditionFailed) {
+		return RestoreResult{}, r.refuseAttempt(ctx, err)
+	} else if err != nil {
+		return RestoreResult{}, r.addResumeAdvice(err)
+	}
 	r.tasks = planRestoreTasks(snapshot.span, snapshot.segments, taskBytes)
-	r.source = &controlv1.BackupSource{Location: backupformat.ConvertLocation(options.Location), ChainId: r.record.ChainID}
-	for _, runStep := range []func(context.Context) error{r.beginRecord, r.verifySegments, r.splitRanges, r.writeRows, r.unsplitRanges} {
+	for _, runStep := range []func(context.Context) error{r.verifySegments, r.replaceStartHold, r.splitRanges, r.writeRows, r.unsplitRanges} {
 		if err := runStep(ctx); err != nil {
-			return RestoreResult{}, err
+			return RestoreResult{}, r.addResumeAdvice(err)
 		}
 	}
 	return r.result, c.endRestore(ctx, r.record)
+}
+
+// beginAttempt finds or chooses the start timestamp, and holds it. It precedes the reads of the manifests, which can take long.
+func (r *restoreRun) beginAttempt(ctx context.Context) (err error) {
+	switch record, options := r.record, r.options; {
+	case record.ID == 0:
+		r.record = backupstate.Restore{ChainID: r.source.GetChainId(), Prefix: options.Prefix}
+	case record.ChainID == r.source.GetChainId() && bytes.Equal(record.Prefix, options.Prefix) &&
+		(options.Timestamp == 0 || options.Timestamp == record.Timestamp):
+		r.snapshot.Timestamp = record.Timestamp
+	default:
+		return record.NewConflictError()
+	}
+	if r.holdDuration, err = r.cluster.fetchHoldDuration(ctx); err != nil {
+		return err
+	}
+	if err := r.findStartTimestamp(ctx); err != nil {
+		return err
+	}
+	switch r.result.IsResumed = r.startTimestamp != 0; {
+	case r.hasRecordHold:
+		return r.maintainHold(ctx, r.record.GetHoldLabel())
+	case r.result.IsResumed:
+	case r.record.ID != 0:
+		return cmp.Or(r.checkBackup(ctx), newMissingHoldError(r.record))
+	default:
+		if r.startTimestamp, err = r.checkEmpty(ctx); err != nil {
+			return err
+		}
+	}
+	return r.maintainHold(ctx, r.getStartLabel())
+}
+
+// refuseAttempt releases the start hold of a new restore that no repeat can complete, and returns refusal.
+func (r *restoreRun) refuseAttempt(ctx context.Context, refusal error) error {
+	if r.result.IsResumed {
+		return refusal
+	}
+	return errors.Join(refusal, r.cluster.releaseHold(ctx, r.hold.id))
+}
+
+func (r *restoreRun) addResumeAdvice(err error) error {
+	return fmt.Errorf("%w; a hold keeps all history for %s, so repeat the command to resume, "+
+		"or run 'tidemark restore --cancel' with the same keys to give up", err, r.holdDuration)
 }
 
 // CancelRestore ends the unfinished restore of prefix, and returns once it can write no more. It deletes no row.
@@ -97,6 +138,10 @@ func (c *Cluster) CancelRestore(ctx context.Context, prefix []byte) error {
 	}
 	record := state.FindRestore(prefix)
 	if record.ID == 0 {
+		startHolds, err := c.listHolds(ctx, getStartLabelPrefix(prefix))
+		if err != nil || len(startHolds) > 0 {
+			return cmp.Or(err, c.releaseHolds(ctx, getStartLabelPrefix(prefix), hlc.MaxTimestamp), c.waitForLateWrites(ctx))
+		}
 		// An earlier command may have ended the record, and died during its wait.
 		return cmp.Or[error](c.waitForLateWrites(ctx), meta.NewError(meta.CodeConditionFailed, "no restore of prefix %.64q is unfinished", prefix))
 	}
@@ -114,23 +159,51 @@ func (c *Cluster) waitForLateWrites(ctx context.Context) error {
 	return retry.SleepFor(ctx, backupstate.LateWriteWindow+clockMargin)
 }
 
-// checkEmpty returns a timestamp at which no key has prefix.
-func (c *Cluster) checkEmpty(ctx context.Context, prefix []byte) (hlc.Timestamp, error) {
-	first, err := c.readFirstRow(ctx, prefix)
-	if err == nil && len(first.Items) > 0 {
-		return 0, meta.NewError(meta.CodeConditionFailed, "the interval of prefix %.64q is not empty, because it has key %.64q; "+
-			"restore into another cluster, or clear it with 'tidemark delete-range'", prefix, first.Items[0].Key)
+// checkEmpty returns a timestamp at which no selected key exists.
+func (r *restoreRun) checkEmpty(ctx context.Context) (hlc.Timestamp, error) {
+	first, err := r.cluster.readFirstRow(ctx, r.options.Prefix)
+	if err != nil || len(first.Items) == 0 {
+		return first.ReadTimestamp, err
 	}
-	return first.ReadTimestamp, err
+	if err := r.checkBackup(ctx); err != nil {
+		return 0, err
+	}
+	return 0, meta.NewError(meta.CodeConditionFailed, "the interval of prefix %.64q is not empty, because it has key %.64q; "+
+		"restore into another cluster, or undo recent changes with 'tidemark revert'. To replace all its rows by those of timestamp %s (%s), "+
+		"first verify the backup by adding --dry-run to this command, and only then clear the interval with 'tidemark delete-range'",
+		r.options.Prefix, first.Items[0].Key, r.snapshot.Timestamp, formatTime(r.snapshot.Timestamp))
+}
+
+// checkBackup precedes any advice to delete rows. It finds each obstacle to the restore except a damaged part, which would take long.
+func (r *restoreRun) checkBackup(ctx context.Context) error {
+	if err := r.snapshot.readManifests(ctx); err != nil {
+		return err
+	}
+	if err := r.snapshot.checkTimestamp(); err != nil {
+		return err
+	}
+	return r.runStage(ctx, "Checking", len(r.cluster.GetTopology().GetNodes()), 1, func(ctx context.Context, _ int) error {
+		return r.cluster.runTask(ctx, func(node *rpcclient.Client) error {
+			_, err := node.Backup.VerifySegments(ctx, &controlv1.VerifySegmentsRequest{Source: r.source})
+			return err
+		})
+	})
 }
 
 type restoreRun struct {
-	cluster *Cluster
-	source  *controlv1.BackupSource
-	record  backupstate.Restore
-	tasks   []restoreTask
+	cluster  *Cluster
+	options  RestoreOptions
+	snapshot *Snapshot
+	source   *controlv1.BackupSource
+	// record has the ID zero until the cluster has it.
+	record backupstate.Restore
+	tasks  []restoreTask
 	// startTimestamp is that of the first attempt's checkEmpty.
 	startTimestamp hlc.Timestamp
+	holdDuration   time.Duration
+	// hasRecordHold is true if an earlier attempt may have written rows.
+	hasRecordHold bool
+	hold          lastingHold
 
 	mutex  sync.Mutex
 	result RestoreResult
@@ -154,7 +227,8 @@ func (r *restoreRun) runStage(ctx context.Context, stage string, taskCount, coun
 	return ctx.Err()
 }
 
-// verifySegments ends a new restore whose backup is damaged, so that its record excludes no other restore. It has written no row yet.
+// verifySegments ends the record of a restore whose backup is damaged and that has written no row, so that it excludes no other restore.
+// The start hold remains for a repeat.
 func (r *restoreRun) verifySegments(ctx context.Context) error {
 	err := r.runStage(ctx, "Verifying", len(r.tasks), tasksPerNode, func(ctx context.Context, index int) error {
 		task := r.tasks[index]
@@ -163,21 +237,17 @@ func (r *restoreRun) verifySegments(ctx context.Context) error {
 			return err
 		})
 	})
-	if err != nil && !r.result.IsResumed && !IsTransient(err) && ctx.Err() == nil {
-		_ = r.cluster.endRestore(ctx, r.record) // If the record remains, the next restore's error names --cancel.
+	if err != nil && !r.hasRecordHold && !IsTransient(err) && ctx.Err() == nil {
+		_, _ = r.cluster.updateState(ctx, backupstate.Command{EndRestoreID: r.record.ID}) // If the record remains, the next restore's error names --cancel.
 	}
 	return err
 }
 
-// beginRecord lets a later command resume the restore.
-func (r *restoreRun) beginRecord(ctx context.Context) error {
-	c := r.cluster
-	ttl, err := c.fetchHoldDuration(ctx)
-	if err == nil && !r.result.IsResumed {
-		_, err = c.updateState(ctx, backupstate.Command{BeginRestore: r.record})
-	}
-	if err == nil {
-		_, err = c.createLastingHold(ctx, r.startTimestamp, r.record.GetHoldLabel(), ttl)
+// beginRecord excludes other restores of the keys, and makes status report this one.
+func (r *restoreRun) beginRecord(ctx context.Context) (err error) {
+	if r.record.ID == 0 {
+		r.record.ID = r.computeRecordID(r.startTimestamp)
+		_, err = r.cluster.updateState(ctx, backupstate.Command{BeginRestore: r.record})
 	}
 	return err
 }

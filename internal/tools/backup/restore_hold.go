@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -12,22 +13,76 @@ import (
 
 // A restore writes only the keys that have not changed since its start timestamp. Its holds keep those changes,
 // and tell a later command that timestamp. Without them, leaseholders refuse its rows once the history is collected.
+//
+// The start hold precedes the record, and outlasts a record that a failed verification ends. Its label identifies the command.
+// The record's hold replaces it before the first row is written. So a restore with only a start hold has written no row.
 
-// findStartTimestamp returns the timestamp at which the unfinished restore has found its keys absent.
-func (c *Cluster) findStartTimestamp(ctx context.Context, record backupstate.Restore) (hlc.Timestamp, error) {
-	holds, err := c.listHolds(ctx, record.GetHoldLabel())
+// getStartLabelPrefix is common to the start holds of all restores of prefix.
+func getStartLabelPrefix(prefix []byte) string {
+	return fmt.Sprintf("%sof prefix %016x ", backupstate.RestoreHoldPrefix, computeDigest(prefix))
+}
+
+func (r *restoreRun) getStartLabel() string {
+	return fmt.Sprintf("%sfrom %016x", getStartLabelPrefix(r.record.Prefix), computeDigest(r.record.ChainID, int64(r.options.Timestamp)))
+}
+
+// computeRecordID lets a later command tell which start hold belongs to the record. The result is not zero.
+func (r *restoreRun) computeRecordID(startTimestamp hlc.Timestamp) uint64 {
+	return computeDigest(r.record.ChainID, r.record.Prefix, int64(r.record.Timestamp), int64(startTimestamp)) | 1
+}
+
+// findStartTimestamp sets r.startTimestamp and r.hasRecordHold from the holds of earlier attempts, if they have left any.
+func (r *restoreRun) findStartTimestamp(ctx context.Context) error {
+	holds, err := r.cluster.listHolds(ctx, backupstate.RestoreHoldPrefix)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	if holds = slices.DeleteFunc(holds, (*tidemarkv1.Hold).GetIsPartial); len(holds) == 0 {
-		return 0, meta.NewError(meta.CodeConditionFailed, "the unfinished restore of prefix %.64q has no history hold, so it could restore deleted rows; "+
-			"run 'tidemark restore --cancel' and 'tidemark delete-range' with that --prefix, and repeat the command", record.Prefix)
+	for _, hold := range slices.DeleteFunc(holds, (*tidemarkv1.Hold).GetIsPartial) {
+		switch timestamp := hlc.Timestamp(hold.GetTimestamp()); {
+		case r.record.ID == 0 && hold.GetLabel() == r.getStartLabel():
+			r.startTimestamp = timestamp
+			return nil
+		case hold.GetLabel() == r.record.GetHoldLabel():
+			r.startTimestamp, r.hasRecordHold = timestamp, true
+			return nil
+		case r.computeRecordID(timestamp) == r.record.ID:
+			r.startTimestamp = timestamp
+		}
 	}
-	return hlc.Timestamp(holds[0].GetTimestamp()), nil
+	return nil
+}
+
+func newMissingHoldError(record backupstate.Restore) error {
+	return meta.NewError(meta.CodeConditionFailed, "the unfinished restore of prefix %.64q has no history hold, so it could restore deleted rows; "+
+		"run 'tidemark restore --cancel' and 'tidemark delete-range' with that --prefix, and repeat the command", record.Prefix)
+}
+
+// maintainHold replaces the hold that the command renews by one with label.
+func (r *restoreRun) maintainHold(ctx context.Context, label string) error {
+	hold, err := r.cluster.maintainLastingHold(ctx, r.startTimestamp, label, r.holdDuration)
+	if err == nil {
+		r.hold.stopRenewing()
+		r.hold = hold
+	}
+	return err
+}
+
+// replaceStartHold precedes the first write. It also releases the start holds of failed restores with other options.
+func (r *restoreRun) replaceStartHold(ctx context.Context) error {
+	if !r.hasRecordHold {
+		if err := r.maintainHold(ctx, r.record.GetHoldLabel()); err != nil {
+			return err
+		}
+	}
+	return r.cluster.releaseHolds(ctx, getStartLabelPrefix(r.record.Prefix), hlc.MaxTimestamp)
 }
 
 // endRestore removes the record and the holds of a restore.
 func (c *Cluster) endRestore(ctx context.Context, record backupstate.Restore) error {
+	// A start hold that outlasted the record would make the next restore skip its check of the interval.
+	if err := c.releaseHolds(ctx, getStartLabelPrefix(record.Prefix), hlc.MaxTimestamp); err != nil {
+		return err
+	}
 	if _, err := c.updateState(ctx, backupstate.Command{EndRestoreID: record.ID}); err != nil {
 		return err
 	}

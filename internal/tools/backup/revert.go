@@ -31,15 +31,18 @@ type RevertOptions struct {
 	Prefix   []byte
 	From, To hlc.Timestamp
 	IsDryRun bool
-	// ReportSkipped receives each key that was written after To. The calls are serial.
+	// ReportSkipped receives each key that was written after To. The calls of both functions are serial.
 	ReportSkipped func(key []byte)
+	// ReportRewritten, if not nil, instead receives a key that is in its earlier state,
+	// if its later write may be that of an earlier attempt of this revert.
+	ReportRewritten func(key []byte)
 }
 
 // RevertResult counts the keys that had a change.
 type RevertResult struct {
 	// RestoredCount keys have got their earlier value, and DeletedCount keys were absent before.
 	RestoredCount, DeletedCount int64
-	// UnchangedCount keys were in their earlier state already. SkippedCount others were written later.
+	// SkippedCount keys were passed to ReportSkipped. UnchangedCount others were in their earlier state already.
 	UnchangedCount, SkippedCount int64
 }
 
@@ -48,6 +51,9 @@ type revertRun struct {
 	options RevertOptions
 	// ranges are those of the prefix at the start.
 	ranges []router.Range
+	// firstAttemptAt precedes all writes of this revert. isResumed is true if an earlier command has begun it.
+	firstAttemptAt hlc.Timestamp
+	isResumed      bool
 
 	mutex  sync.Mutex
 	result RevertResult
@@ -66,18 +72,17 @@ func (c *Cluster) RunRevert(ctx context.Context, options RevertOptions) (RevertR
 		return RevertResult{}, meta.NewError(meta.CodeInvalidArgument, "from is %s and to is %s, expected from < to <= the present, %s",
 			options.From, options.To, present.ReadTimestamp)
 	}
+	labelPrefix := options.getHoldLabelPrefix()
 	// The revert's own writes must not count as changes to undo.
 	options.To = min(options.To, max(present.ReadTimestamp, options.From))
+	// This hold also outlasts a concurrent command that completes the revert, and releases the lasting one.
 	release, err := c.holdHistory(ctx, options.From, "revert")
 	if err != nil {
 		return RevertResult{}, err
 	}
 	defer release()
-	r := &revertRun{cluster: c, options: options}
-	if err := r.revertChanges(ctx); err != nil {
-		return r.result, err
-	}
-	_, err = c.updateState(ctx, backupstate.Command{}) // A recovery may have given up acknowledged writes.
+	r := &revertRun{cluster: c, options: options, firstAttemptAt: present.ReadTimestamp}
+	err = r.revertUnderLastingHold(ctx, labelPrefix)
 	return r.result, err
 }
 
@@ -89,7 +94,7 @@ func (r *revertRun) revertChanges(ctx context.Context) error {
 	r.ranges = ranges
 	writers, writerCtx := errgroup.WithContext(ctx)
 	writers.SetLimit(revertConcurrency)
-	startBatch := func(keys [][]byte) { writers.Go(func() error { return r.revertKeys(writerCtx, keys) }) }
+	startBatch := func(keys [][]byte) { writers.Go(func() error { return r.revertKeys(writerCtx, keys, r.isResumed) }) }
 	readers, readerCtx := errgroup.WithContext(writerCtx)
 	for chunk := range slices.Chunk(ranges, 1+len(ranges)/revertConcurrency) {
 		readers.Go(func() error {
@@ -108,27 +113,33 @@ func (r *revertRun) revertChanges(ctx context.Context) error {
 		})
 	}
 	readErr := readers.Wait()
-	return cmp.Or(writers.Wait(), readErr)
+	if err := cmp.Or(writers.Wait(), readErr); err != nil {
+		return err
+	}
+	_, err = r.cluster.updateState(ctx, backupstate.Command{}) // A recovery may have given up acknowledged writes.
+	return err
 }
 
 // revertKeys takes keys in ascending order. It halves a batch whose values exceed the limit of a request.
-func (r *revertRun) revertKeys(ctx context.Context, keys [][]byte) error {
+// mayHaveWritten is true if an earlier attempt may have written some of keys.
+func (r *revertRun) revertKeys(ctx context.Context, keys [][]byte, mayHaveWritten bool) error {
 	err := retry.RepeatAttempt(ctx, IsTransient, func() (err error) {
-		keys, err = r.attemptKeys(ctx, keys)
+		keys, err = r.attemptKeys(ctx, keys, &mayHaveWritten)
 		return err
 	})
 	if !errors.Is(err, router.ErrInvalidArgument) || len(keys) < 2 {
 		return err
 	}
-	if err := r.revertKeys(ctx, keys[:len(keys)/2]); err != nil {
+	if err := r.revertKeys(ctx, keys[:len(keys)/2], mayHaveWritten); err != nil {
 		return err
 	}
-	return r.revertKeys(ctx, keys[len(keys)/2:])
+	return r.revertKeys(ctx, keys[len(keys)/2:], mayHaveWritten)
 }
 
 // attemptKeys returns the keys that it has not counted, in ascending order, and the reason.
-func (r *revertRun) attemptKeys(ctx context.Context, keys [][]byte) (failedKeys [][]byte, err error) {
-	writes, absentPuts, err := r.planWrites(ctx, keys)
+// It sets *mayHaveWritten if a failed write may have committed.
+func (r *revertRun) attemptKeys(ctx context.Context, keys [][]byte, mayHaveWritten *bool) (failedKeys [][]byte, err error) {
+	writes, absentPuts, err := r.planWrites(ctx, keys, *mayHaveWritten)
 	if err != nil {
 		return keys, err
 	}
@@ -149,6 +160,7 @@ func (r *revertRun) attemptKeys(ctx context.Context, keys [][]byte) (failedKeys 
 			err = meta.NewError(meta.CodeUnavailable, "key %.64q has changed during the revert", writes[i].Key)
 		case result.Err != nil:
 			failedKeys, err = append(failedKeys, writes[i].Key), result.Err
+			*mayHaveWritten = *mayHaveWritten || errors.Is(err, router.ErrOutcomeUnknown)
 		case writes[i].IsDelete:
 			r.result.DeletedCount++
 		default:
@@ -204,7 +216,7 @@ func (r *revertRun) selectCommitPuts(puts []router.CommitWrite) []router.CommitW
 }
 
 // planWrites counts the keys that need no write, unless it fails.
-func (r *revertRun) planWrites(ctx context.Context, keys [][]byte) (writes []router.Write, absentPuts []router.CommitWrite, _ error) {
+func (r *revertRun) planWrites(ctx context.Context, keys [][]byte, mayHaveWritten bool) (writes []router.Write, absentPuts []router.CommitWrite, _ error) {
 	earlier, _, err := r.readItems(ctx, keys, router.ReadOptions{Timestamp: r.options.From})
 	if err != nil {
 		return nil, nil, err
@@ -213,27 +225,34 @@ func (r *revertRun) planWrites(ctx context.Context, keys [][]byte) (writes []rou
 	if err != nil {
 		return nil, nil, err
 	}
-	// A version shows a later write of a key that exists. Only the changes show that of an absent key.
-	var absentKeys [][]byte
+	// A version shows a later write of a key that exists. Only the changes show that of an absent key,
+	// and whether a client has written a key before an earlier attempt could.
+	var uncertainKeys [][]byte
 	for i, key := range keys {
 		if earlier[i].ExpiresAt != 0 && earlier[i].ExpiresAt <= present {
 			earlier[i] = router.Item{}
 		}
-		if current[i].Timestamp == 0 && earlier[i].Timestamp != 0 {
-			absentKeys = append(absentKeys, key)
+		if current[i].Timestamp == 0 || mayHaveWritten && current[i].Timestamp > r.firstAttemptAt {
+			uncertainKeys = append(uncertainKeys, key)
 		}
 	}
-	isWrittenLater, err := r.findLaterWrites(ctx, absentKeys, present)
+	laterWrites, err := r.findLaterWrites(ctx, uncertainKeys, present)
 	if err != nil {
 		return nil, nil, err
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for i, key := range keys {
-		switch target, actual := earlier[i], current[i]; {
-		case (target.Timestamp == 0) == (actual.Timestamp == 0) && bytes.Equal(target.Value, actual.Value) && target.ExpiresAt == actual.ExpiresAt:
+		target, actual := earlier[i], current[i]
+		isEqual := (target.Timestamp == 0) == (actual.Timestamp == 0) && bytes.Equal(target.Value, actual.Value) && target.ExpiresAt == actual.ExpiresAt
+		switch writtenAt := cmp.Or(laterWrites[string(key)], actual.Timestamp); {
+		case isEqual && writtenAt <= r.options.To:
 			r.result.UnchangedCount++
-		case actual.Timestamp > r.options.To || isWrittenLater[string(key)]:
+		case isEqual && mayHaveWritten && writtenAt > r.firstAttemptAt:
+			if r.result.UnchangedCount++; r.options.ReportRewritten != nil {
+				r.options.ReportRewritten(key)
+			}
+		case writtenAt > r.options.To:
 			r.result.SkippedCount++
 			r.options.ReportSkipped(key)
 		case actual.Timestamp == 0:
@@ -259,21 +278,21 @@ func (r *revertRun) readItems(ctx context.Context, keys [][]byte, options router
 	return items, result.ReadTimestamp, err
 }
 
-// findLaterWrites returns those of keys that have a change in (To, through].
-func (r *revertRun) findLaterWrites(ctx context.Context, keys [][]byte, through hlc.Timestamp) (map[string]bool, error) {
-	isWrittenLater := map[string]bool{}
+// findLaterWrites returns the timestamp of the first change in (To, through] of each of keys that has one.
+func (r *revertRun) findLaterWrites(ctx context.Context, keys [][]byte, through hlc.Timestamp) (map[string]hlc.Timestamp, error) {
+	laterWrites := map[string]hlc.Timestamp{}
 	if len(keys) == 0 || through <= r.options.To {
-		return isWrittenLater, nil
+		return laterWrites, nil
 	}
 	span := meta.Span{Start: keys[0], End: slices.Concat(keys[len(keys)-1], []byte{0})}
-	return isWrittenLater, r.cluster.visitChanges(ctx, span, r.options.To, through, func(changes []meta.Change) error {
+	return laterWrites, r.cluster.visitChanges(ctx, span, r.options.To, through, func(changes []meta.Change) error {
 		for _, change := range changes {
 			index, _ := slices.BinarySearchFunc(keys, change.Key, bytes.Compare)
 			for _, key := range keys[index:] {
 				if !bytes.Equal(key, change.Key) && (change.Kind != meta.ChangeDeleteRange || !change.GetDeletedSpan().EndsAfter(key)) {
 					break
 				}
-				isWrittenLater[string(key)] = true
+				laterWrites[string(key)] = min(cmp.Or(laterWrites[string(key)], hlc.MaxTimestamp), change.Timestamp)
 			}
 		}
 		return nil

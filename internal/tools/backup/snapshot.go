@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -37,6 +38,8 @@ type Snapshot struct {
 
 	archive backupformat.Archive
 	span    meta.Span
+	// lastTimestamp is that of run RunCount.
+	lastTimestamp hlc.Timestamp
 	// segments overlap span.
 	segments []*controlv1.BackupSegment
 }
@@ -48,6 +51,9 @@ func VerifySnapshot(ctx context.Context, options RestoreOptions) (*Snapshot, err
 		return nil, err
 	}
 	if err := s.readManifests(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.checkTimestamp(); err != nil {
 		return nil, err
 	}
 	return s, s.archive.VerifySegments(ctx, s.segments)
@@ -90,9 +96,14 @@ func (s *Snapshot) readManifests(ctx context.Context) error {
 		previous = results[0].manifest
 		s.addRun(previous)
 	}
-	switch last := hlc.Timestamp(previous.GetThrough()); {
-	case s.Timestamp == 0:
-		s.Timestamp = last
+	s.lastTimestamp = hlc.Timestamp(previous.GetThrough())
+	s.Timestamp = cmp.Or(s.Timestamp, s.lastTimestamp)
+	return nil
+}
+
+// checkTimestamp follows readManifests, and requires that the chain covers s.Timestamp.
+func (s *Snapshot) checkTimestamp() error {
+	switch last := s.lastTimestamp; {
 	case s.Timestamp > last:
 		return meta.NewError(meta.CodeInvalidArgument, "timestamp %s is after the last run, at %s (%s)", s.Timestamp, last, formatTime(last))
 	case s.Timestamp < s.FirstTimestamp || s.Timestamp < 0:

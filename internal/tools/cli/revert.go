@@ -24,6 +24,7 @@ type revertOutput struct {
 	UnchangedCount int64    `json:"unchanged_rows"`
 	SkippedCount   int64    `json:"skipped_rows"`
 	SkippedKeys    []string `json:"skipped_keys"`
+	RewrittenKeys  []string `json:"rewritten_keys"`
 	IsDryRun       bool     `json:"is_dry_run"`
 }
 
@@ -36,7 +37,8 @@ func newRevertCommand() *cobra.Command {
 Each such key gets a new version with its state at --from. A key that was written after --to is skipped and listed.
 
 The cluster must still have the history at --from: within the retention period, or since the last backup.
-Keys are reverted one by one, so readers see a mixture until the command ends. After a failure, repeat the command.`,
+Keys are reverted one by one, so readers see a mixture until the command ends. After a failure, repeat the command:
+a hold keeps the history for the setting backup_hold. A dry run keeps it for 10 minutes.`,
 		Example: "  tidemark revert --prefix shipment/ --from 2027-01-09T08:00:00Z --to 2027-01-09T08:05:00Z --dry-run",
 		Args:    requireArguments(),
 		RunE:    func(*cobra.Command, []string) error { return r.runCommand() },
@@ -64,18 +66,20 @@ func (r *revertRun) runCommand() error {
 }
 
 func (r *revertRun) revertPrefix(cluster *backup.Cluster, prefix []byte) error {
-	skippedKeys := []string{}
+	skippedKeys, rewrittenKeys := []string{}, []string{}
 	var encodingErr error
+	reportKey := func(keys *[]string, description string, key []byte) {
+		if r.output.isJSON {
+			text, err := r.output.encoding.formatJSON(key)
+			*keys, encodingErr = append(*keys, text), cmp.Or(encodingErr, err)
+			return
+		}
+		fmt.Fprintf(r.command.OutOrStdout(), "%s: %s\n", description, r.output.encoding.formatText(key))
+	}
 	result, err := cluster.RunRevert(r.command.Context(), backup.RevertOptions{
 		Prefix: prefix, From: r.from.timestamp, To: r.to.timestamp, IsDryRun: r.isDryRun,
-		ReportSkipped: func(key []byte) {
-			if r.output.isJSON {
-				text, err := r.output.encoding.formatJSON(key)
-				skippedKeys, encodingErr = append(skippedKeys, text), cmp.Or(encodingErr, err)
-				return
-			}
-			fmt.Fprintf(r.command.OutOrStdout(), "Written later, and skipped: %s\n", r.output.encoding.formatText(key))
-		},
+		ReportSkipped:   func(key []byte) { reportKey(&skippedKeys, "Written later, and skipped", key) },
+		ReportRewritten: func(key []byte) { reportKey(&rewrittenKeys, "Reverted by an earlier attempt or a client", key) },
 	})
 	if err != nil {
 		return fmt.Errorf("the revert has failed after %s: %w", formatQuantity(int(result.RestoredCount+result.DeletedCount), "key"), err)
@@ -85,11 +89,11 @@ func (r *revertRun) revertPrefix(cluster *backup.Cluster, prefix []byte) error {
 	}
 	format := "Restored %s and deleted %s. Skipped %s. %s needed no change."
 	if r.isDryRun {
-		format = "Would restore %s and delete %s. Would skip %s. %s need no change."
+		format = "Would restore %s and delete %s. Would skip %s. %s need no change.\nA hold keeps the history at --from for another " + formatDuration(backup.DryRunHoldDuration) + "."
 	}
 	document := revertOutput{
 		RestoredCount: result.RestoredCount, DeletedCount: result.DeletedCount, UnchangedCount: result.UnchangedCount,
-		SkippedCount: result.SkippedCount, SkippedKeys: skippedKeys, IsDryRun: r.isDryRun,
+		SkippedCount: result.SkippedCount, SkippedKeys: skippedKeys, RewrittenKeys: rewrittenKeys, IsDryRun: r.isDryRun,
 	}
 	return r.printResult(document, format, formatQuantity(int(result.RestoredCount), "key"), formatCount(int(result.DeletedCount)),
 		formatCount(int(result.SkippedCount)), formatCount(int(result.UnchangedCount)))
