@@ -20,6 +20,8 @@ type Batch struct {
 	FavorsTransactions bool
 	// FavorsPausesAndRestores makes most faults of every phase a pause, a suspension, an old disk or a power loss.
 	FavorsPausesAndRestores bool
+	// ForcedDisaster, unless it is empty, ends every run that has no lasting fault.
+	ForcedDisaster DisasterKind
 }
 
 // Summary is the outcome of a Batch.

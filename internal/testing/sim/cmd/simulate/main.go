@@ -28,6 +28,7 @@ func main() {
 	flag.BoolVar(&batch.HidesPauses, "hide-pauses", false, "add pauses that no clock shows, and only count the wrong staleness that follows")
 	flag.BoolVar(&batch.FavorsTransactions, "transactions", false, "run more transactions and fewer faults")
 	flag.BoolVar(&batch.FavorsPausesAndRestores, "pauses-and-restores", false, "make most faults pauses, suspensions, old disks and power losses")
+	flag.StringVar((*string)(&batch.ForcedDisaster), "disaster", "", "end every run without a lasting fault in a recovery of this `kind`: loss (of nodes) or restore (from copies)")
 	isTraced := flag.Bool("trace", false, "run only the first seed, and print its trace")
 	flag.Parse()
 	batch.FirstSeed = sim.Seed(*firstSeed)
@@ -37,6 +38,8 @@ func main() {
 	switch {
 	case min(batch.SeedCount, batch.WorkerCount, batch.MaxFailureCount) < 1 || flag.NArg() > 0:
 		err = errors.New("-count, -workers and -max-failures must be positive, and there are no positional arguments")
+	case !slices.Contains([]sim.DisasterKind{"", sim.DisasterLoss, sim.DisasterRestore}, batch.ForcedDisaster):
+		err = fmt.Errorf("-disaster is %q, expected %s or %s", batch.ForcedDisaster, sim.DisasterLoss, sim.DisasterRestore)
 	case *isTraced:
 		err = traceSeed(batch)
 	default:
