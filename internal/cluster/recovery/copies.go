@@ -36,6 +36,8 @@ func compareProgress(a, b *candidate) int {
 type survivors struct {
 	reports  map[meta.NodeID]*Report
 	replicas map[meta.RangeID][]survivingReplica
+	// applied covers the keyspace with the copies that the survivors have applied.
+	applied []segment
 	// isRestored means that some survivor is a copy. Others may then be undetected ones, so no majority proves a log complete.
 	isRestored bool
 }
@@ -47,14 +49,17 @@ type survivingReplica struct {
 
 func indexSurvivors(reports []*Report) *survivors {
 	s := &survivors{reports: map[meta.NodeID]*Report{}, replicas: map[meta.RangeID][]survivingReplica{}}
+	var appliedCopies []*candidate
 	for _, report := range reports {
 		s.reports[report.NodeID], s.isRestored = report, s.isRestored || report.IsCopy
 		for i := range report.Store.Replicas {
 			inventory := &report.Store.Replicas[i]
 			rangeID := inventory.Applied.Info.Descriptor.RangeID
 			s.replicas[rangeID] = append(s.replicas[rangeID], survivingReplica{inventory, report.NodeID})
+			appliedCopies = append(appliedCopies, &candidate{RangeCopy: inventory.Applied})
 		}
 	}
+	s.applied = coverKeyspace(appliedCopies)
 	return s
 }
 
@@ -87,7 +92,25 @@ func (s *survivors) hasElectedLog(r *store.ReplicaInventory) bool {
 			isElected = true
 		}
 	}
-	return isElected
+	return isElected && !s.isLogContradicted(r)
+}
+
+// isLogContradicted reports whether a survivor has applied a merge or a split of r's range that r's log lacks. Outdated replicas
+// can still elect that log, and compareProgress could prefer its uncommitted descriptors, although the other range has later writes.
+func (s *survivors) isLogContradicted(r *store.ReplicaInventory) bool {
+	own, logged := r.Applied.Info.Descriptor, r.ListLogged()
+	for i := findSegment(s.applied, own.Span.Start); i < len(s.applied) && s.applied[i].span.Overlaps(own.Span); i++ {
+		other := s.applied[i].newest[0].Info.Descriptor
+		if other.Version <= own.Version || slices.ContainsFunc(logged, func(c store.RangeCopy) bool { return c.Info.Descriptor.RangeID == other.RangeID }) {
+			continue
+		}
+		if other.Supersedes(own) || slices.ContainsFunc(logged, func(c store.RangeCopy) bool {
+			return c.Info.Descriptor.Span.Overlaps(other.Span) && c.Info.Descriptor.Version >= other.Version
+		}) {
+			return true
+		}
+	}
+	return false
 }
 
 // listCandidates returns the copies of one node, and the ranges whose whole log it must apply to have them.
@@ -181,18 +204,12 @@ func (s *segment) addCopy(c *candidate) {
 // needsRemovedVoter reports whether some range has no majority without a removed node.
 // The system group removes a dead node according to the directory, which can lack a range's last promotion.
 func needsRemovedVoter(reports []*Report) bool {
-	var candidates []*candidate
-	for _, report := range reports {
-		for _, r := range report.Store.Replicas {
-			candidates = append(candidates, &candidate{RangeCopy: r.Applied})
-		}
-	}
 	view := findNewestView(reports)
 	isInCluster := func(voter meta.Replica) bool {
 		record, _ := view.GetNode(voter.NodeID)
 		return record.Membership != meta.MembershipRemoved
 	}
-	return slices.ContainsFunc(coverKeyspace(candidates), func(s segment) bool {
+	return slices.ContainsFunc(indexSurvivors(reports).applied, func(s segment) bool {
 		return len(s.newest) > 0 && !s.newest[0].Info.Descriptor.HasQuorum(isInCluster)
 	})
 }
