@@ -75,6 +75,7 @@ func (m *Machine) applySplit(split Split) (*Machine, error) {
 	right := &Machine{State: m.State, Retries: m.Retries.copyWithout(split.LeftCommits), Requests: m.Requests}
 	m.Retries = m.Retries.copyWithout(split.RightCommits)
 	right.State.Descriptor = rightDescriptor.Pack()
+	m.Transactions.markCommitsDivided()
 	right.Transactions = m.Transactions.CopySpan(rightDescriptor.Span, true)
 	m.Transactions = m.Transactions.CopySpan(leftDescriptor.Span, false)
 	right.State.AppliedIndex, right.State.AppliedTerm = InitialIndex, InitialTerm

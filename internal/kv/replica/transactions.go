@@ -24,6 +24,7 @@ type Transactions struct {
 // CommitBounds holds the highest timestamps of the commits that have no vote. They tell a recovery from a minority what it cannot verify.
 type CommitBounds struct {
 	// Deleted covers all deleted votes, and Unconfirmed those deleted before all replicas of their attempt had the decision.
+	// Unconfirmed also covers the commits that a split may have divided.
 	Deleted, Unconfirmed hlc.Timestamp
 	// MultiKey covers all transactions with several writes or parts.
 	MultiKey hlc.Timestamp
@@ -170,6 +171,14 @@ func (t *Transactions) CopySpan(span meta.Span, isNewLog bool) *Transactions {
 		copied.addVote(vote)
 	}
 	return copied.releaseIfEmpty()
+}
+
+// markCommitsDivided precedes a split. A commit within one range has no vote, and after a merge and a split at the same key,
+// no descriptor shows a recovery that an old copy of one half lacks some of its writes.
+func (t *Transactions) markCommitsDivided() {
+	if t != nil {
+		t.bounds.Unconfirmed = max(t.bounds.Unconfirmed, t.bounds.MultiKey)
+	}
 }
 
 func (t *Transactions) isDividedBy(splitKey []byte) bool {
