@@ -35,7 +35,8 @@ func newWatchCommand() *cobra.Command {
 		Use:   "watch [PREFIX]",
 		Short: "Print the changes of a key prefix or interval as they commit",
 		Long: `Print the changes of the keys with a prefix, or from --start up to --end, until interrupted. The command moves to another node if its own fails.
-With --cursor-file it continues where its last run ended. The changes after the last saved cursor are then printed again.`,
+With --cursor-file it continues where its last run ended. The changes after the last saved cursor are then printed again.
+An interruption before --until exits with 130.`,
 		Example: `  tidemark watch shipment/
   tidemark watch shipment/ --snapshot --json --cursor-file feed.cursor >> feed.jsonl`,
 		Args: requireArguments("[PREFIX]"),
@@ -112,6 +113,11 @@ func runWatch(command *cobra.Command, flags *watchFlags) error {
 	if err != nil {
 		return err
 	}
+	if request.Cursor != "" {
+		if err := removePartialLine(command.OutOrStdout(), flags.isJSON); err != nil {
+			return err
+		}
+	}
 	cluster, err := flags.dialCluster(command)
 	if err != nil {
 		return err
@@ -119,11 +125,12 @@ func runWatch(command *cobra.Command, flags *watchFlags) error {
 	defer cluster.Close()
 	saver := cursorSaver{path: flags.cursorPath, output: command.OutOrStdout()}
 	for batch, err := range cluster.Watch(command.Context(), request) {
-		if err != nil && command.Context().Err() != nil {
+		// An interruption is the normal end only without --until.
+		if err != nil && command.Context().Err() != nil && !flags.until.isSet {
 			break
 		}
 		if err != nil {
-			return errors.Join(err, saver.saveCursor())
+			return errors.Join(cmp.Or(command.Context().Err(), err), saver.saveCursor())
 		}
 		if err := flags.printBatch(command.OutOrStdout(), &batch); err != nil {
 			return err
