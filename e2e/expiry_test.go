@@ -65,7 +65,8 @@ func checkRefusedDeletions(t *testing.T, cluster *localcluster.Cluster, cli prog
 	} {
 		requireContains(t, postWrite(t, cluster, test[0], test[1]), test[2])
 	}
-	cli.withVariables("TIDEMARK_PREFIX=s", "TIDEMARK_ALL=true").requireFailure(exitUsage, "every key", "delete-range")
+	cli.withVariables("TIDEMARK_PREFIX=s").requireFailure(exitUsage, "TIDEMARK_PREFIX", "delete-range")
+	cli.withVariables("TIDEMARK_ALL=true").requireFailure(exitUsage, "every key", "delete-range")
 	cli.requireFailure(exitUsage, "empty", "delete-range", "--start", "a", "--end", "")
 }
 

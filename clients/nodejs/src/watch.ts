@@ -51,7 +51,7 @@ function encodeRequest(options: WatchOptions): { request: messages.WatchRequest;
   const { timestamp, cursor = "", snapshot, transactions, ...interval } = options;
   if (typeof cursor !== "string") refuseArgument("cursor", cursor, "a string");
   if (timestamp === 0n) refuseArgument("timestamp", timestamp, "a positive bigint");
-  const position = { timestamp: checkTimestamp("timestamp", timestamp ?? 0n), cursor };
+  const position = { timestamp: checkTimestamp("timestamp", "timestamp" in options ? timestamp : 0n), cursor };
   return {
     request: { ...encodeInterval(interval), ...position, snapshot: checkBoolean("snapshot", snapshot) },
     groupsTransactions: checkBoolean("transactions", transactions),

@@ -159,6 +159,13 @@ await test("invalid input fails only its own call", async () => {
   assert.deepEqual(outcomes, ["1", "2", ...new Array<string>(11).fill("invalid_argument")]);
 });
 
+await test("a watch refuses a missing timestamp", async () => {
+  for (const timestamp of [undefined, null]) {
+    const readFirstBatch = async (): Promise<unknown> => client.watch({ prefix: "batch", timestamp: timestamp as never }).next();
+    await assert.rejects(readFirstBatch, { code: "invalid_argument" });
+  }
+});
+
 await test("a lost reply is settled", async (t) => {
   let dropsNextResponse = true;
   interceptStreams(t, (stream) => {

@@ -1,6 +1,8 @@
 package system
 
 import (
+	"slices"
+
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/backupstate"
@@ -43,17 +45,19 @@ type Summary struct {
 
 // SetMembership drains a node, decommissions it, or returns it to service. Only the decommission of a node
 // whose absence prevents a leader works without one; see override.go.
+// A decommission is refused unless the nodes of group could be decommissioned too.
 //
 // It is safe for concurrent use. done is called at most once, from any goroutine, and must not block;
 // it is not called after the system thread has stopped. Its error is a *NotLeaderError or a *meta.Error.
-func (m *Member) SetMembership(nodeID meta.NodeID, membership meta.Membership, done func(NodeSummary, error)) {
+func (m *Member) SetMembership(nodeID meta.NodeID, membership meta.Membership, done func(NodeSummary, error), group ...meta.NodeID) {
 	if nodeID == 0 || membership >= meta.MembershipRemoved {
 		done(NodeSummary{}, meta.NewError(meta.CodeInvalidArgument, "cannot set membership %d on node %d", membership, nodeID))
 		return
 	}
+	group = slices.Compact(slices.Sorted(slices.Values(append([]meta.NodeID{nodeID}, group...))))
 	m.Executor.Post(func() {
 		if m.replica == nil || m.replica.leader == nil {
-			if err := m.setMembershipWithoutLeader(nodeID, membership); err != nil {
+			if err := m.setMembershipWithoutLeader(nodeID, membership, group); err != nil {
 				done(NodeSummary{}, err)
 				return
 			}
@@ -62,7 +66,7 @@ func (m *Member) SetMembership(nodeID meta.NodeID, membership meta.Membership, d
 			return
 		}
 		l := m.replica.leader
-		l.setMembership(nodeID, membership, func(err error) {
+		l.setMembership(nodeID, membership, group, func(err error) {
 			if err != nil {
 				done(NodeSummary{}, err)
 				return

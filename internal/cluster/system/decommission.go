@@ -55,21 +55,34 @@ type decommissionCommand struct{ nodeID meta.NodeID }
 
 func (c decommissionCommand) applyTo(s *state) error {
 	return s.updateNode(c.nodeID, func(node *nodeState) error {
-		// The replicas of a replaced node are being moved anyway.
-		if isDown := !node.liveness.IsLive; node.membership < meta.MembershipDecommissioning && (!isDown || !node.isReplaced()) {
-			nodes := s.listPlacementNodes()
-			nodes[node.id-1].IsDead = isDown // The last node of a lost region needs no successor there.
-			if err := checkRemainingNodes(nodes, node.id); err != nil {
-				return err
-			}
+		if err := s.checkDecommission([]meta.NodeID{node.id}); err != nil {
+			return err
 		}
 		node.membership, node.revocation = max(node.membership, meta.MembershipDecommissioning), max(node.revocation, revocationPermitted)
 		return nil
 	})
 }
 
-func checkRemainingNodes(nodes []placement.Node, leaving meta.NodeID) error {
-	if err := placement.CheckDecommission(nodes, leaving); err != nil {
+// checkDecommission refuses if too few nodes would remain without group.
+func (s *state) checkDecommission(group []meta.NodeID) error {
+	nodes := s.listPlacementNodes()
+	var leaving []meta.NodeID
+	for _, nodeID := range group {
+		node := s.getNode(nodeID)
+		if node == nil {
+			return meta.NewError(meta.CodeInvalidArgument, "node %d is not a node of this cluster", nodeID)
+		}
+		// The replicas of a replaced node are being moved anyway.
+		if isDown := !node.liveness.IsLive; node.membership < meta.MembershipDecommissioning && (!isDown || !node.isReplaced()) {
+			nodes[nodeID-1].IsDead = isDown // The last node of a lost region needs no successor there.
+			leaving = append(leaving, nodeID)
+		}
+	}
+	return checkRemainingNodes(nodes, leaving...)
+}
+
+func checkRemainingNodes(nodes []placement.Node, leaving ...meta.NodeID) error {
+	if err := placement.CheckDecommission(nodes, leaving...); err != nil {
 		return meta.NewError(meta.CodeConditionFailed, "%v", err)
 	}
 	return nil
@@ -104,19 +117,29 @@ func (l *leader) revokeAwaitedNodes(nodeIDs []meta.NodeID) {
 }
 
 // setMembership passes done the result of the command.
-func (l *leader) setMembership(nodeID meta.NodeID, membership meta.Membership, done func(error)) {
+func (l *leader) setMembership(nodeID meta.NodeID, membership meta.Membership, group []meta.NodeID, done func(error)) {
 	l.proposeOverrides()
 	if membership != meta.MembershipDecommissioning {
 		l.proposals.enqueueUrgently(setMembershipCommand{nodeID: nodeID, membership: membership}, done)
 		return
 	}
-	l.proposals.enqueueUrgently(decommissionCommand{nodeID}, func(err error) {
+	finishRequest := func(err error) {
 		// After a power loss a lost node has a live record for one more TTL, and its replacement has yet to join.
-		if node := l.state.getNode(nodeID); err != nil && l.isCurrent() && node != nil && node.liveness.IsLive && l.getSession(nodeID).sentVersion == 0 {
-			err = meta.NewError(meta.CodeUnavailable, "the system group's new leader has yet to learn whether node %d is live", nodeID)
+		for _, memberID := range group {
+			if node := l.state.getNode(memberID); err != nil && l.isCurrent() && node != nil && node.liveness.IsLive && l.getSession(memberID).sentVersion == 0 {
+				err = meta.NewError(meta.CodeUnavailable, "the system group's new leader has yet to learn whether node %d is live", memberID)
+			}
 		}
 		done(err)
-	})
+	}
+	// A write-off is final, so a group's first node must not be accepted if its last would be refused.
+	if len(group) > 1 {
+		if err := l.state.checkDecommission(group); err != nil {
+			finishRequest(err)
+			return
+		}
+	}
+	l.proposals.enqueueUrgently(decommissionCommand{nodeID}, finishRequest)
 }
 
 // summarizeMembership shows a decommission that this member has accepted and not yet applied.

@@ -232,3 +232,32 @@ func TestCommandsOfVersion2RevokeNoNode(t *testing.T) {
 		requireEqual(t, "the write-off", s.getNode(4).revocation, revocationNone)
 	}
 }
+
+func TestRefusedGroupChangesNoNode(t *testing.T) {
+	c := startTestCluster(t, 6, 10, nil)
+	first, last := c.nodes[0], c.nodes[3]
+	requireEqual(t, "the region", first.identity.Region, last.identity.Region)
+	_, err := callLeader(c, func(m *Member, done func(NodeSummary, error)) {
+		m.SetMembership(first.id, meta.MembershipDecommissioning, done, first.id, last.id)
+	})
+	requireCode(t, err, meta.CodeConditionFailed)
+	requireEqual(t, "the membership", c.getState().getNode(first.id).membership, meta.MembershipActive)
+	_, err = c.setMembership(first, meta.MembershipDecommissioning)
+	testkit.RequireNoError(t, err)
+}
+
+func TestRefusedGroupEndsNoWait(t *testing.T) {
+	c := startTestCluster(t, 4, 10, nil)
+	voters := c.listVoters()
+	lost, restarted := voters[0], voters[1]
+	lost.killProcess()
+	restarted.restartProcess()
+	c.requireWait(restarted, lost)
+	var err error
+	restarted.process.member.SetMembership(lost.id, meta.MembershipDecommissioning, func(_ NodeSummary, failure error) { err = failure }, voters[2].id)
+	c.runFor(time.Second)
+	requireCode(t, err, meta.CodeConditionFailed)
+	c.requireWait(restarted, lost)
+	_, err = c.requestMembership(lost, meta.MembershipDecommissioning)
+	testkit.RequireNoError(t, err)
+}

@@ -43,6 +43,11 @@ func (o *overrides) recordJoin(request JoinRequest, now hlc.Instant) {
 	o.joins = append(o.joins[max(len(o.joins)+1-placement.ReplicationFactor, 0):], pendingJoin{request, now})
 }
 
+func (o *overrides) hasRecentRequest(nodeID meta.NodeID, now hlc.Instant) bool {
+	agent, isKnown := o.agents[nodeID]
+	return isKnown && now.Sub(agent.receivedAt) <= requestTTL
+}
+
 // isLost reports whether the replica neither waits for the node nor accepts its messages.
 func (r *replica) isLost(nodeID meta.NodeID) bool {
 	if r.state != nil {
@@ -106,7 +111,7 @@ func (l *leader) proposeOverrides() {
 }
 
 // setMembershipWithoutLeader accepts only the decommission of a node that the group waits for. An error means that nothing has changed.
-func (m *Member) setMembershipWithoutLeader(nodeID meta.NodeID, membership meta.Membership) error {
+func (m *Member) setMembershipWithoutLeader(nodeID meta.NodeID, membership meta.Membership, group []meta.NodeID) error {
 	switch isOverridden := slices.Contains(m.overrides.nodeIDs, nodeID); {
 	case isOverridden && membership == meta.MembershipActive:
 		return newRevokedError(nodeID)
@@ -114,7 +119,7 @@ func (m *Member) setMembershipWithoutLeader(nodeID meta.NodeID, membership meta.
 	case isOverridden:
 		return nil
 	case slices.Contains(m.ListAwaitedNodes(), nodeID) && m.replica.isLeaderlessMajority(nodeID):
-		if err := m.replica.checkOverride(nodeID); err != nil {
+		if err := m.replica.checkOverride(nodeID, group); err != nil {
 			return err
 		}
 		m.addOverride(nodeID)
@@ -168,11 +173,18 @@ func (r *replica) isLeaderlessMajority(lost meta.NodeID) bool {
 	})
 }
 
-func (r *replica) checkOverride(lost meta.NodeID) error {
+func (r *replica) checkOverride(lost meta.NodeID, group []meta.NodeID) error {
 	if err := r.checkLoggedRecords(lost); err != nil {
 		return err
 	}
-	return checkRemainingNodes(r.listNodesAfterJoins(r.buildLoggedState(), lost, r.Time.ReadMonotonic()), lost)
+	now := r.Time.ReadMonotonic()
+	nodes := r.listNodesAfterJoins(r.buildLoggedState(), lost, now)
+	for i := range nodes {
+		if nodeID := nodes[i].Record.ID; slices.Contains(group, nodeID) && !r.overrides.hasRecentRequest(nodeID, now) {
+			nodes[i].IsDead = true
+		}
+	}
+	return checkRemainingNodes(nodes, group...)
 }
 
 // checkLoggedRecords refuses if the group would provably lose committed node records, and so assign a node ID or an epoch twice.
@@ -226,7 +238,7 @@ func (r *replica) listNodesAfterJoins(logged *state, lost meta.NodeID, now hlc.I
 	}
 	admittedCount := len(nodes)
 	for i := range nodes {
-		if agent, isKnown := r.overrides.agents[nodes[i].Record.ID]; isKnown && now.Sub(agent.receivedAt) <= requestTTL {
+		if r.overrides.hasRecentRequest(nodes[i].Record.ID, now) {
 			nodes[i].IsDead = false
 		}
 	}

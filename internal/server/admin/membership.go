@@ -15,7 +15,7 @@ import (
 func (s *Service) Drain(ctx context.Context, request *tidemarkv1.DrainRequest) (*tidemarkv1.DrainResponse, error) {
 	request = &tidemarkv1.DrainRequest{NodeId: cmp.Or(request.GetNodeId(), uint32(s.config.NodeID)), IsCheckOnly: request.GetIsCheckOnly()}
 	return newCall(s, tidemarkv1.Admin_Drain_FullMethodName, request, func(ctx context.Context) (*tidemarkv1.DrainResponse, error) {
-		progress, err := s.runHandover(ctx, request, meta.MembershipDraining)
+		progress, err := s.runHandover(ctx, request, meta.MembershipDraining, nil)
 		if progress.GetIsComplete() {
 			records := s.config.Node.GetView().Nodes
 			unconfirmedNodes := listUnconfirmedNodes(records, s.fetchNodeStatuses(records))
@@ -37,7 +37,11 @@ func (s *Service) Decommission(ctx context.Context, request *tidemarkv1.Decommis
 		membership = meta.MembershipActive
 	}
 	return newCall(s, tidemarkv1.Admin_Decommission_FullMethodName, request, func(ctx context.Context) (*tidemarkv1.DecommissionResponse, error) {
-		progress, err := s.runHandover(ctx, request, membership)
+		var group []meta.NodeID
+		for _, nodeID := range request.GetGroupNodeIds() {
+			group = append(group, meta.NodeID(nodeID))
+		}
+		progress, err := s.runHandover(ctx, request, membership, group)
 		return &tidemarkv1.DecommissionResponse{Progress: progress}, err
 	}).RunOnLeader(ctx)
 }
@@ -49,12 +53,14 @@ type handoverRequest interface {
 }
 
 // runHandover sets or checks the node's membership on the system group's leader, and returns its progress towards it.
-func (s *Service) runHandover(ctx context.Context, request handoverRequest, membership meta.Membership) (*tidemarkv1.Progress, error) {
-	run := s.setMembership
-	if request.GetIsCheckOnly() {
-		run = s.checkMembership
+func (s *Service) runHandover(ctx context.Context, request handoverRequest, membership meta.Membership, group []meta.NodeID) (*tidemarkv1.Progress, error) {
+	var summary system.NodeSummary
+	var err error
+	if nodeID := meta.NodeID(request.GetNodeId()); request.GetIsCheckOnly() {
+		summary, err = s.checkMembership(ctx, nodeID, membership)
+	} else {
+		summary, err = s.setMembership(ctx, nodeID, membership, group)
 	}
-	summary, err := run(ctx, meta.NodeID(request.GetNodeId()), membership)
 	if err != nil {
 		return nil, err
 	}
@@ -71,9 +77,9 @@ func (s *Service) runHandover(ctx context.Context, request handoverRequest, memb
 	return progress, nil
 }
 
-func (s *Service) setMembership(ctx context.Context, nodeID meta.NodeID, membership meta.Membership) (system.NodeSummary, error) {
+func (s *Service) setMembership(ctx context.Context, nodeID meta.NodeID, membership meta.Membership, group []meta.NodeID) (system.NodeSummary, error) {
 	return awaitCommand(ctx, func(done func(system.NodeSummary, error)) {
-		s.config.Node.Member.SetMembership(nodeID, membership, done)
+		s.config.Node.Member.SetMembership(nodeID, membership, done, group...)
 	})
 }
 

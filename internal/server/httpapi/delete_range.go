@@ -45,8 +45,9 @@ func (q *query) decodeBound(name string, text *string) []byte {
 	if text == nil {
 		return nil
 	}
-	if *text == "" {
+	bound := q.decodeData(name, *text)
+	if len(bound) == 0 {
 		q.recordError(newEmptyOptionError(name))
 	}
-	return q.decodeData(name, *text)
+	return bound
 }

@@ -18,6 +18,9 @@ import (
 // timeParameters select a read's timestamp, and exclude each other.
 var timeParameters = []string{"staleness", "timestamp", "max_staleness", "min_timestamp"}
 
+// dataParameters are not options. An empty bound of a read is an open one.
+var dataParameters = []string{"key", "prefix", "start", "end"}
+
 // The parameters of each endpoint.
 var (
 	writeParameters = []string{"encoding", "timeout"}
@@ -82,7 +85,7 @@ func parseQuery(r *http.Request, known []string) *query {
 			q.recordError(newArgumentError("parameter %.64q is not known, expected one of %s", name, strings.Join(known, ", ")))
 		case q.hasParameter(name):
 			q.recordError(newArgumentError("parameter %s is repeated", name))
-		case value == "" && (name == "encoding" || name == "reverse" || name == "keys_only"):
+		case value == "" && !slices.Contains(dataParameters, name):
 			q.recordError(newEmptyOptionError(name))
 		case name != "key":
 			q.parameters = append(q.parameters, parameter{name, value})

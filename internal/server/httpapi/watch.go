@@ -24,9 +24,6 @@ func (h *handler) serveWatch(w http.ResponseWriter, r *http.Request) error {
 	request := router.WatchRequest{
 		Prefix: keys.Prefix, Start: keys.Start, End: keys.End, Cursor: keys.Cursor, Snapshot: q.getBool("snapshot"), Timestamp: h.getReadOptions(q, r).Timestamp,
 	}
-	if q.hasParameter("cursor") && request.Cursor == "" {
-		q.recordError(newEmptyOptionError("cursor"))
-	}
 	if q.err != nil {
 		return q.err
 	}

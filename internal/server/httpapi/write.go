@@ -94,7 +94,8 @@ func (q *query) getWrite(body *writeBody, isDelete bool) router.Write {
 		write.Value = q.decodeData("value", q.requireField("value", body.Value))
 	}
 	if write.TTL = q.parseTTL(body.TTL); body.ExpiresAt != nil {
-		write.ExpiresAt = q.parseTimestamp("expires_at", *body.ExpiresAt)
+		// The Go client would take zero for no expiry.
+		write.ExpiresAt = cmp.Or(q.parseTimestamp("expires_at", *body.ExpiresAt), 1)
 	}
 	return write
 }

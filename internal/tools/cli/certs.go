@@ -123,6 +123,7 @@ func addLimitFlags(command *cobra.Command) func() (security.Limits, error) {
 	var encoding byteEncoding
 	encoding.registerFlags(command)
 	prefixes := command.Flags().StringArray("prefix", nil, "permit only the keys with this `prefix`; may be repeated (default: all keys)")
+	refuseEmptyFlags(command.Flags(), "prefix")
 	rate := command.Flags().Int("rate", 0, "the most `keys` per second that each node reads or writes for this identity (default: no limit)")
 	return func() (security.Limits, error) {
 		limits := security.Limits{Rate: *rate}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/tools/rpcclient"
@@ -16,9 +17,17 @@ type intervalFlags struct{ prefix, start, end string }
 
 func (f *intervalFlags) registerFlags(command *cobra.Command) {
 	command.Flags().StringVar(&f.prefix, "prefix", "", "the same as the argument")
-	markReplacedByArgument(command.Flags(), "prefix", 1)
 	command.Flags().StringVar(&f.start, "start", "", "first `key` of the interval")
 	command.Flags().StringVar(&f.end, "end", "", "`key` after the interval (default: the end of the keyspace)")
+	markIntervalFlags(command.Flags())
+}
+
+// markIntervalFlags applies to the bounds of a read, which the argument PREFIX replaces.
+func markIntervalFlags(flags *pflag.FlagSet) {
+	for _, name := range []string{"prefix", "start", "end"} {
+		markReplacedByArgument(flags, name, 1)
+		refuseRepeatedFlags(flags, name)
+	}
 }
 
 func (f *intervalFlags) decodeInterval(output outputFlags, arguments []string) (client.Interval, error) {

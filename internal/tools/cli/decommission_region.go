@@ -16,6 +16,9 @@ import (
 
 func (h *handover) registerRegionFlag(command *cobra.Command) {
 	command.Flags().StringVar((*string)(&h.region), "region", "", "apply to all nodes of this `region`, in place of NODE_ID")
+	markCommandLineOnly(command.Flags(), "region")
+	refuseRepeatedFlags(command.Flags(), "region")
+	refuseEmptyFlags(command.Flags(), "region")
 	command.Args = func(command *cobra.Command, arguments []string) error {
 		if h.region != "" {
 			return requireArguments()(command, arguments)
@@ -39,10 +42,14 @@ func (h *handover) decommissionRegion(command *cobra.Command, node *rpcclient.Cl
 	}
 	progresses, err := requestDecommissions(ctx, node, members, h.isCancelled)
 	if !h.isCancelled && errors.Is(err, &meta.Error{Code: meta.CodeConditionFailed}) {
-		// The region's remaining nodes would otherwise receive the replicas of the others.
-		_, cancelErr := requestDecommissions(ctx, node, slices.DeleteFunc(members, func(member *tidemarkv1.Node) bool {
-			return member.GetMembership() == tidemarkv1.Membership_MEMBERSHIP_DECOMMISSIONING
-		}), true)
+		// The cluster has changed between the requests. The region's remaining nodes would otherwise receive the replicas of the others.
+		var accepted []*tidemarkv1.Node
+		for i, member := range members {
+			if progresses[i] != nil && member.GetMembership() != tidemarkv1.Membership_MEMBERSHIP_DECOMMISSIONING {
+				accepted = append(accepted, member)
+			}
+		}
+		_, cancelErr := requestDecommissions(ctx, node, accepted, true)
 		return errors.Join(err, cancelErr)
 	} else if err != nil {
 		return err
@@ -70,10 +77,14 @@ func (h *handover) decommissionRegion(command *cobra.Command, node *rpcclient.Cl
 // requestDecommissions calls concurrently: the request for one node may need a leader that only those for the others make possible.
 func requestDecommissions(ctx context.Context, node *rpcclient.Client, members []*tidemarkv1.Node, isCancelled bool) ([]*tidemarkv1.Progress, error) {
 	progresses, failures := make([]*tidemarkv1.Progress, len(members)), make([]error, len(members))
+	var groupNodeIDs []uint32
+	for _, member := range members {
+		groupNodeIDs = append(groupNodeIDs, member.GetId())
+	}
 	var calls sync.WaitGroup
 	for i, member := range members {
 		calls.Go(func() {
-			response, err := node.Decommission(ctx, &tidemarkv1.DecommissionRequest{NodeId: member.GetId(), IsCancelled: isCancelled})
+			response, err := node.Decommission(ctx, &tidemarkv1.DecommissionRequest{NodeId: member.GetId(), IsCancelled: isCancelled, GroupNodeIds: groupNodeIDs})
 			if progresses[i] = response.GetProgress(); err != nil {
 				failures[i] = fmt.Errorf("node %d: %w", member.GetId(), err)
 			}

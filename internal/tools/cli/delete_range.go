@@ -30,30 +30,24 @@ After exit code 5 some ranges may be deleted, and the command can be repeated. A
 	start := command.Flags().String("start", "", "first `key` of the interval")
 	end := command.Flags().String("end", "", "`key` after the interval (default: the end of the keyspace)")
 	isAll := command.Flags().Bool("all", false, "delete every key")
-	// A variable that is meant for scans must not select keys for deletion, with any number of arguments.
-	for _, name := range []string{"prefix", "start", "end", "all"} {
-		command.Flags().Lookup(name).Annotations = map[string][]string{argumentCountAnnotation: {"0", "1"}}
-	}
+	markCommandLineOnly(command.Flags(), "prefix", "start", "end", "all")
 	refuseRepeatedFlags(command.Flags(), "prefix", "start", "end")
-	// An unset shell variable must not widen the interval.
-	decodeBound := func(name, text string) ([]byte, error) {
-		if text == "" && command.Flags().Changed(name) {
-			return nil, newUsageError("--%s is empty; give it a value, or omit it", name)
-		}
-		return flags.encoding.decodeArgument(name, text)
-	}
+	refuseEmptyFlags(command.Flags(), "prefix", "start", "end")
 	runWithNode(command, dataTimeout, func(node *rpcclient.Client, arguments []string) error {
 		if len(arguments) > 0 {
 			if err := command.Flags().Set("prefix", arguments[0]); err != nil {
-				return newUsageError("delete-range takes either the argument PREFIX or --prefix")
+				return newUsageError("argument PREFIX: %w", err)
 			}
+		}
+		if err := refuseIgnoredVariables(command.Flags(), "prefix", "start", "end"); err != nil {
+			return err
 		}
 		options, optionsErr := flags.buildOptions()
 		request := &tidemarkv1.DeleteRangeRequest{All: *isAll, MinTimestamp: options.GetMinTimestamp(), MaxTimestamp: options.GetMaxTimestamp()}
 		var prefixErr, startErr, endErr error
-		request.Prefix, prefixErr = decodeBound("prefix", *prefix)
-		request.Start, startErr = decodeBound("start", *start)
-		request.End, endErr = decodeBound("end", *end)
+		request.Prefix, prefixErr = flags.encoding.decodeArgument("prefix", *prefix)
+		request.Start, startErr = flags.encoding.decodeArgument("start", *start)
+		request.End, endErr = flags.encoding.decodeArgument("end", *end)
 		if err := errors.Join(optionsErr, prefixErr, startErr, endErr); err != nil {
 			return err
 		}

@@ -165,6 +165,7 @@ func newScanCommand() *cobra.Command {
 	command.Flags().BoolVar(&flags.isKeysOnly, "keys-only", false, "omit the values")
 	command.Flags().UintVar(&flags.rowLimit, "limit", 1000, "most `rows` to print; 0 means all")
 	command.Flags().StringVar(&flags.cursor, "cursor", "", "continue the scan that printed this `cursor`, at its timestamp")
+	refuseEmptyFlags(command.Flags(), "cursor")
 	flags.registerFlags(command)
 	runWithNode(command, dataTimeout, func(node *rpcclient.Client, arguments []string) error {
 		interval, err := flags.interval.decodeInterval(flags.outputFlags, arguments)

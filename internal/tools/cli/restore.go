@@ -63,6 +63,7 @@ Readers see rows as they arrive. A key that a client writes or deletes meanwhile
 	flags.BoolVar(&r.isDryRun, "dry-run", false, "only verify the backup, without a cluster")
 	flags.BoolVar(&r.isCancellation, "cancel", false, "give up the unfinished restore of --prefix, and keep its rows")
 	refuseRepeatedFlags(flags, "from", "prefix", "timestamp")
+	refuseEmptyFlags(flags, "prefix")
 	r.command.MarkFlagsOneRequired("from", "cancel")
 	r.command.MarkFlagsMutuallyExclusive("dry-run", "cancel")
 	return r.command

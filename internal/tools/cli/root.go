@@ -4,27 +4,17 @@ package cli
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"os/signal"
-	"slices"
-	"strconv"
-	"strings"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 )
 
-const (
-	environmentPrefix = "TIDEMARK_"
-	// exclusiveFlagsAnnotation is where cobra's MarkFlagsMutuallyExclusive records its groups.
-	exclusiveFlagsAnnotation = "cobra_annotation_mutually_exclusive"
-	// repeatedSignalDelay absorbs a signal that arrives twice, once directly and once through the process group.
-	repeatedSignalDelay = time.Second
-)
+// repeatedSignalDelay absorbs a signal that arrives twice, once directly and once through the process group.
+const repeatedSignalDelay = time.Second
 
 // newRootCommand lists every command, in the groups of the help text.
 func newRootCommand() *cobra.Command {
@@ -33,7 +23,8 @@ func newRootCommand() *cobra.Command {
 		Short: "A replicated key-value store in which any replica answers exact reads at a recent timestamp",
 		Long: `Tidemark is a replicated key-value store in which any replica answers exact reads at a recent timestamp.
 
-Every flag can also come from an environment variable: --data-dir from TIDEMARK_DATA_DIR, and so on.`,
+Every flag can also come from an environment variable: --data-dir from TIDEMARK_DATA_DIR, and so on.
+Only the command line says what delete-range, decommission and unsplit remove.`,
 		Example:       "  tidemark demo\n  tidemark get shipment/0000000042 --staleness 3s",
 		Version:       readBuildInfo().Version,
 		SilenceErrors: true,
@@ -86,7 +77,7 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	// An error that precedes the end of this hook is an error in the command line.
 	isParsed := false
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
-		err := errors.Join(applyEnvironment(command.Flags()), command.ValidateRequiredFlags(), command.ValidateFlagGroups())
+		err := completeFlags(command, arguments)
 		isParsed = err == nil
 		return err
 	}
@@ -100,33 +91,8 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	return reportError(command, err)
 }
 
-// argumentCountAnnotation holds the number of arguments with which the last argument takes a flag's place.
-const argumentCountAnnotation = "tidemark_argument_count"
-
-func markReplacedByArgument(flags *pflag.FlagSet, name string, argumentCount int) {
-	_ = flags.SetAnnotation(name, argumentCountAnnotation, []string{strconv.Itoa(argumentCount)}) // The caller has just added the flag.
-}
-
-// applyEnvironment sets each flag that the command line omits, and does not exclude, from its environment variable.
-func applyEnvironment(flags *pflag.FlagSet) error {
-	overridden := []string{"help"}
-	flags.Visit(func(flag *pflag.Flag) {
-		overridden = append(overridden, flag.Name)
-		overridden = append(overridden, strings.Fields(strings.Join(flag.Annotations[exclusiveFlagsAnnotation], " "))...)
-	})
-	flags.VisitAll(func(flag *pflag.Flag) {
-		if slices.Contains(flag.Annotations[argumentCountAnnotation], strconv.Itoa(flags.NArg())) {
-			overridden = append(overridden, flag.Name)
-		}
-	})
-	var errs []error
-	flags.VisitAll(func(flag *pflag.Flag) {
-		variable := environmentPrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
-		if value, isSet := os.LookupEnv(variable); (value != "" || isSet && isConditionFlag(flag)) && !slices.Contains(overridden, flag.Name) {
-			if err := flags.Set(flag.Name, value); err != nil {
-				errs = append(errs, fmt.Errorf("environment variable %s: %w", variable, err))
-			}
-		}
-	})
-	return errors.Join(errs...)
+// completeFlags follows the parsing of arguments, the whole command line.
+func completeFlags(command *cobra.Command, arguments []string) error {
+	return errors.Join(checkOmittedValues(command.Flags(), arguments), applyEnvironment(command.Flags()),
+		command.ValidateRequiredFlags(), command.ValidateFlagGroups())
 }

@@ -29,6 +29,9 @@ The ranges on both sides then merge once they are small and idle. A key that sta
 	prefixText := command.Flags().String("prefix", "", "release every split key with this `prefix`")
 	isAll := command.Flags().Bool("all", false, "release every split key")
 	command.MarkFlagsMutuallyExclusive("prefix", "all")
+	markCommandLineOnly(command.Flags(), "prefix", "all")
+	refuseRepeatedFlags(command.Flags(), "prefix")
+	refuseEmptyFlags(command.Flags(), "prefix")
 	command.Args = cobra.MatchAll(requireArguments("[KEY]"), func(_ *cobra.Command, arguments []string) error {
 		if hasKey := len(arguments) > 0; hasKey == (*isAll || *prefixText != "") {
 			return errors.New("expected one of KEY, a non-empty --prefix and --all")

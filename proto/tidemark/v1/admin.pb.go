@@ -2326,7 +2326,10 @@ type DecommissionRequest struct {
 	// Return a node that is draining or being decommissioned to service. It fails with condition_failed once the node is written off or removed.
 	IsCancelled bool `protobuf:"varint,2,opt,name=is_cancelled,json=isCancelled,proto3" json:"is_cancelled,omitempty"`
 	// Report the progress and change nothing. It fails with condition_failed if the node is not being decommissioned.
-	IsCheckOnly   bool `protobuf:"varint,3,opt,name=is_check_only,json=isCheckOnly,proto3" json:"is_check_only,omitempty"`
+	IsCheckOnly bool `protobuf:"varint,3,opt,name=is_check_only,json=isCheckOnly,proto3" json:"is_check_only,omitempty"`
+	// The nodes that the caller decommissions together with node_id, by one request each. The request fails with condition_failed,
+	// and changes nothing, unless the cluster can do without all of them.
+	GroupNodeIds  []uint32 `protobuf:"varint,4,rep,packed,name=group_node_ids,json=groupNodeIds,proto3" json:"group_node_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2380,6 +2383,13 @@ func (x *DecommissionRequest) GetIsCheckOnly() bool {
 		return x.IsCheckOnly
 	}
 	return false
+}
+
+func (x *DecommissionRequest) GetGroupNodeIds() []uint32 {
+	if x != nil {
+		return x.GroupNodeIds
+	}
+	return nil
 }
 
 type DecommissionResponse struct {
@@ -2930,11 +2940,12 @@ const file_tidemark_v1_admin_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\"\n" +
 	"\ris_check_only\x18\x02 \x01(\bR\visCheckOnly\"B\n" +
 	"\rDrainResponse\x121\n" +
-	"\bprogress\x18\x01 \x01(\v2\x15.tidemark.v1.ProgressR\bprogress\"u\n" +
+	"\bprogress\x18\x01 \x01(\v2\x15.tidemark.v1.ProgressR\bprogress\"\x9b\x01\n" +
 	"\x13DecommissionRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
 	"\fis_cancelled\x18\x02 \x01(\bR\visCancelled\x12\"\n" +
-	"\ris_check_only\x18\x03 \x01(\bR\visCheckOnly\"I\n" +
+	"\ris_check_only\x18\x03 \x01(\bR\visCheckOnly\x12$\n" +
+	"\x0egroup_node_ids\x18\x04 \x03(\rR\fgroupNodeIds\"I\n" +
 	"\x14DecommissionResponse\x121\n" +
 	"\bprogress\x18\x01 \x01(\v2\x15.tidemark.v1.ProgressR\bprogress\"\xf7\x01\n" +
 	"\bProgress\x12%\n" +

@@ -40,7 +40,7 @@ var oldDiskMutations = []Mutation{
 	newMutation("A replica that may have an old disk counts toward its leader's quorum", inPackage("testing/sim", "TestRangeThatWaitsForAVerifierRefusesWritesAndIsIdle"),
 		newEdit("kv/store/restart_check.go", "wc.reportWait(r, sender)", "")),
 	newMutation("A refused decommission ends the wait of an old disk", inPackage("cluster/system", "TestRefusedDecommissionEndsNoWait"),
-		newEdit("cluster/system/override.go", "if err := m.replica.checkOverride(nodeID); err != nil {", "if err := m.replica.checkOverride(nodeID); err != nil {\nm.addOverride(nodeID)")),
+		newEdit("cluster/system/override.go", "if err := m.replica.checkOverride(nodeID, group); err != nil {", "if err := m.replica.checkOverride(nodeID, group); err != nil {\nm.addOverride(nodeID)")),
 	newMutation("A decommission that can be cancelled ends the wait of an old disk", inPackage("cluster/system", "TestDecommissionWritesOffOnlyAnAwaitedNodeThatIsDown"),
 		newEdit("base/meta/node.go", "r.IsRevoked && !r.IsLive", "r.Membership == MembershipDecommissioning && !r.IsLive")),
 	newMutation("A restart forgets the override of an old disk's wait", inPackage("cluster/system", "TestOverrideCannotBeUndone"),
