@@ -51,12 +51,13 @@ a hold keeps the history for the setting backup_hold. A dry run keeps it for 10 
 	flags.Var(&r.to, "to", "a time at or after the last change to undo")
 	flags.BoolVar(&r.isDryRun, "dry-run", false, "report the result, and write nothing")
 	refuseRepeatedFlags(flags, "prefix", "from", "to")
+	refuseEmptyFlags(flags, "prefix")
 	return r.command
 }
 
 func (r *revertRun) runCommand() error {
 	if r.prefixText == "" || !r.from.isSet || !r.to.isSet {
-		return newUsageError("--prefix, --from and --to are required, and must not be empty")
+		return newUsageError("--prefix, --from and --to are required")
 	}
 	prefix, err := r.output.encoding.decodeArgument("--prefix", r.prefixText)
 	if err := errors.Join(err, checkTimestampUnit("--from", r.from), checkTimestampUnit("--to", r.to)); err != nil {

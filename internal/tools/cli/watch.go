@@ -43,14 +43,15 @@ An interruption before --until exits with 130.`,
 	}
 	var flags watchFlags
 	command.Flags().StringVar(&flags.prefix, "prefix", "", "the same as the argument")
-	markReplacedByArgument(command.Flags(), "prefix", 1)
 	command.Flags().StringVar(&flags.start, "start", "", "first `key` of the interval")
 	command.Flags().StringVar(&flags.end, "end", "", "`key` after the interval (default: the end of the keyspace)")
+	markIntervalFlags(command.Flags())
 	command.Flags().Var(&flags.timestamp, "timestamp", "print the changes above this `timestamp` (default: now)")
 	command.Flags().Var(&flags.until, "until", "exit once this `timestamp` is resolved")
 	command.Flags().StringVar(&flags.cursor, "cursor", "", "continue the watch that printed this `cursor`")
 	command.Flags().StringVar(&flags.cursorPath, "cursor-file", "", "continue from the cursor in this `file` if it exists, and keep it up to date")
 	command.MarkFlagsMutuallyExclusive("cursor", "cursor-file")
+	refuseEmptyFlags(command.Flags(), "cursor", "cursor-file")
 	command.Flags().BoolVar(&flags.hasSnapshot, "snapshot", false, "first print the existing rows")
 	command.Flags().BoolVar(&flags.hasTransactions, "transactions", false, "print changes in timestamp order, each transaction whole")
 	flags.outputFlags.registerFlags(command)
@@ -61,10 +62,6 @@ An interruption before --until exits with 130.`,
 				return newUsageError("--prefix %q and the argument %q exclude each other", flags.prefix, arguments[0])
 			}
 			flags.prefix = arguments[0]
-		}
-		// An unset shell variable must not skip the changes since the last run.
-		if command.Flags().Changed("cursor") && flags.cursor == "" || command.Flags().Changed("cursor-file") && flags.cursorPath == "" {
-			return newUsageError("--cursor or --cursor-file is empty; give it a value, or omit it")
 		}
 		return runWatch(command, &flags)
 	}
