@@ -31,7 +31,7 @@ var languages = map[string]language{
 		workloadCommand: []string{"venv/bin/python", "tests/workload.py"},
 	},
 	"nodejs": {
-		testCommand:     []string{"node", "--test", "--test-reporter=spec", "test/client.test.js"},
+		testCommand:     []string{"node", "--test", "--test-reporter=spec", "test/client.test.js", "test/writes.test.js"},
 		workloadCommand: []string{"node", "test/workload.js"},
 	},
 }

@@ -1,7 +1,7 @@
 // The data operations.
 
 import { Call, encodeRequest, type Request } from "./call.js";
-import { requireTidemarkError, type TidemarkError } from "./errors.js";
+import { requireTidemarkError, TidemarkError } from "./errors.js";
 import type { Reply } from "./generated/tidemark/v1/kv.js";
 import {
   checkBoolean,
@@ -16,7 +16,6 @@ import {
   encodePut,
   encodeWriteOptions,
   maxKeyBytes,
-  maxTimestamp,
   planRead,
   readOptionNames,
   refuseArgument,
@@ -49,6 +48,9 @@ import { watchChanges, type WatchBatch, type WatchOptions } from "./watch.js";
 import { Writer } from "./writer.js";
 
 const batchConcurrency = 1000;
+
+/** Sends an encoded write, and returns its commit timestamp. */
+type SendWrite = () => Promise<bigint>;
 
 /** The operations of a client and of its sessions. Each rejects with TidemarkError. */
 export abstract class Operations {
@@ -130,16 +132,12 @@ export abstract class Operations {
 
   /** Sets a key, and returns the commit timestamp. */
   async put(key: Data, value: Data, options: PutOptions = {}): Promise<bigint> {
-    const put = encodePut(key, value, options);
-    const reply = await this.writer.runWrite([put.key], { put }, put.options, options.timeoutMs);
-    return this.observeCommit(reply.put!.timestamp);
+    return this.#encodePut(key, value, options)();
   }
 
   /** Removes a key, which may be absent, and returns the commit timestamp. */
   async delete(key: Data, options: WriteOptions = {}): Promise<bigint> {
-    const deletion = { key: encodeKey(key), options: encodeWriteOptions(options) };
-    const reply = await this.writer.runWrite([deletion.key], { delete: deletion }, deletion.options, options.timeoutMs);
-    return this.observeCommit(reply.delete!.timestamp);
+    return this.#encodeDelete(key, options)();
   }
 
   /**
@@ -149,12 +147,7 @@ export abstract class Operations {
   async deleteRange(options: DeleteRangeOptions): Promise<bigint> {
     const request = encodeDeleteRange(options);
     const deadline = this.router.computeDeadline(options.timeoutMs);
-    const timeoutMs = Math.max(Math.ceil(deadline - performance.now()), 1);
     const firstKey = ([request.prefix, request.start].find(({ length }) => length > 0) ?? Buffer.of(0)).subarray(0, maxKeyBytes);
-    // The deletion has no request ID, so only this bound keeps a paused gateway from deleting later writes.
-    const { readTimestamp } = await this.get(firstKey, { trustLease: true, timeoutMs });
-    const bound = readTimestamp + BigInt(timeoutMs) * 1_000_000n;
-    request.maxTimestamp = bound < maxTimestamp ? bound : maxTimestamp;
     return this.observeCommit(await this.writer.runDeleteRange(firstKey, request, deadline));
   }
 
@@ -206,15 +199,39 @@ export abstract class Operations {
       refuseArgument("writes", writes, "an array of objects");
     }
     const results = new Array<bigint | TidemarkError>(writes.length);
-    const remaining = [...writes].entries();
+    // All writes are encoded before the first await, after which the caller may reuse its buffers.
+    const remaining = writes.map((write) => this.#encodeBatchWrite(write)).entries();
     const runWrites = async () => {
-      for (const [index, { key, value, isDelete, ...options }] of remaining) {
-        const result = isDelete === true ? this.delete(key, options) : this.put(key, value, options);
-        results[index] = await result.catch(requireTidemarkError);
+      for (const [index, send] of remaining) {
+        results[index] = send instanceof TidemarkError ? send : await send().catch(requireTidemarkError);
       }
     };
     await Promise.all(Array.from({ length: Math.min(writes.length, batchConcurrency) }, runWrites));
     return results;
+  }
+
+  #encodeBatchWrite({ key, value, isDelete, ...options }: Write): SendWrite | TidemarkError {
+    try {
+      return checkBoolean("isDelete", isDelete) ? this.#encodeDelete(key, options) : this.#encodePut(key, value, options);
+    } catch (error) {
+      return requireTidemarkError(error);
+    }
+  }
+
+  #encodePut(key: Data, value: unknown, options: PutOptions): SendWrite {
+    const put = encodePut(key, value, options);
+    return async () => {
+      const reply = await this.writer.runWrite([put.key], { put }, put.options, options.timeoutMs);
+      return this.observeCommit(reply.put!.timestamp);
+    };
+  }
+
+  #encodeDelete(key: Data, options: WriteOptions): SendWrite {
+    const deletion = { key: encodeKey(key), options: encodeWriteOptions(options) };
+    return async () => {
+      const reply = await this.writer.runWrite([deletion.key], { delete: deletion }, deletion.options, options.timeoutMs);
+      return this.observeCommit(reply.delete!.timestamp);
+    };
   }
 
   #runRead(key: Buffer, request: Request, plan: ReadPlan, timeoutMs?: number): Promise<Reply> {

@@ -1,13 +1,16 @@
 """Orders the writes of one client, although they go through different gateways."""
 
 import asyncio
+import math
 import time
-from collections import OrderedDict
+from collections import OrderedDict, defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 
 from ._call import Call
 from ._errors import OutcomeUnknownError, TidemarkError, is_recorded_error
-from ._messages import contains_key
+from ._messages import MAX_INT64, contains_key, decode_get_result, plan_read
 from ._router import Router
 from .v1 import kv_pb2
 
@@ -15,6 +18,9 @@ from .v1 import kv_pb2
 _FENCE_RETENTION_SECONDS = 20 * 60
 # A write with this max_timestamp returns the first result of its request ID, or records a refusal under that ID.
 _UNSATISFIABLE_MAX_TIMESTAMP = 1
+_FENCE_CONCURRENCY = 1000
+# A deletion of an interval has no request ID, so after an unknown outcome later writes wait for its max_timestamp.
+_DELETION_LIFETIME_SECONDS = 5
 
 
 @dataclass(slots=True)
@@ -27,6 +33,23 @@ class Fence:
     expiration: int = 0
 
 
+class WriteFuture(asyncio.Future[kv_pb2.Reply]):
+    """Reports an unknown outcome synchronously, because the next write can begin before the waiting task resumes."""
+
+    on_unknown_outcome: Callable[[OutcomeUnknownError | None], None] | None = None
+    """Its argument is None after a cancellation."""
+
+    def cancel(self, msg: object = None) -> bool:
+        if (is_cancelled := super().cancel(msg)) and self.on_unknown_outcome:
+            self.on_unknown_outcome(None)
+        return is_cancelled
+
+    def set_exception(self, exception: type | BaseException) -> None:
+        super().set_exception(exception)
+        if isinstance(exception, OutcomeUnknownError) and self.on_unknown_outcome:
+            self.on_unknown_outcome(exception)
+
+
 class Writer:
     def __init__(self, router: Router) -> None:
         self._router = router
@@ -34,6 +57,8 @@ class Writer:
         self._fences: OrderedDict[bytes, Fence] = OrderedDict()  # Oldest first.
         # The deletions of intervals that can still commit, at or below their max_timestamp.
         self._unsettled_deletions: list[kv_pb2.DeleteRangeRequest] = []
+        # True after a gateway has reported a partial deletion, whose repeat may need more time than the first attempt.
+        self._is_deletion_partial = False
 
     async def run_write(
         self,
@@ -49,29 +74,52 @@ class Writer:
         if options.min_timestamp <= options.max_timestamp and 0 < options.max_timestamp < lower_bound:
             options.min_timestamp, options.max_timestamp = 0, _UNSATISFIABLE_MAX_TIMESTAMP
         else:
+            if lower_bound > max(self._min_timestamp, options.min_timestamp):
+                await self._wait_for_timestamp(min(keys), lower_bound, deadline)
             options.min_timestamp = max(options.min_timestamp, lower_bound)
-        call = self._submit_write(min(keys), request, options.request_id, deadline)
-        try:
-            return await call.future
-        except OutcomeUnknownError as error:
-            if call.may_be_in_flight:
-                self._add_fences(keys, call, error.timestamp)
-            raise
-        finally:
-            if call.future.cancelled():
-                self._add_fences(keys, call, 0)
+
+        def add_fences(call: Call, error: OutcomeUnknownError | None) -> None:
+            if error is None or call.may_be_in_flight:
+                self._add_fences(keys, call, error.timestamp if error else 0)
+
+        return await self._run_call(min(keys), request, options.request_id, deadline, add_fences)
 
     async def run_delete_range(self, first_key: bytes, request: kv_pb2.DeleteRangeRequest, deadline: float) -> int:
         keys = [key for key in self._fences if contains_key(request, key)]
         request.min_timestamp = max(await self._fence_earlier_writes(keys, "", deadline), self._min_timestamp)
-        if request.min_timestamp > request.max_timestamp:
-            raise TidemarkError("unavailable", f"an earlier write can commit until {request.min_timestamp}")
-        call = self._submit_write(first_key, kv_pb2.Call(delete_range=request), "", deadline)
-        try:
-            return (await call.future).delete_range.timestamp
-        except (OutcomeUnknownError, asyncio.CancelledError):
+        lifetime = math.inf if self._is_deletion_partial else _DELETION_LIFETIME_SECONDS
+
+        def add_fence(_: Call, error: OutcomeUnknownError | None) -> None:
             self._unsettled_deletions.append(request)
-            raise
+            self._is_deletion_partial = error is not None and error.timestamp != 0
+
+        while True:
+            present = await self._wait_for_timestamp(first_key, request.min_timestamp, deadline)
+            remaining = deadline - time.monotonic()
+            # Only this bound keeps a paused gateway from deleting later writes.
+            request.max_timestamp = min(present + round(min(lifetime, remaining) * 1e9), MAX_INT64)
+            try:
+                reply = await self._run_call(first_key, kv_pb2.Call(delete_range=request), "", deadline, add_fence)
+            except TidemarkError as error:
+                if error.code != "timestamp_refused" or lifetime >= remaining:
+                    raise
+                lifetime *= 2
+            else:
+                self._is_deletion_partial = False
+                return reply.delete_range.timestamp
+
+    async def _wait_for_timestamp(self, key: bytes, timestamp: int, deadline: float) -> int:
+        """Returns the cluster time once it has reached timestamp. A node would refuse a min_timestamp past deadline."""
+        plan = plan_read(self._router.timeout, 0, trust_lease=True)
+        call = Call(self._router.loop.create_future(), deadline, key, None, plan)
+        self._router.submit_call(call)
+        present = decode_get_result((await call.future).get).read_timestamp
+        if (delay := (timestamp - present) / 1e9) > 0:
+            if time.monotonic() + delay >= deadline:
+                message = f"an earlier write has an unknown outcome, and can commit until {timestamp}"
+                raise TidemarkError("unavailable", message)
+            await asyncio.sleep(delay)
+        return max(present, timestamp)
 
     def _get_deletion_bound(self, keys: list[bytes]) -> int:
         """Returns the lowest timestamp at which no earlier deletion of an interval can remove a write of keys."""
@@ -103,21 +151,45 @@ class Writer:
         fences = [self._fences[key] for key in keys if key in self._fences]
         if not fences:
             return 0
-        requests = {request for fence in fences for request in fence.requests}
-        for key, request_id in requests - {(min(keys), next_request_id)}:
-            options = kv_pb2.WriteOptions(request_id=request_id, max_timestamp=_UNSATISFIABLE_MAX_TIMESTAMP)
-            request = kv_pb2.Call(delete=kv_pb2.DeleteRequest(key=key, options=options))
-            try:
-                await self._submit_write(key, request, request_id, deadline).future
-            except TidemarkError as error:
-                if not is_recorded_error(error):
-                    message = f"the earlier write {request_id} of this key is not settled: {error.message}"
-                    raise TidemarkError("unavailable", message) from None
-            for fence in fences:
-                fence.requests.discard((key, request_id))
+        fences_by_request: defaultdict[tuple[bytes, str], list[Fence]] = defaultdict(list)
+        for fence in fences:
+            for request in fence.requests:
+                fences_by_request[request].append(fence)
+        fences_by_request.pop((min(keys), next_request_id), None)
+        remaining = iter(fences_by_request.items())
+
+        async def cancel_writes() -> None:
+            for (key, request_id), request_fences in remaining:
+                await self._cancel_write(key, request_id, deadline)
+                for fence in request_fences:
+                    fence.requests.discard((key, request_id))
+
+        await asyncio.gather(*(cancel_writes() for _ in range(min(len(fences_by_request), _FENCE_CONCURRENCY))))
         return max(fence.expiration for fence in fences)
 
-    def _submit_write(self, key: bytes, request: kv_pb2.Call, request_id: str, deadline: float) -> Call:
-        call = Call(self._router.loop.create_future(), deadline, key, request, None, request_id)
-        self._router.submit_call(call)
-        return call
+    async def _cancel_write(self, key: bytes, request_id: str, deadline: float) -> None:
+        options = kv_pb2.WriteOptions(request_id=request_id, max_timestamp=_UNSATISFIABLE_MAX_TIMESTAMP)
+        request = kv_pb2.Call(delete=kv_pb2.DeleteRequest(key=key, options=options))
+        try:
+            await self._run_call(key, request, request_id, deadline)
+        except TidemarkError as error:
+            if not is_recorded_error(error):
+                message = f"the earlier write {request_id} of this key is not settled: {error.message}"
+                raise TidemarkError("unavailable", message) from None
+
+    async def _run_call(
+        self,
+        key: bytes,
+        request: kv_pb2.Call,
+        request_id: str,
+        deadline: float,
+        on_unknown_outcome: Callable[[Call, OutcomeUnknownError | None], None] | None = None,
+    ) -> kv_pb2.Reply:
+        future = WriteFuture(loop=self._router.loop)
+        call = Call(future, deadline, key, request, None, request_id)
+        future.on_unknown_outcome = on_unknown_outcome and partial(on_unknown_outcome, call)
+        try:
+            self._router.submit_call(call)
+            return await future
+        finally:
+            future.on_unknown_outcome = None  # The reference cycle would keep the request until a collection.
