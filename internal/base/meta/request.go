@@ -95,6 +95,8 @@ type Read struct {
 	IsCacheOnly bool
 	// IsBelowFairShare is that of Write.
 	IsBelowFairShare bool
+	// SenderVersion is the version of the range in the sender's cache, or zero if the request lacks it. It is local to a node.
+	SenderVersion DescriptorVersion
 }
 
 // RowWriter receives the rows of a read.
@@ -129,6 +131,8 @@ type PointWriter interface {
 type ReadResult struct {
 	Timestamp     hlc.Timestamp
 	IsLeaseholder bool
+	// IsFromOtherRange is true if the node has no replica of Read.RangeID with the first key, and another has answered. It is local to a node.
+	IsFromOtherRange bool
 	// Generation is the node's. A recovery can change what a read at a past timestamp returns.
 	Generation ClusterGeneration
 	// ResumeKey is that of the next row of a scan that stopped at a limit. It is nil if the span is exhausted.

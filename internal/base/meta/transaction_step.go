@@ -69,6 +69,20 @@ func NewParticipant(anchor []byte, info RangeInfo) Participant {
 	return participant
 }
 
+// MatchesDescriptor reports whether the participant has the RangeID and the voters of descriptor.
+func (p *Participant) MatchesDescriptor(descriptor *Descriptor) bool {
+	voterCount := 0
+	for _, member := range descriptor.Replicas {
+		if !member.IsVoter() {
+			continue
+		}
+		if voterCount++; !slices.Contains(p.Voters, member.NodeID) {
+			return false
+		}
+	}
+	return p.RangeID == descriptor.RangeID && voterCount == len(p.Voters)
+}
+
 // AppendParticipants appends the encoding of participants to buffer.
 func AppendParticipants(buffer []byte, participants []Participant) []byte {
 	buffer = wire.AppendInt(buffer, len(participants))

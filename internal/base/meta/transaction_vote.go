@@ -37,7 +37,7 @@ type Vote struct {
 	Generation ClusterGeneration
 	// HasWaitedForLock tells a conflict from a late arrival, as the cause of a VoteAborted.
 	HasWaitedForLock bool
-	// Ranges updates the router's cache if the part did not fit its range.
+	// Ranges updates the router's cache if the part did not fit its range, or is prepared with an outdated Participant.
 	Ranges []RangeInfo
 }
 

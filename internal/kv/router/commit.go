@@ -199,13 +199,17 @@ func (c *commitCall) findAvailableParts(read *multiRead) ([]transaction.Part, *E
 	}
 }
 
-// findParts starts over if the cache learns of a split meanwhile.
+// findParts starts over if the cache learns of a split meanwhile. Before it refuses too many ranges, it reloads them, since they may have merged.
 func (c *commitCall) findParts(read *multiRead) ([]transaction.Part, *Error) {
+	var reload *rangeReload
 	for {
 		rangeCount := 0
 		parts, err := transaction.Partition(&c.whole, func(key []byte) (meta.RangeInfo, *Error) {
 			if rangeCount++; rangeCount > 1 && c.needsOneRange {
 				return meta.RangeInfo{}, meta.NewError(meta.CodeConditionFailed, "key %.64q is in a second range of the commit", key)
+			}
+			if err := reload.reloadRange(key); err != nil {
+				return meta.RangeInfo{}, err
 			}
 			entry, err := read.findRange(key)
 			if err != nil {
@@ -213,6 +217,10 @@ func (c *commitCall) findParts(read *multiRead) ([]transaction.Part, *Error) {
 			}
 			return entry.ConvertToRangeInfo(), nil
 		})
+		if err != nil && err.Code == meta.CodeInvalidArgument && reload == nil {
+			reload = &rangeReload{read: read}
+			continue
+		}
 		if err == nil || err.Code != meta.CodeRangeMismatch {
 			return parts, err
 		}

@@ -38,6 +38,14 @@ func (r *DeleteRangeRequest) getSpan() (meta.Span, *Error) {
 	if !span.EndsAfter(span.Start) {
 		return span, meta.NewError(meta.CodeInvalidArgument, "end %.64q is not above start %.64q", span.End, span.Start)
 	}
+	if len(span.Start) > meta.MaxKeyBytes {
+		// No key is that long, so the first key of span follows all that share the first meta.MaxKeyBytes bytes.
+		firstKey := meta.NewPrefixSpan(span.Start[:meta.MaxKeyBytes]).End
+		if len(firstKey) == 0 || !span.EndsAfter(firstKey) {
+			return span, meta.NewError(meta.CodeInvalidArgument, "the interval from start %.64q has no key of at most %d bytes", span.Start, meta.MaxKeyBytes)
+		}
+		span.Start = firstKey
+	}
 	return span, nil
 }
 
@@ -49,6 +57,8 @@ type rangeDeletion struct {
 	remaining []meta.Span
 	// lastCommit is the highest timestamp of a part that has committed, or that may yet.
 	lastCommit Timestamp
+	// hasConfirmedRanges is true once confirmRanges has covered remaining.
+	hasConfirmedRanges bool
 }
 
 // DeleteRange implements client.Client.DeleteRange.
@@ -93,7 +103,8 @@ func (c *Client) checkSpanAccess(ctx context.Context, span meta.Span) *Error {
 	return err
 }
 
-// takeWrites divides the start of remaining by the cached ranges.
+// takeWrites divides the start of remaining by the cached ranges. It confirms them first, because a division
+// at the boundary of two merged ranges would delete one range's keys at two timestamps.
 func (d *rangeDeletion) takeWrites(ctx context.Context) (writes []Write, _ *Error) {
 	ctx, cancel := d.client.applyTimeout(ctx)
 	defer cancel()
@@ -103,9 +114,16 @@ func (d *rangeDeletion) takeWrites(ctx context.Context) (writes []Write, _ *Erro
 		if err != nil {
 			return nil, err
 		}
-		if entry.Span.ContainsSpan(part) {
+		switch {
+		case entry.Span.ContainsSpan(part):
 			d.remaining = d.remaining[1:]
-		} else {
+		case !d.hasConfirmedRanges:
+			if err := d.client.confirmRanges(ctx, d.remaining); err != nil {
+				return nil, err
+			}
+			d.hasConfirmedRanges = true
+			continue
+		default:
 			part.End, d.remaining[0].Start = entry.Span.End, entry.Span.End
 		}
 		writes = append(writes, Write{Key: part.Start, IsDelete: true, deletedSpan: &part, WriteOptions: d.options})

@@ -44,8 +44,9 @@ type multiRead struct {
 	// isRetried is true if some range took more than one attempt to resolve the timestamp, or keys were regrouped.
 	isRetried bool
 	// resolved merges the timestamps that ranges have proposed so far, and is zero before the first.
-	resolved          Timestamp
-	hasResolvedByNode bool
+	resolved Timestamp
+	// checksRanges makes resolveByRange ask for the current descriptor of each range.
+	checksRanges bool
 	// mayBeGathered lets the requests wait for others on a busy connection. Scans have no asynchronous form.
 	mayBeGathered bool
 	// heldBytes is the charge for the rows of earlier batches.

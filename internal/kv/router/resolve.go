@@ -67,7 +67,7 @@ func (m *multiRead) resolveByRange(spans []meta.Span) *Error {
 		}
 		parts := newScanParts(batchSpans, 0, 0)
 		for i := range parts {
-			parts[i].mayBeOutdated = m.hasResolvedByNode
+			parts[i].mayBeOutdated = m.checksRanges
 		}
 		if err := m.runParts(parts); err != nil {
 			return err
@@ -90,7 +90,7 @@ func (m *multiRead) resolveByNode(spans []meta.Span) ([]meta.Span, *Error) {
 	if err != nil || rangeCount < minResolveGroupRanges*len(calls) {
 		return spans, err
 	}
-	m.hasResolvedByNode = true
+	m.checksRanges = true // A node skips a range whose version differs.
 	err = m.runBatch(len(calls), rangeCount*resolveRangeBytes, func(index int, batch *partBatch) {
 		resolve := calls[index]
 		resolve.batch, resolve.call = batch, m.plan.newCall(m.client, resolve, resolve.getSpan(0).Start, batch.startedAt, batch.finished)

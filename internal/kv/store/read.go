@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -29,22 +30,23 @@ type reader struct {
 
 // Read serves a ReadExact or ReadBounded from what the replica already knows, as leaseholder or
 // follower alike. It is safe for concurrent use and waits only for the disk. After an error, the caller discards
-// any rows written. If read.RangeID is zero, the range is that of the first key.
+// any rows written. If read.RangeID is zero or names no local replica, the range is that of the first key.
 func (s *Store) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult, *meta.Error) {
 	return s.reader.readRows(read, rows)
 }
 
 func (rd *reader) readRows(read *meta.Read, rows meta.RowWriter) (meta.ReadResult, *meta.Error) {
-	r := rd.replicas.findReplica(read.RangeID, getFirstKey(read))
+	r := rd.replicas.findReadReplica(read)
 	if r == nil {
 		return meta.ReadResult{}, rd.replicas.newNoReplicaError(read.RangeID)
 	}
 	before, closed := r.view.LoadWithClosed()
+	joined, closed, addedViews := rd.replicas.joinViews(before, closed, read)
 	result := meta.ReadResult{Timestamp: read.Timestamp}
 	if read.Mode == meta.ReadBounded {
 		result.Timestamp = max(closed, read.Timestamp)
 	}
-	if requestErr := rd.checkView(before, read, result.Timestamp); requestErr != nil {
+	if requestErr := rd.checkView(joined, read, result.Timestamp); requestErr != nil {
 		return meta.ReadResult{}, requestErr
 	}
 	if result.Timestamp > closed || read.Mode == meta.ReadStrong {
@@ -80,9 +82,13 @@ func (rd *reader) readRows(read *meta.Read, rows meta.RowWriter) (meta.ReadResul
 			return meta.ReadResult{}, requestErr
 		}
 	}
+	if slices.ContainsFunc(addedViews, (*readView).IsReplaced) {
+		return meta.ReadResult{}, rd.replicas.newMismatchError(before.Info)
+	}
 	rd.load.sampleLoad(r, getFirstKey(read), readLoadUnits)
 	result = rd.newReadResult(before, result.Timestamp)
 	result.ResumeKey, result.Count = resumeKey, rowCount
+	result.IsFromOtherRange = read.RangeID != 0 && read.RangeID != before.Info.Descriptor.RangeID
 	return result, nil
 }
 

@@ -65,6 +65,9 @@ func (pr *proposer) answerStep(r *localReplica, pending *pendingWrite) {
 	switch recorded := step.vote.Failure; {
 	case pending.result.Outcome == replica.OutcomePartDivided:
 		step.vote.Ranges = pr.replicas.newMismatchError(r.state.GetInfo()).Ranges
+	case step.Kind == meta.StepPrepare && step.vote.Kind == meta.VotePrepared && !step.Participants[step.ID.Index].MatchesDescriptor(r.state.Descriptor):
+		// The other participants judge this range's availability by those voters, and only this answer can correct them.
+		step.vote.Ranges = []meta.RangeInfo{r.state.GetInfo()}
 	case pending.result.Outcome == replica.OutcomeAttemptAborted:
 		step.vote.Failure = step.Failure
 	case recorded != nil && step.Failure != nil && recorded.KeyHash == step.Failure.KeyHash:

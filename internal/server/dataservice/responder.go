@@ -177,6 +177,7 @@ func (r *responder) appendRows(callID dataprotocol.CallID, request *dataprotocol
 		r.maxRowBytes = r.burst.getMaxRowBytes(request)
 	}
 	r.buffer = dataprotocol.BeginRows(r.buffer, callID)
+	request.SenderVersion = request.DescriptorVersion
 	result, requestErr := r.store.Read(&request.Read, r)
 	result.IsLeaseholder = result.IsLeaseholder || isClosedOnDemand
 	switch {
@@ -192,7 +193,7 @@ func (r *responder) appendRows(callID dataprotocol.CallID, request *dataprotocol
 		return nil
 	default:
 		r.burst.countReply(request, r.rowBytes)
-		r.buffer = dataprotocol.EndRows(r.buffer, r.replyStart, result, r.findNewerRange(request))
+		r.buffer = dataprotocol.EndRows(r.buffer, r.replyStart, result, r.findNewerRange(request, result.IsFromOtherRange))
 		if len(request.Keys) > 0 || request.RowLimit > 0 { // Others only resolve a timestamp.
 			r.countSuccess(result.IsLeaseholder)
 		}
@@ -202,8 +203,9 @@ func (r *responder) appendRows(callID dataprotocol.CallID, request *dataprotocol
 	return requestErr
 }
 
-func (r *responder) findNewerRange(request *dataprotocol.ReadRequest) []meta.RangeInfo {
-	if !request.ChecksRange {
+// findNewerRange also answers without request.ChecksRange if isFromOtherRange, because the named range may have merged.
+func (r *responder) findNewerRange(request *dataprotocol.ReadRequest, isFromOtherRange bool) []meta.RangeInfo {
+	if !request.ChecksRange && !isFromOtherRange {
 		return nil
 	}
 	info, isLocal := r.service.config.Store.FindRange(request.GetFirstKey())

@@ -148,6 +148,18 @@ func (c *Cluster) Split(key string) {
 	c.ranges = slices.Replace(c.ranges, index, index+1, left, right)
 }
 
+// Merge joins the range that starts at key to the preceding one. No Split may follow.
+func (c *Cluster) Merge(key string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	index := findRangeIndex(c.ranges, []byte(key))
+	merged, right := c.ranges[index-1], c.ranges[index].Descriptor
+	merged.Descriptor = merged.Descriptor.CloneNextVersion()
+	merged.Descriptor.Version, merged.Descriptor.Span.End = max(merged.Descriptor.Version, right.Version+1), right.Span.End
+	c.lowerBounds[merged.Descriptor.RangeID] = max(c.lowerBounds[merged.Descriptor.RangeID], c.lowerBounds[right.RangeID])
+	c.ranges = slices.Replace(c.ranges, index-1, index+1, merged)
+}
+
 // MoveLease gives the lease of the range of key to a node.
 func (c *Cluster) MoveLease(key string, nodeID meta.NodeID) {
 	c.mutex.Lock()

@@ -39,7 +39,8 @@ func (s *simulation) drawRead(key oracle.KeyIndex) meta.Read {
 		read.Timestamp = s.readClusterTime().Add(r.drawDuration(-200*time.Millisecond, 200*time.Millisecond) - age)
 	}
 	if r.drawChance(50) {
-		read.RangeID = s.model.GetRange(key).Descriptor.RangeID
+		descriptor := s.model.GetRange(key).Descriptor
+		read.RangeID, read.SenderVersion = descriptor.RangeID, descriptor.Version
 	}
 	end := min(key+1+oracle.KeyIndex(drawElement(r, 0, 0, 1, 4)), oracle.KeyIndex(s.parameters.keyCount))
 	if read.IsScan = r.drawChance(30); read.IsScan {
