@@ -17,6 +17,7 @@ func (c *Client) Commit(ctx context.Context, request CommitRequest) (Timestamp, 
 // Transact calls run with a snapshot, and commits its writes. The transaction is serializable.
 // After a conflict, Transact calls run again with a newer snapshot, so run should have no other effects.
 // If run returns an error, nothing is written, and Transact returns that error.
+// A run that fails or writes nothing is repeated too, if its snapshot may lack a write that was acknowledged before the call.
 //
 // The result is the commit timestamp, or that of the snapshot if run has written nothing.
 // A deadline of ctx bounds all runs together. Without one, each read and commit has Config.Timeout.

@@ -59,6 +59,45 @@ def test_scan_has_own_writes_and_conflicts_only_with_what_it_has_reached(client:
     assert (client.get("a/second").value, concurrent_keys) == (b"z/scan/00", [])
 
 
+# To the client, a write after its first read looks like an earlier one of a leaseholder whose clock is ahead.
+@pytest.mark.parametrize("read_kind", ["get", "scan", "error"])
+def test_run_without_commit_is_repeated_if_it_may_lack_a_write(client: Client, read_kind: str) -> None:
+    key, run_count = f"z/fresh/{read_kind}", 0
+
+    def count_rows(transaction: Transaction) -> int:
+        nonlocal run_count
+        transaction.get("a/fresh")
+        if (run_count := run_count + 1) == 1:
+            client.put(key, "")
+        items = list(transaction.scan(prefix=key, page_size=1)) if read_kind == "scan" else transaction.get_many([key])
+        if read_kind == "error" and not items:
+            raise KeyError(key)
+        return len(items)
+
+    assert (client.transact(count_rows).value, run_count) == (1, 2)
+    assert (client.transact(count_rows).value, run_count) == (1, 3)
+
+
+def test_reads_of_new_keys_in_each_run_do_not_starve() -> None:
+    keys: list[str] = []
+
+    async def run_test() -> None:
+        async with await AsyncClient.connect(ADDRESSES, tls=TLS, timeout=30) as client:
+
+            async def read_new_key(transaction: AsyncTransaction) -> None:
+                await transaction.get("a/fresh")
+                keys.append(f"z/moving/{len(keys)}")
+                await client.put(keys[-1], "")
+                if await transaction.get(keys[-1]) is None:
+                    raise KeyError(keys[-1])
+
+            with pytest.raises(KeyError):
+                await client.transact(read_new_key, timeout=60)
+
+    asyncio.run(run_test())
+    assert len(keys) == 3
+
+
 def test_concurrent_transactions_lose_no_update() -> None:
     async def append_byte(transaction: AsyncTransaction) -> int:
         items = await asyncio.gather(transaction.get("a/log"), transaction.get("z/log"))

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/transaction"
 )
 
 // Transaction implements client.Transaction.
@@ -21,14 +22,17 @@ type Transaction struct {
 	minTimestamp Timestamp
 	isRepeat     bool
 
-	// snapshotMutex guards readTimestamp. The first read holds it until it has chosen that.
+	// snapshotMutex guards readTimestamp and freshness, which all runs share. The first read holds it until it has chosen the timestamp.
 	snapshotMutex sync.Mutex
 	readTimestamp Timestamp
+	freshness     *transaction.Freshness
 
-	mutex      sync.Mutex
-	writes     map[string]CommitWrite
-	readKeys   map[string]struct{}
-	scans      []*Interval
+	mutex    sync.Mutex
+	writes   map[string]CommitWrite
+	readKeys map[string]struct{}
+	scans    []*Interval
+	// reads and its elements do not change once isFinished.
+	reads      []*transaction.SnapshotRead
 	isFinished bool
 }
 
@@ -39,18 +43,27 @@ func (c *Client) Transact(ctx context.Context, run func(*Transaction) error) (Ti
 
 func (c *Client) runTransaction(ctx context.Context, minTimestamp Timestamp, run func(*Transaction) error) (Timestamp, error) {
 	var firstReadTimestamp Timestamp
-	for conflictCount := 0; ; conflictCount++ {
+	freshness := &transaction.Freshness{}
+	for conflictCount := 0; ; {
 		transaction := &Transaction{
-			client: c, minTimestamp: max(minTimestamp, c.lastCommit.Load()), isRepeat: firstReadTimestamp != 0,
-			writes: map[string]CommitWrite{}, readKeys: map[string]struct{}{},
+			client: c, minTimestamp: max(minTimestamp, c.lastCommit.Load(), freshness.Timestamp), isRepeat: firstReadTimestamp != 0,
+			freshness: freshness, writes: map[string]CommitWrite{}, readKeys: map[string]struct{}{},
 		}
-		err := run(transaction)
+		runErr := run(transaction)
 		request := transaction.finishRequest()
-		if err != nil {
-			return 0, err
+		if runErr != nil && !needsConfirmation(ctx, runErr) {
+			return 0, runErr
 		}
-		if len(request.Writes) == 0 {
-			return request.ReadTimestamp, nil
+		if runErr != nil || len(request.Writes) == 0 {
+			timestamp, isStale, err := transaction.confirmSnapshot(ctx)
+			if isStale {
+				minTimestamp = max(minTimestamp, request.ReadTimestamp)
+				continue
+			}
+			if err := cmp.Or(err, runErr); err != nil {
+				return 0, err
+			}
+			return timestamp, nil
 		}
 		request.ConflictCount, request.FirstReadTimestamp = conflictCount, firstReadTimestamp
 		timestamp, err := c.Commit(ctx, request)
@@ -58,6 +71,7 @@ func (c *Client) runTransaction(ctx context.Context, minTimestamp Timestamp, run
 		if conflict == nil || conflict.Code != meta.CodeConditionFailed {
 			return timestamp, err
 		}
+		conflictCount++
 		firstReadTimestamp = cmp.Or(firstReadTimestamp, request.ReadTimestamp)
 		minTimestamp = max(request.ReadTimestamp, conflict.Timestamp)
 	}
@@ -101,14 +115,40 @@ func (t *Transaction) addWrite(write CommitWrite) {
 	t.writes[string(write.Key)] = write
 }
 
-// readSnapshot runs read at the transaction's timestamp. The first read is strong, and chooses that timestamp.
+// recordRead adds result, which is a page if the read is a scan, to the reads that confirmSnapshot checks.
+func (t *Transaction) recordRead(record *transaction.SnapshotRead, result *ReadResult) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.isFinished {
+		return
+	}
+	if record.Rows.ReadTimestamp == 0 {
+		t.reads = append(t.reads, record)
+	}
+	addRows(&record.Rows, result)
+	record.IsPartial = result.Cursor != ""
+}
+
+// readSnapshot is readAtTimestamp with recordRead.
+func (t *Transaction) readSnapshot(record *transaction.SnapshotRead, read func(ReadOptions) (ReadResult, error)) (ReadResult, error) {
+	result, err := t.readAtTimestamp(record, read)
+	if err == nil {
+		t.recordRead(record, &result)
+	}
+	return result, err
+}
+
+// readAtTimestamp runs read at the transaction's timestamp. The first read is strong, and chooses that timestamp.
 // A repeat may trust the lease, because its minTimestamp already covers the strong read of the first run.
-func (t *Transaction) readSnapshot(read func(ReadOptions) (ReadResult, error)) (ReadResult, error) {
+func (t *Transaction) readAtTimestamp(record *transaction.SnapshotRead, read func(ReadOptions) (ReadResult, error)) (ReadResult, error) {
 	t.snapshotMutex.Lock()
 	if t.readTimestamp == 0 {
 		result, err := read(ReadOptions{TrustLease: t.isRepeat})
 		if err == nil {
 			t.readTimestamp = max(result.ReadTimestamp, t.minTimestamp)
+		}
+		if err == nil && !t.isRepeat && !t.isFinished {
+			t.freshness.AddStrongRead(record, result.ReadTimestamp)
 		}
 		if err != nil || result.ReadTimestamp == t.readTimestamp {
 			t.snapshotMutex.Unlock()
@@ -133,7 +173,8 @@ func (t *Transaction) Get(ctx context.Context, key []byte) (item Item, isFound b
 func (t *Transaction) GetMany(ctx context.Context, keys [][]byte) ([]Item, error) {
 	found, storedKeys := t.findWrites(keys)
 	if len(storedKeys) > 0 {
-		result, err := t.readSnapshot(func(options ReadOptions) (ReadResult, error) { return t.client.GetMany(ctx, storedKeys, options) })
+		record := &transaction.SnapshotRead{Keys: storedKeys}
+		result, err := t.readSnapshot(record, func(options ReadOptions) (ReadResult, error) { return t.client.GetMany(ctx, storedKeys, options) })
 		if err != nil {
 			return nil, err
 		}
@@ -158,7 +199,7 @@ func (t *Transaction) findWrites(keys [][]byte) (found map[string]Item, storedKe
 	found = make(map[string]Item, len(keys))
 	for _, key := range keys {
 		if write, isWritten := t.writes[string(key)]; !isWritten {
-			storedKeys = append(storedKeys, key)
+			storedKeys = append(storedKeys, bytes.Clone(key))
 		} else if !write.IsDelete {
 			found[string(key)] = write.copyItem()
 		}
@@ -200,8 +241,9 @@ func (t *Transaction) Scan(ctx context.Context, request ScanRequest) iter.Seq2[I
 			}
 			scanned.Start, scanned.End = start, end
 		}
+		record := &transaction.SnapshotRead{Span: span, IsReverse: request.Reverse}
 		stored := iterateItems(request, func(request ScanRequest) (ReadResult, error) {
-			return t.readSnapshot(func(options ReadOptions) (ReadResult, error) { return t.client.ScanPage(ctx, request, options) })
+			return t.readSnapshot(record, func(options ReadOptions) (ReadResult, error) { return t.client.ScanPage(ctx, request, options) })
 		})
 		for item, err := range mergeWrites(stored, t.listWrites(span), request.Reverse) {
 			if err == nil && request.Reverse {

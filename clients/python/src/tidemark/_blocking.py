@@ -119,11 +119,18 @@ class Operations:
         """Calls run on this thread with a snapshot, and commits its writes, unless it raises an exception.
 
         After a conflict, run is called again with a newer snapshot, so it should have no other effects.
+        That also holds for a run that fails or writes nothing.
         timeout bounds all runs together. Without it, each read and commit has the client's timeout.
         """
         history = self._operations._begin_transaction(timeout, skip_request_id)
         while True:
-            value = run(Transaction(transaction := AsyncTransaction(history)))
+            transaction = AsyncTransaction(history)
+            try:
+                value = run(Transaction(transaction))
+            except Exception as error:
+                if _run_coroutine(transaction._confirm_error(error)):
+                    raise
+                continue
             if inspect.isawaitable(value):
                 raise create_argument_error("run", run, "a blocking function; use AsyncClient for a coroutine")
             if (timestamp := _run_coroutine(transaction._try_commit())) is not None:

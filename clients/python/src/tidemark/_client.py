@@ -173,11 +173,18 @@ class AsyncOperations:
         """Calls run with a snapshot, and commits its writes, unless it raises an exception.
 
         After a conflict, run is called again with a newer snapshot, so it should have no other effects.
+        That also holds for a run that fails or writes nothing.
         timeout bounds all runs together. Without it, each read and commit has the client's timeout.
         """
         history = self._begin_transaction(timeout, skip_request_id)
         while True:
-            value = await run(transaction := AsyncTransaction(history))
+            transaction = AsyncTransaction(history)
+            try:
+                value = await run(transaction)
+            except Exception as error:
+                if await transaction._confirm_error(error):
+                    raise
+                continue
             if (timestamp := await transaction._try_commit()) is not None:
                 return TransactionResult(value, timestamp)
 

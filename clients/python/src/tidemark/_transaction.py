@@ -2,16 +2,19 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from time import monotonic
 from typing import TYPE_CHECKING, Unpack
 
 from ._errors import ConditionFailedError, TidemarkError
+from ._freshness import Freshness, SnapshotRead
 from ._messages import contains_key, create_argument_error, encode_data, encode_interval, encode_key, encode_keys
 from ._types import Data, Delete, Interval, Item, Put, ReadOptions, ReadResult, TransactionScanOptions
 
 if TYPE_CHECKING:
     from ._client import AsyncOperations
+
+_ReadFunction = Callable[[ReadOptions], Awaitable[ReadResult]]
 
 
 @dataclass(slots=True)
@@ -26,6 +29,10 @@ class TransactionHistory:
     skips_request_id: bool
     conflict_count: int = 0
     first_read_timestamp: int = 0
+    freshness: Freshness = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.freshness = Freshness(self.operations, self.get_timeout)
 
     def get_timeout(self) -> float:
         timeout = self.default_timeout if self.deadline is None else self.deadline - monotonic()
@@ -48,6 +55,7 @@ class AsyncTransaction:
         self._ttls: dict[bytes, float | None] = {}
         self._read_keys: set[bytes] = set()
         self._read_intervals: dict[object, Interval] = {}
+        self._reads: list[SnapshotRead] = []
         self._is_finished = False
 
     def put(self, key: Data, value: Data, *, ttl: float | None = None) -> None:
@@ -68,8 +76,8 @@ class AsyncTransaction:
         encoded_keys = encode_keys(keys)
         found = {key: Item(key, value, 0) for key in encoded_keys if (value := self._writes.get(key)) is not None}
         if stored_keys := [key for key in encoded_keys if key not in self._writes]:
-            operations = self._history.operations
-            result = await self._read_snapshot(lambda options: operations.get_many(stored_keys, **options))
+            operations, record = self._history.operations, SnapshotRead(stored_keys)
+            result = await self._read_snapshot(record, lambda options: operations.get_many(stored_keys, **options))
             self._read_keys.update(stored_keys)
             found.update((item.key, item) for item in result.items)
         return [found[key] for key in encoded_keys if key in found]
@@ -88,13 +96,13 @@ class AsyncTransaction:
             for key, value in self._writes.items()
             if contains_key(bounds, key)
         }
-        cursor = ""
+        cursor, record = "", SnapshotRead(interval=bounds)
 
         async def read_page(options: ReadOptions) -> ReadResult:
             return await self._history.operations.scan_page(**interval, page_size=page_size, cursor=cursor, **options)
 
         while True:
-            page = await self._read_snapshot(read_page)
+            page = await self._read_snapshot(record, read_page)
             cursor, last_key = page.cursor, page.items[-1].key if page.items else b""
             items: dict[bytes, Item | None] = {item.key: item for item in page.items}
             items.update((key, writes.pop(key)) for key in list(writes) if not cursor or key <= last_key)
@@ -116,22 +124,40 @@ class AsyncTransaction:
             return Delete(key)
         return Put(key, value) if (ttl := self._ttls[key]) is None else Put(key, value, ttl=ttl)
 
-    async def _read_snapshot(self, read: Callable[[ReadOptions], Awaitable[ReadResult]]) -> ReadResult:
+    async def _read_snapshot(self, record: SnapshotRead, read: _ReadFunction) -> ReadResult:
+        result = await self._read_at_timestamp(record, read)
+        if not self._is_finished:
+            if not record.rows.read_timestamp:
+                self._reads.append(record)
+            record.rows.add_result(result)
+        return result
+
+    async def _read_at_timestamp(self, record: SnapshotRead, read: _ReadFunction) -> ReadResult:
         """A repeat may trust the lease, because its min_timestamp already covers the strong read of the first run."""
         history = self._history
         async with self._snapshot_lock:
             if not self._read_timestamp:
                 result = await read({"trust_lease": history.conflict_count > 0, "timeout": history.get_timeout()})
-                self._read_timestamp = max(result.read_timestamp, history.min_timestamp)
+                self._read_timestamp = max(result.read_timestamp, history.min_timestamp, history.freshness.timestamp)
+                if not history.conflict_count and not self._is_finished:
+                    history.freshness.add_strong_read(record, result.read_timestamp)
                 if result.read_timestamp == self._read_timestamp:
                     return result
         return await read({"timestamp": self._read_timestamp, "timeout": history.get_timeout()})
 
+    async def _confirm_error(self, error: Exception) -> bool:
+        """Returns False if the function's error may rest on a stale snapshot, so that it must run again."""
+        self._is_finished = True
+        return isinstance(error, TidemarkError) or await self._confirm_snapshot() is not None
+
+    async def _confirm_snapshot(self) -> int | None:
+        return await self._history.freshness.confirm_snapshot(self._reads, self._read_timestamp)
+
     async def _try_commit(self) -> int | None:
-        """Returns None after a conflict."""
+        """Returns None after a conflict or a stale snapshot."""
         self._is_finished, history = True, self._history
         if not self._writes:
-            return self._read_timestamp
+            return await self._confirm_snapshot()
         try:
             return await history.operations.commit(
                 [self._build_write(key) for key in self._writes],

@@ -1,0 +1,140 @@
+"""Decides whether a run that commits nothing has seen every write that was acknowledged before transact began.
+
+The snapshot's timestamp comes from the leaseholders of the first read, and another leaseholder can be ahead of them.
+So each other read needs a strong timestamp of its own. If one of those is higher, the run is valid only if all its
+reads return the same rows there. No step depends on a clock.
+"""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass, field
+from os.path import commonprefix
+from typing import TYPE_CHECKING
+
+from ._errors import TidemarkError
+from ._messages import contains_key
+from ._types import Interval, ReadOptions, ReadResult
+from .v1 import kv_pb2
+
+if TYPE_CHECKING:
+    from ._client import AsyncOperations
+
+_MAX_CONCURRENT_REPEATS = 16
+_MAX_PAGE_SIZE = 10_000
+# A function that reads new keys in each run could be stale without end. From this number of stale runs, a strong read
+# covers the common prefix of all such keys. Each further prefix is shorter.
+_MAX_STALE_RUN_COUNT = 2
+
+
+@dataclass(slots=True)
+class RowSummary:
+    """Identifies the rows that a read has returned."""
+
+    read_timestamp: int = 0
+    row_count: int = 0
+    last_key: bytes = b""
+    newest_version: int = 0
+    is_partial: bool = False
+    """True if a scan has not reached the end of its interval."""
+
+    def add_result(self, result: ReadResult) -> None:
+        self.read_timestamp, self.is_partial = result.read_timestamp, bool(result.cursor)
+        self.row_count += len(result.items)
+        for item in result.items:
+            self.last_key, self.newest_version = item.key, max(self.newest_version, item.timestamp)
+
+    def has_same_rows(self, repeat: "RowSummary") -> bool:
+        """Each row of the later repeat with a version at or below read_timestamp is also in this read."""
+        is_unchanged = repeat.newest_version <= self.read_timestamp
+        return is_unchanged and (repeat.row_count, repeat.last_key) == (self.row_count, self.last_key)
+
+
+@dataclass(slots=True)
+class SnapshotRead:
+    """A get of keys, or else a scan of interval."""
+
+    keys: list[bytes] = field(default_factory=list)
+    interval: kv_pb2.Interval = field(default_factory=kv_pb2.Interval)
+    rows: RowSummary = field(default_factory=RowSummary)
+
+    def get_prefix(self) -> bytes:
+        return self.interval.prefix or commonprefix(self.keys or [self.interval.start, self.interval.end]) or b""
+
+    def needs_comparison(self, strong_repeat: RowSummary) -> bool:
+        """Only a row shows that its key has had no write. An absent key may have been put and deleted."""
+        is_unwritten = 0 < len(self.keys) == self.rows.row_count and self.rows.has_same_rows(strong_repeat)
+        return not is_unwritten and strong_repeat.read_timestamp > self.rows.read_timestamp
+
+
+class Freshness:
+    """Remembers the strong reads of all runs of one transaction."""
+
+    def __init__(self, operations: "AsyncOperations", get_timeout: Callable[[], float]) -> None:
+        self.timestamp = 0
+        """The highest result of a strong read. It is the lower bound of later snapshots."""
+        self._operations, self._get_timeout = operations, get_timeout
+        self._keys: set[bytes] = set()
+        self._intervals: list[kv_pb2.Interval] = []
+        self._prefixes: list[bytes] = []
+        """Has one element for each stale run."""
+
+    def add_strong_read(self, read: SnapshotRead, timestamp: int) -> None:
+        self.timestamp = max(self.timestamp, timestamp)
+        self._keys.update(read.keys)
+        if not read.keys:
+            self._intervals.append(read.interval)
+
+    async def confirm_snapshot(self, reads: list[SnapshotRead], read_timestamp: int) -> int | None:
+        """Returns a timestamp at which reads hold, and which is strong for all their keys, or None if there is none."""
+        uncovered = [read for read in reads if not self._is_covered(read)]
+        prefixes = []
+        for read, repeat in zip(uncovered, await self._repeat_reads(uncovered, 0), strict=True):
+            self.add_strong_read(read, repeat.read_timestamp)
+            if read.needs_comparison(repeat):
+                prefixes.append(read.get_prefix())
+        if not prefixes:
+            return read_timestamp
+        repeats = await self._repeat_reads(reads, self.timestamp)
+        if all(read.rows.has_same_rows(repeat) for read, repeat in zip(reads, repeats, strict=True)):
+            return self.timestamp
+        self._prefixes.append(commonprefix(prefixes) or b"")
+        if len(self._prefixes) >= _MAX_STALE_RUN_COUNT:
+            read = SnapshotRead(interval=kv_pb2.Interval(prefix=commonprefix(self._prefixes) or b""))
+            # The prefix has keys that the transaction does not need, and may not be allowed to read.
+            with suppress(TidemarkError):
+                self.add_strong_read(read, (await self._repeat_read(read, 0, self._get_timeout() / 2)).read_timestamp)
+        return None
+
+    def _is_covered(self, read: SnapshotRead) -> bool:
+        if read.keys:
+            remaining = (key for key in read.keys if key not in self._keys)
+            return all(any(contains_key(interval, key) for interval in self._intervals) for key in remaining)
+        prefixes = tuple(interval.prefix for interval in self._intervals if not interval.start and not interval.end)
+        return read.interval in self._intervals or read.get_prefix().startswith(prefixes)
+
+    async def _repeat_reads(self, reads: list[SnapshotRead], timestamp: int) -> list[RowSummary]:
+        repeats: list[RowSummary] = []
+        while batch := reads[len(repeats) : len(repeats) + _MAX_CONCURRENT_REPEATS]:
+            timeout = self._get_timeout()
+            repeats += await asyncio.gather(*(self._repeat_read(read, timestamp, timeout) for read in batch))
+        return repeats
+
+    async def _repeat_read(self, read: SnapshotRead, timestamp: int, timeout_seconds: float) -> RowSummary:
+        """The repeat is strong if timestamp is zero. A scan then needs no rows."""
+        rows, options = RowSummary(), ReadOptions(timeout=timeout_seconds)
+        if timestamp:
+            options["timestamp"] = timestamp
+        if read.keys:
+            rows.add_result(await self._operations.get_many(read.keys, **options))
+            return rows
+        interval = Interval(prefix=read.interval.prefix, start=read.interval.start, end=read.interval.end)
+        max_row_count, cursor = read.rows.row_count + (not read.rows.is_partial) if timestamp else 1, ""
+        while page_size := min(max_row_count - rows.row_count, _MAX_PAGE_SIZE):
+            page = await self._operations.scan_page(
+                **interval, page_size=page_size, cursor=cursor, keys_only=True, **options
+            )
+            rows.add_result(page)
+            if not timestamp or not (cursor := page.cursor):
+                break
+        return rows

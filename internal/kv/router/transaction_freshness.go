@@ -1,0 +1,99 @@
+package router
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/transaction"
+)
+
+// maxConcurrentRepeats bounds the reads that confirmSnapshot has in flight.
+const maxConcurrentRepeats = 16
+
+// needsConfirmation reports whether the error of a transaction's function may rest on the rows that it has read.
+func needsConfirmation(ctx context.Context, runErr error) bool {
+	_, isRequestError := errors.AsType[*Error](runErr)
+	return !isRequestError && (ctx.Err() == nil || !errors.Is(runErr, ctx.Err()))
+}
+
+// confirmSnapshot follows a run that commits nothing. It returns a timestamp at which the run's reads hold, and which is
+// strong for all their keys. If the run is stale, the next one must read at or above freshness.Timestamp.
+func (t *Transaction) confirmSnapshot(ctx context.Context) (timestamp Timestamp, isStale bool, _ error) {
+	c, freshness := t.client, t.freshness
+	uncovered := freshness.ListUncovered(t.reads)
+	repeats, err := c.repeatReads(ctx, uncovered, 0)
+	if err != nil || !freshness.AddStrongRepeats(uncovered, repeats) {
+		return t.readTimestamp, false, err
+	}
+	if repeats, err = c.repeatReads(ctx, t.reads, freshness.Timestamp); err != nil {
+		return 0, false, err
+	}
+	for i, read := range t.reads {
+		if !read.HasSameRows(repeats[i]) {
+			c.widenFreshness(ctx, freshness)
+			return 0, true, nil
+		}
+	}
+	return freshness.Timestamp, false, nil
+}
+
+// widenFreshness ignores errors, because its span has keys that the transaction does not need, and may not be allowed to read.
+func (c *Client) widenFreshness(ctx context.Context, freshness *transaction.Freshness) {
+	if span, isSelected := freshness.GetWideningSpan(); isSelected {
+		read := &transaction.SnapshotRead{Span: span}
+		if rows, err := c.repeatRead(WithTimeout(ctx, c.GetTimeout(ctx, 0)/2), read, 0); err == nil {
+			freshness.AddStrongRead(read, rows.ReadTimestamp)
+		}
+	}
+}
+
+func (c *Client) repeatReads(ctx context.Context, reads []*transaction.SnapshotRead, timestamp Timestamp) ([]transaction.RowSummary, error) {
+	repeats := make([]transaction.RowSummary, len(reads))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentRepeats)
+	for i, read := range reads {
+		group.Go(func() (err error) {
+			repeats[i], err = c.repeatRead(ctx, read, timestamp)
+			return err
+		})
+	}
+	return repeats, group.Wait()
+}
+
+// repeatRead is strong if timestamp is zero. A scan then returns no rows.
+func (c *Client) repeatRead(ctx context.Context, read *transaction.SnapshotRead, timestamp Timestamp) (rows transaction.RowSummary, _ error) {
+	options := ReadOptions{Timestamp: timestamp}
+	if read.Keys != nil {
+		result, err := c.GetMany(ctx, read.Keys, options)
+		addRows(&rows, &result)
+		return rows, err
+	}
+	request := ScanRequest{Start: read.Span.Start, End: read.Span.End, Reverse: read.IsReverse, KeysOnly: true, Limit: 1}
+	if timestamp == 0 {
+		page, err := c.ScanPage(ctx, request, options)
+		return transaction.RowSummary{ReadTimestamp: page.ReadTimestamp}, err
+	}
+	maxRowCount := read.Rows.RowCount
+	if !read.IsPartial {
+		maxRowCount++
+	}
+	for rows.RowCount < maxRowCount {
+		request.Limit = min(maxRowCount-rows.RowCount, meta.MaxRequestKeys)
+		page, err := c.ScanPage(ctx, request, options)
+		if addRows(&rows, &page); err != nil || page.Cursor == "" {
+			return rows, err
+		}
+		request.Cursor = page.Cursor
+	}
+	return rows, nil
+}
+
+func addRows(rows *transaction.RowSummary, result *ReadResult) {
+	rows.ReadTimestamp = result.ReadTimestamp
+	for i := range result.Items {
+		rows.AddRow(result.Items[i].Key, result.Items[i].Timestamp)
+	}
+}

@@ -1,0 +1,20 @@
+# A `Transact` that committed nothing missed acknowledged writes
+
+**Found by** independent testers (models). Cases: `transact-misses-acknowledged-write`, `transact-reads-older-value-than-strong-get`, `transact-misses-write-while-time-slews`.
+After a failover, or while the cluster time slewed, a read-only function got the old value of a key that it read second.
+
+**Cause.** The snapshot's timestamp came from the leaseholders of the first read. Another leaseholder can be ahead of them. Only a commit validated the reads.
+A function that failed with its own error, such as "not found", had the same gap.
+
+**Fix,** in all three clients. After a run that commits nothing, each read after the first is repeated as a strong read.
+If every key still has its row from the snapshot, the run stands. Otherwise all reads are repeated at the highest strong timestamp, and the function runs again if one differs.
+The next snapshot is at or above that timestamp, so keys that have had a strong read need no other. After two stale runs, one strong scan covers the common prefix of their keys,
+because a function that reads new keys each time could otherwise starve.
+
+**Rejected.** Waiting out a new lease's lead leaves the slew. An uncertainty window depends on clocks. Comparing only the later reads misses a key that was put before the call and deleted during it.
+Making each read strong at once would slow the transactions that write, which do not need it.
+
+**Cost.** None for a run that commits, or has one read. Otherwise one round of strong reads, and a second round if a later read was a scan or found a key absent.
+A read-only function can now run twice. Without a clock, a write during the run cannot be told from an earlier one of a leaseholder that is ahead.
+
+**Tests:** `TestReadOnlyTransactionSeesWritesOfALeaseholderThatIsAhead` and its neighbors, their counterparts in both packages, and `TestRandomSeedsWithManyTransactions`.
