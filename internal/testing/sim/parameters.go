@@ -34,6 +34,8 @@ type parameters struct {
 	// transactionInterval is zero in a run without transactions and increments.
 	transactionInterval      time.Duration
 	hasExpiryAndRangeDeletes bool
+	// realTimeCallInterval is zero in a run without read-only transactions and watches from now.
+	realTimeCallInterval time.Duration
 	// mergeInterval is zero in a run in which only the planner merges ranges.
 	mergeInterval time.Duration
 	// changeFaultPercent is the share of lease and descriptor changes that a fault follows at once.

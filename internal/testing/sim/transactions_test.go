@@ -96,6 +96,11 @@ func TestRandomSeedsWithManyTransactions(t *testing.T) {
 	if commitCount := summary.Counts[CounterCrossRangeCommit]; commitCount < uint64(batch.SeedCount) {
 		t.Errorf("%d commits across ranges, expected at least %d", commitCount, batch.SeedCount)
 	}
+	for _, counter := range []Counter{CounterReadOnlyTransaction, CounterStaleRun, CounterWatchFromNow} {
+		if summary.Counts[counter] == 0 {
+			t.Errorf("no seed has reached %q", counter)
+		}
+	}
 }
 
 func TestCommitAcrossRangesTakesOneConsensusRound(t *testing.T) {

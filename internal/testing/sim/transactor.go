@@ -64,6 +64,7 @@ func (p *parameters) favorTransactions(r random) {
 	p.keyCount, p.initialRangeCount, p.missedSplitCount, p.roundCount = drawElement(r, 8, 16), drawElement(r, 2, 4), 0, 1
 	p.faultPhase, p.faultInterval, p.maxFaultDuration = 10*time.Second, 3*time.Second, 2*time.Second
 	p.transactionInterval, p.writeInterval = drawElement(r, 60*time.Millisecond, 150*time.Millisecond), 200*time.Millisecond
+	p.realTimeCallInterval = 200 * time.Millisecond
 	p.changeFaultPercent, p.storageCrashPercent, p.syncWindowPercent, p.backgroundLatency = 3, 0, 0, 10*time.Millisecond
 }
 

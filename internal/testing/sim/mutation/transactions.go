@@ -4,6 +4,8 @@ var transactionSeeds = inPackage("testing/sim", "TestRandomSeedsWithManyTransact
 
 // transactionMutations break the atomicity, the serializability and the progress of transactions.
 var transactionMutations = []Mutation{
+	newMutation("Transactions: a read-only run takes the first leaseholder's clock for now", transactionSeeds,
+		newEdit("kv/transaction/freshness.go", "needsComparison = true", "needsComparison = false")),
 	newMutation("Transactions: a replica serves timestamps above a prepared part", transactionSeeds,
 		newEdit("kv/store/view.go", "r.machine.HasReadLimit() {", "r.state.IsFrozen() {")),
 	newMutation("Transactions: the commit timestamp is that of the last vote", transactionSeeds,

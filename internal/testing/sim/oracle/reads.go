@@ -21,6 +21,7 @@ type ReadCall struct {
 	// lastCommit is the newest write to any of keys that had committed when the call began.
 	lastCommit hlc.Timestamp
 	rows       []row
+	servedAt   hlc.Timestamp
 }
 
 // BeginRead registers a call.
@@ -49,6 +50,14 @@ func (c *ReadCall) WriteRow(key, value []byte, timestamp, expiresAt hlc.Timestam
 	c.rows = append(c.rows, row{string(key), string(value), timestamp, expiresAt})
 }
 
+// VisitRows follows CheckResult, and returns the read's timestamp.
+func (c *ReadCall) VisitRows(visit func(key []byte, version hlc.Timestamp)) hlc.Timestamp {
+	for _, row := range c.rows {
+		visit([]byte(row.key), row.timestamp)
+	}
+	return c.servedAt
+}
+
 // CheckResult checks that the rows are exactly the model's at one timestamp (P2, P5), and that no later write changes them (P3).
 // A strong read must see every write that committed before it began, which makes the commit a write's linearization point.
 func (c *ReadCall) CheckResult(result meta.ReadResult) {
@@ -60,6 +69,7 @@ func (c *ReadCall) CheckResult(result meta.ReadResult) {
 	case meta.ReadBounded:
 		Require(at >= c.read.Timestamp, "a read bounded by %d is served at %d", c.read.Timestamp, at)
 	}
+	c.servedAt = result.Timestamp
 	var expected []row
 	var expectedResumeKey []byte
 	for _, key := range c.keys {
