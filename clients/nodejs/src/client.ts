@@ -2,6 +2,7 @@
 
 import { Call, encodeRequest, type Request } from "./call.js";
 import { requireTidemarkError, TidemarkError } from "./errors.js";
+import { Freshness } from "./freshness.js";
 import type { Reply } from "./generated/tidemark/v1/kv.js";
 import {
   checkBoolean,
@@ -170,6 +171,7 @@ export abstract class Operations {
   /**
    * Calls run with a snapshot, and commits its writes, unless it throws.
    * After a conflict, run is called again with a newer snapshot, so it should have no other effects.
+   * That also holds for a run that fails or writes nothing.
    */
   async transact<Value>(
     run: (transaction: Transaction) => Value | Promise<Value>,
@@ -184,10 +186,17 @@ export abstract class Operations {
       minTimestamp: lastCommit > this.sessionTimestamp ? lastCommit : this.sessionTimestamp,
       conflictCount: 0,
       firstReadTimestamp: 0n,
+      freshness: new Freshness(this),
     };
     for (;;) {
       const transaction = new Transaction(history);
-      const value = await run(transaction);
+      let value: Value;
+      try {
+        value = await run(transaction);
+      } catch (error) {
+        if (await transaction.confirmError(error)) throw error;
+        continue;
+      }
       const timestamp = await transaction.tryCommit();
       if (timestamp !== undefined) return { value, timestamp };
     }

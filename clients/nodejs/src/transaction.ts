@@ -2,6 +2,7 @@
 
 import type { Operations } from "./client.js";
 import { ConditionFailedError, TidemarkError } from "./errors.js";
+import { containsKey, convertToKey, convertToText, type Freshness, getMaximum, SnapshotRead } from "./freshness.js";
 import { checkOptionNames, encodeData, encodeInterval, encodeKey, encodeKeys, refuseArgument } from "./messages.js";
 import type { CommitWrite, Data, Interval, Item, PutOptions, ReadOptions, ReadResult, TransactionScanOptions } from "./types.js";
 
@@ -15,12 +16,8 @@ export interface TransactionHistory {
   minTimestamp: bigint;
   conflictCount: number;
   firstReadTimestamp: bigint;
+  readonly freshness: Freshness;
 }
-
-/** Latin-1 strings have the order and the equality of their bytes. */
-const convertToText = (key: Buffer) => key.toString("latin1");
-const convertToKey = (text: string) => Buffer.from(text, "latin1");
-const getMaximum = (a: bigint, b: bigint) => (a > b ? a : b);
 
 /**
  * Its first read is strong, and fixes the timestamp of all reads.
@@ -35,6 +32,7 @@ export class Transaction {
   readonly #putOptions = new Map<string, Pick<PutOptions, "ttlMs">>();
   readonly #readKeys = new Set<string>();
   readonly #readIntervals = new Map<object, Interval>();
+  readonly #reads = new Set<SnapshotRead>();
   #isFinished = false;
 
   /** @internal */
@@ -66,7 +64,8 @@ export class Transaction {
     const storedTexts = texts.filter((text) => !this.#writes.has(text));
     if (storedTexts.length > 0) {
       const storedKeys = storedTexts.map(convertToKey);
-      const { items } = await this.#readSnapshot((options) => this.#history.operations.getMany(storedKeys, options));
+      const record = new SnapshotRead(storedTexts);
+      const { items } = await this.#readSnapshot(record, (options) => this.#history.operations.getMany(storedKeys, options));
       for (const text of storedTexts) this.#readKeys.add(text);
       for (const item of items) found.set(convertToText(item.key), item);
     }
@@ -82,12 +81,13 @@ export class Transaction {
     const { pageSize = 0, ...bounds } = options;
     const interval = encodeInterval(bounds);
     const [prefix = "", start = "", end = ""] = [interval.prefix, interval.start, interval.end].map(convertToText);
-    const isSelected = (text: string) => text.startsWith(prefix) && start <= text && (!end || text < end);
+    const record = new SnapshotRead({ prefix, start, end });
+    const isSelected = (text: string) => containsKey({ prefix, start, end }, text);
     const writes = new Map([...this.#writes.keys()].filter(isSelected).map((text) => [text, this.#findWrite(text)]));
     let cursor = "";
     do {
       const request = { ...interval, pageSize, cursor };
-      const page = await this.#readSnapshot((time) => this.#history.operations.scanPage({ ...request, ...time }));
+      const page = await this.#readSnapshot(record, (time) => this.#history.operations.scanPage({ ...request, ...time }));
       cursor = page.cursor;
       const items = new Map<string, Item | undefined>(page.items.map((item) => [convertToText(item.key), item]));
       const lastText = [...items.keys()].at(-1) ?? "";
@@ -124,14 +124,25 @@ export class Transaction {
     throw new TidemarkError("unavailable", `the transaction timed out after ${conflictCount} conflicts`);
   }
 
+  async #readSnapshot<Result extends ReadResult>(record: SnapshotRead, read: (options: ReadOptions) => Promise<Result>): Promise<Result> {
+    const result = await this.#readAtTimestamp(record, read);
+    if (!this.#isFinished) {
+      this.#reads.add(record);
+      record.rows.addResult(result);
+    }
+    return result;
+  }
+
   /** A repeat may trust the lease, because its minTimestamp already covers the strong read of the first run. */
-  async #readSnapshot<Result extends ReadResult>(read: (options: ReadOptions) => Promise<Result>): Promise<Result> {
+  async #readAtTimestamp<Result extends ReadResult>(record: SnapshotRead, read: (options: ReadOptions) => Promise<Result>): Promise<Result> {
     while (this.#firstRead) await Promise.allSettled([this.#firstRead]);
     if (!this.#readTimestamp) {
       try {
         const options = { trustLease: this.#history.conflictCount > 0, ...this.#getTimeout() };
         const result = await (this.#firstRead = read(options));
-        this.#readTimestamp = getMaximum(result.readTimestamp, this.#history.minTimestamp);
+        const { minTimestamp, freshness } = this.#history;
+        this.#readTimestamp = [result.readTimestamp, minTimestamp, freshness.timestamp].reduce(getMaximum);
+        if (!options.trustLease && !this.#isFinished) freshness.addStrongRead(record, result.readTimestamp);
         if (result.readTimestamp === this.#readTimestamp) return result;
       } finally {
         this.#firstRead = undefined;
@@ -140,10 +151,20 @@ export class Transaction {
     return read({ timestamp: this.#readTimestamp, ...this.#getTimeout() });
   }
 
-  /** @internal Returns undefined after a conflict. */
+  /** @internal Returns false if the function's error may rest on a stale snapshot, so that it must run again. */
+  async confirmError(error: unknown): Promise<boolean> {
+    this.#isFinished = true;
+    return error instanceof TidemarkError || (await this.#confirmSnapshot()) !== undefined;
+  }
+
+  #confirmSnapshot(): Promise<bigint | undefined> {
+    return this.#history.freshness.confirmSnapshot([...this.#reads], this.#readTimestamp, () => this.#getTimeout());
+  }
+
+  /** @internal Returns undefined after a conflict or a stale snapshot. */
   async tryCommit(): Promise<bigint | undefined> {
     this.#isFinished = true;
-    if (this.#writes.size === 0) return this.#readTimestamp;
+    if (this.#writes.size === 0) return this.#confirmSnapshot();
     const history = this.#history;
     const writes = Array.from(this.#writes, ([text, value]): CommitWrite => {
       const key = convertToKey(text);
