@@ -245,6 +245,44 @@ await test("a transaction's scan has its own writes, and conflicts only with wha
   assert.deepEqual([(await client.get("a/second")).value?.toString(), concurrentKeys], ["z/scan/00", []]);
 });
 
+// To the client, a write after its first read looks like an earlier one of a leaseholder whose clock is ahead.
+await test("a run that commits nothing is repeated if its snapshot may lack an acknowledged write", async () => {
+  const countRows = async (transaction: Transaction, prefix: string) => {
+    const keys = [];
+    for await (const { key } of transaction.scan({ prefix, pageSize: 1 })) keys.push(key);
+    return keys.length;
+  };
+  const readers = {
+    get: async (transaction: Transaction, key: string) => (await transaction.getMany([key])).length,
+    scan: countRows,
+    error: async (transaction: Transaction, key: string) => {
+      if (!(await transaction.get(key))) throw new RangeError(`${key} is absent`);
+      return 1;
+    },
+  };
+  for (const [name, readRows] of Object.entries(readers)) {
+    const key = `z/fresh/${name}`;
+    for (const expectedRunCount of [2, 1]) {
+      let runCount = 0;
+      const { value } = await client.transact(async (transaction) => {
+        await transaction.get("a/fresh");
+        runCount++;
+        if (expectedRunCount === 2 && runCount === 1) await client.put(key, "");
+        return readRows(transaction, key);
+      });
+      assert.deepEqual([name, value, runCount], [name, 1, expectedRunCount]);
+    }
+  }
+  let runCount = 0;
+  await client.transact(async (transaction) => {
+    await transaction.get("a/fresh");
+    if (++runCount > 3) return;
+    await client.put(`z/moving/${runCount}`, "");
+    await transaction.get(`z/moving/${runCount}`);
+  });
+  assert.equal(runCount, 3);
+});
+
 await test("concurrent transactions lose no update", async () => {
   async function addOne(transaction: Transaction): Promise<number> {
     const items = await Promise.all([transaction.get("a/count"), transaction.get("z/count")]);
@@ -271,6 +309,8 @@ await test("a watch delivers a snapshot and whole transactions across failures",
   const streams = t.mock.method(grpc.Client.prototype, "makeServerStreamRequest").mock;
   await client.put("watch/old", "0");
   const batches = client.watch({ prefix: "watch/", snapshot: true, transactions: true });
+  const start = (await batches.next()).value!;
+  assert.deepEqual([start.isSnapshot, start.changes, Boolean(start.cursor)], [true, [], true]);
   const snapshot = (await batches.next()).value!;
   assert.deepEqual([snapshot.isSnapshot, snapshot.changes.map(({ value }) => String(value))], [true, ["0"]]);
   async function readKinds(): Promise<string[]> {

@@ -27,7 +27,8 @@ def test_snapshot_and_transactions_across_failures(monkeypatch: pytest.MonkeyPat
     with Client.connect(ADDRESSES, tls=TLS, timeout=30) as client:
         client.put("watch/old", "0")
         with closing(client.watch(prefix="watch/", snapshot=True, transactions=True)) as batches:
-            snapshot = next(batches)
+            start, snapshot = next(batches), next(batches)
+            assert (start.is_snapshot, start.changes, bool(start.cursor)) == (True, [], True)
             assert snapshot.is_snapshot
             assert [(row.key, row.value) for row in snapshot.changes] == [(b"watch/old", b"0")]
             kinds = ([change.kind for change in batch.changes] for batch in batches if batch.changes)

@@ -3,10 +3,12 @@ package router
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/retry"
 )
 
 const (
@@ -115,12 +117,23 @@ func (c *Client) sendSnapshot(ctx context.Context, position *watchCursor, hasRow
 		defer caller.ReleaseSpare()
 	}
 	for isDone := false; !isDone; {
-		page, err := c.ScanPage(WithTimeout(ctx, min(c.GetTimeout(ctx, 0), time.Minute)), scan, ReadOptions{Timestamp: position.timestamp})
+		pageCtx := WithTimeout(ctx, min(c.GetTimeout(ctx, 0), time.Minute))
+		page, err := c.ScanPage(pageCtx, scan, ReadOptions{Timestamp: position.timestamp})
+		if position.timestamp = page.ReadTimestamp; err == nil && !hasRows && page.Cursor != "" {
+			err = c.closeWatchStart(pageCtx, position)
+		}
 		if err != nil {
 			return err
 		}
-		if position.timestamp = page.ReadTimestamp; !hasRows {
+		if !hasRows {
 			break
+		}
+		if position.snapshotCursor == "" {
+			// A consumer that stops within the first page must resume at the same timestamp, so a cursor precedes the rows.
+			position.snapshotCursor = scanCursor{position.timestamp, position.span, position.generation, position.clusterID, false}.encodeCursor()
+			if err := send(WatchBatch{IsSnapshot: true, Cursor: position.encodeCursor()}); err != nil {
+				return err
+			}
 		}
 		position.snapshotCursor, scan.Cursor, isDone = page.Cursor, page.Cursor, page.Cursor == ""
 		batch := WatchBatch{Changes: make([]Change, len(page.Items)), IsSnapshot: true, Cursor: position.encodeCursor()}
@@ -132,6 +145,19 @@ func (c *Client) sendSnapshot(ctx context.Context, position *watchCursor, hasRow
 		}
 	}
 	return send(WatchBatch{ResolvedTimestamp: position.timestamp, Cursor: position.encodeCursor()})
+}
+
+// closeWatchStart returns once every range of position has closed its timestamp. A strong read closes it only in the ranges
+// whose rows it reads, so another leaseholder could commit a later write below it, which the watch would omit.
+func (c *Client) closeWatchStart(ctx context.Context, position *watchCursor) error {
+	scan := ScanRequest{Start: position.span.Start, End: position.span.End, Limit: 1, KeysOnly: true}
+	for deadline := c.time.ReadMonotonic().Add(c.GetTimeout(ctx, 0)); ; {
+		_, err := c.ScanPage(ctx, scan, ReadOptions{MinTimestamp: position.timestamp})
+		// Each range that has not closed the timestamp takes a call. They close it by themselves within moments, and then share calls.
+		if !errors.Is(err, ErrOverloaded) || c.time.ReadMonotonic() >= deadline || retry.SleepFor(ctx, maxWatchRetryDelay) != nil {
+			return err
+		}
+	}
 }
 
 // sendInParts divides a batch that exceeds maxWatchMessageBytes.

@@ -43,6 +43,7 @@ type Node struct {
 	isPaused     atomic.Bool
 	interceptor  atomic.Pointer[WriteInterceptor]
 	stepHandler  atomic.Pointer[StepHandler]
+	watchHandler atomic.Pointer[WatchHandler]
 	process      atomic.Pointer[process]
 
 	readInterceptor atomic.Pointer[func() *meta.Error]
@@ -96,6 +97,7 @@ func (n *Node) Start() {
 	p.gateway = router.NewGateway(router.GatewayConfig{
 		EarlierCommitsEnd: earlierCommitsEnd,
 		NodeID:            n.id, Region: n.region, Time: n.time, Clock: n.time, Local: p.service, Directory: directory{node: n},
+		MaxWatchCount:        1,
 		IsLive:               func() bool { return !n.hasLostLiveness.Load() },
 		GetExcessClockOffset: func() time.Duration { return 0 },
 		Dial: func(ctx context.Context, _ meta.NodeID, address string) (net.Conn, error) {
@@ -110,6 +112,7 @@ func (n *Node) Start() {
 			return handler(ctx, request)
 		}))
 	tidemarkv1.RegisterDirectoryServer(server, directory{node: n})
+	tidemarkv1.RegisterChangesServer(server, changesService{node: n})
 	dataservice.RegisterKVServer(server, dataservice.NewKVServer(p.gateway))
 	var cancel context.CancelFunc
 	p.lifetime, cancel = context.WithCancel(context.Background())
