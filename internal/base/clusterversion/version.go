@@ -23,6 +23,10 @@ const (
 	EarlyEpochEnd Version = 7
 	// PriorityEnvelopes lets a store send envelopes on the channel of its closed timestamps.
 	PriorityEnvelopes Version = 7
+	// RelayedInquiries lets a follower relay the questions and answers between the leaseholders of a transaction.
+	RelayedInquiries Version = 8
+	// RecordedConflictKeys lets the result of a nonce or request ID keep the key of a conflict, and not only its hash.
+	RecordedConflictKeys Version = 8
 
 	// Oldest is the lowest version that this binary can write. It is at most the Latest of the previous release.
 	Oldest = First

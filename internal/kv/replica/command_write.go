@@ -73,6 +73,7 @@ const (
 	flagStep
 	flagExpiry
 	flagRangeDelete
+	flagRecordsConflictKey
 	// firstUnknownFlag and the higher bits fail the decoder.
 	firstUnknownFlag
 )
@@ -119,6 +120,9 @@ func (w *StampedWrite) appendTo(buffer []byte) []byte {
 	}
 	if w.Step != nil {
 		flags |= flagStep
+	}
+	if w.Step != nil && w.Step.Failure != nil && w.Step.RecordsConflictKey {
+		flags |= flagRecordsConflictKey
 	}
 	if w.HasExpiry() {
 		flags |= flagExpiry
@@ -190,6 +194,7 @@ func decodeWrite(decoder *wire.Decoder) (w StampedWrite) {
 	}
 	if flags&flagStep != 0 {
 		w.Step = &ValidatedStep{Step: meta.DecodeStep(decoder), ValidUntil: wire.ReadInt[hlc.Timestamp](decoder)}
+		w.Step.RecordsConflictKey = flags&flagRecordsConflictKey != 0
 	}
 	return w
 }

@@ -63,6 +63,8 @@ type Result struct {
 	Timestamp hlc.Timestamp
 	// Value is the key's value after an increment, the meta.Failure.KeyHash of a transaction, or the ValidUntil of OutcomePrepared.
 	Value int64
+	// ConflictKey is the meta.Failure.Key of a transaction whose step has RecordsConflictKey, or is empty.
+	ConflictKey string
 }
 
 // Effect is what applying a command did.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -44,20 +45,29 @@ type retryRecord struct {
 }
 
 // A record is its nonce, its expiration and its result's timestamp in 8 bytes each, and one byte with the rest.
-// A Result.Value other than zero follows in 8 more.
+// A Result.Value other than zero follows in 8 more, and a Result.ConflictKey after its length in 1.
+// A longer key than that allows is dropped, which bounds the memory of a record.
 const (
 	retryRecordBytes = 25
 	retryValueBytes  = 8
 	retryRecordFlag  = 1 << 7
 	retryValueFlag   = 1 << 6
+	retryKeyFlag     = 1 << 5
 )
 
 // getRetryRecordSize returns the size of the first record of encoded, which has at least retryRecordBytes.
+// It exceeds len(encoded) if the record is truncated.
 func getRetryRecordSize(encoded []byte) int {
-	if encoded[retryRecordBytes-1]&retryValueFlag != 0 {
-		return retryRecordBytes + retryValueBytes
+	flags, sizeBytes := encoded[retryRecordBytes-1], retryRecordBytes
+	if flags&retryValueFlag != 0 {
+		sizeBytes += retryValueBytes
 	}
-	return retryRecordBytes
+	if flags&retryKeyFlag != 0 {
+		if sizeBytes++; sizeBytes <= len(encoded) {
+			sizeBytes += int(encoded[sizeBytes-1])
+		}
+	}
+	return sizeBytes
 }
 
 // visitRecords yields the records and their offsets.
@@ -77,21 +87,31 @@ func (r *retryRecord) appendTo(buffer []byte) []byte {
 	if r.isRetry {
 		flags |= retryRecordFlag
 	}
-	if r.result.Value != 0 {
-		return binary.LittleEndian.AppendUint64(append(buffer, flags|retryValueFlag), uint64(r.result.Value))
+	flagsIndex := len(buffer)
+	if buffer = append(buffer, flags); r.result.Value != 0 {
+		buffer[flagsIndex] |= retryValueFlag
+		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(r.result.Value))
 	}
-	return append(buffer, flags)
+	if key := r.result.ConflictKey; key != "" && len(key) <= math.MaxUint8 {
+		buffer[flagsIndex] |= retryKeyFlag
+		buffer = append(append(buffer, byte(len(key))), key...)
+	}
+	return buffer
 }
 
 func decodeRetryRecord(encoded []byte) retryRecord {
 	record := retryRecord{
 		nonce:      meta.Nonce(binary.LittleEndian.Uint64(encoded)),
 		expiration: hlc.Timestamp(binary.LittleEndian.Uint64(encoded[8:])),
-		result:     Result{Timestamp: hlc.Timestamp(binary.LittleEndian.Uint64(encoded[16:])), Outcome: Outcome(encoded[24] &^ (retryRecordFlag | retryValueFlag))},
+		result:     Result{Timestamp: hlc.Timestamp(binary.LittleEndian.Uint64(encoded[16:])), Outcome: Outcome(encoded[24] &^ (retryRecordFlag | retryValueFlag | retryKeyFlag))},
 		isRetry:    encoded[24]&retryRecordFlag != 0,
 	}
+	keyStart := retryRecordBytes + 1
 	if encoded[24]&retryValueFlag != 0 {
-		record.result.Value = int64(binary.LittleEndian.Uint64(encoded[retryRecordBytes:]))
+		record.result.Value, keyStart = int64(binary.LittleEndian.Uint64(encoded[retryRecordBytes:])), keyStart+retryValueBytes
+	}
+	if encoded[24]&retryKeyFlag != 0 {
+		record.result.ConflictKey = string(encoded[keyStart:getRetryRecordSize(encoded)])
 	}
 	return record
 }

@@ -16,6 +16,8 @@ type ValidatedStep struct {
 	// ValidUntil is the lowest timestamp at which the validation may no longer hold, because a row expires.
 	// It is zero for a step that was not validated, which can only return an existing vote.
 	ValidUntil hlc.Timestamp
+	// RecordsConflictKey makes the Result of a meta.StepCommit keep the Key of its Failure.
+	RecordsConflictKey bool
 }
 
 // failureOutcomes is indexed by meta.FailureKind.
@@ -42,7 +44,11 @@ func (r Result) ConvertToVote() meta.Vote {
 	default:
 		// A request ID can also have the refusal of an increment as its result.
 		kind := meta.FailureKind(max(slices.Index(failureOutcomes[:], r.Outcome), int(meta.FailureConflict)))
-		return meta.Vote{Kind: meta.VoteFinal, Failure: &meta.Failure{Kind: kind, Timestamp: r.Timestamp, KeyHash: r.Value}}
+		failure := &meta.Failure{Kind: kind, Timestamp: r.Timestamp, KeyHash: r.Value}
+		if r.ConflictKey != "" {
+			failure.Key = []byte(r.ConflictKey)
+		}
+		return meta.Vote{Kind: meta.VoteFinal, Failure: failure}
 	}
 }
 
@@ -52,7 +58,12 @@ func (m *Machine) evaluateCommit(write *StampedWrite, data Data) Result {
 	case !step.Part.IsWithin(m.State.Descriptor.Span):
 		return Result{Outcome: OutcomePartDivided}
 	case step.Failure != nil:
-		return Result{Outcome: failureOutcomes[step.Failure.Kind], Timestamp: step.Failure.Timestamp, Value: step.Failure.KeyHash}
+		result := Result{Outcome: failureOutcomes[step.Failure.Kind], Timestamp: step.Failure.Timestamp, Value: step.Failure.KeyHash}
+		// A coordinator can send a Failure with a key of any length.
+		if step.RecordsConflictKey && len(step.Failure.Key) <= meta.MaxKeyBytes {
+			result.ConflictKey = string(step.Failure.Key)
+		}
+		return result
 	case write.Timestamp >= step.ValidUntil:
 		return Result{Outcome: OutcomeAttemptAborted}
 	}

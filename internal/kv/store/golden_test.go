@@ -26,8 +26,12 @@ func TestGoldenFormats(t *testing.T) {
 	golden.AddFormat(f, "peer update with closed timestamps", (*peerUpdate).encodeUpdate)
 	for kind := range inquiryRedirect + 1 {
 		golden.AddFormat(f, fmt.Sprintf("inquiry %d", kind), func(m *inquiryMessage) []byte {
-			m.kind = kind
+			m.kind, m.origin = kind, 0
 			return m.appendTo(nil)
 		})
 	}
+	golden.AddFormat(f, "relayed inquiry", func(m *inquiryMessage) []byte {
+		m.kind = inquiryQuery
+		return m.appendTo(nil)
+	})
 }

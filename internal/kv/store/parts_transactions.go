@@ -26,7 +26,7 @@ type transactionParts struct {
 func (p *parts) connectTransactionParts(env *environment) {
 	p.inquiryOutbox = inquiryOutbox{environment: env}
 	p.inquirer = inquirer{
-		environment: env, replicas: &p.replicas, locks: &p.locks, writer: &p.writer, outbox: &p.inquiryOutbox,
+		environment: env, replicas: &p.replicas, locks: &p.locks, writer: &p.writer, outbox: &p.inquiryOutbox, exclusions: &p.exclusions,
 		handleVote: p.resolver.handleVote, handleProgress: p.sweeper.handleProgress,
 	}
 	p.sweeper = voteSweeper{environment: env, availability: &p.availability, writer: &p.writer, inquirer: &p.inquirer}

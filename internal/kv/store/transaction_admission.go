@@ -22,6 +22,7 @@ const (
 
 	// A transaction that has failed minReservingConflicts validations reserves its keys against younger writers,
 	// for reservationStep per failure. A distant client can then read and commit before they change again.
+	// A reservation exceeds maxReservation only for a transaction whose runs need that.
 	minReservingConflicts = 3
 	reservationStep       = 250 * time.Millisecond
 	maxReservation        = 1500 * time.Millisecond
@@ -148,11 +149,18 @@ func (lm *lockManager) createLock(locks *rangeLocks, pending *pendingWrite) *ran
 	if step.ConflictCount >= minReservingConflicts && step.Failure == nil {
 		locks.removeReservations(func(reservation *rangeLock) bool { return reservation.Priority == lock.Priority })
 		reservation := new(*lock)
-		reservation.Owner.reservedUntil = lm.now.Add(min(time.Duration(step.ConflictCount)*reservationStep, maxReservation))
+		reservation.Owner.reservedUntil = lm.now.Add(computeReservation(&step.Step, hlc.ReadTime(lm.deps.Time)))
 		setLockState(reservation, lockQueued)
 		locks.reservations = append(locks.reservations, reservation)
 	}
 	return lock
+}
+
+// computeReservation returns for how long after present the keys of step are reserved.
+func computeReservation(step *meta.Step, present hlc.Timestamp) time.Duration {
+	conflictCount := time.Duration(step.ConflictCount)
+	meanRunDuration := present.Sub(step.Priority) / (conflictCount + 1)
+	return min(conflictCount*reservationStep, max(maxReservation, meanRunDuration+meanRunDuration/2))
 }
 
 // acquireLock queues the lock of pending if it must wait. A younger prepared part is then decided at once, which aborts it unless

@@ -4,9 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/kv/restartcheck"
 	"github.com/tidemark-db/tidemark/internal/kv/transaction"
 )
 
@@ -52,10 +54,11 @@ func (q *inquiry) isObsolete() bool {
 // inquirer routes inquiries to the leaseholders of their participants, and answers those of other nodes.
 type inquirer struct {
 	*environment
-	replicas *replicaIndex
-	locks    *lockManager
-	writer   *writer
-	outbox   *inquiryOutbox
+	replicas   *replicaIndex
+	locks      *lockManager
+	writer     *writer
+	outbox     *inquiryOutbox
+	exclusions *restartcheck.Exclusions
 	// handleVote and handleProgress take the answers of the two kinds of inquiry.
 	handleVote, handleProgress func(*inquiry, *inquiryMessage)
 
@@ -95,11 +98,16 @@ func (iq *inquirer) sendQuestions(q *inquiry) {
 	}
 }
 
+// sendQuestion lets a follower relay a repeated question, because the link to the leaseholder may have failed.
 func (iq *inquirer) sendQuestion(q *inquiry, index int, to meta.NodeID) {
-	iq.outbox.sendMessage(to, &inquiryMessage{
+	question := inquiryMessage{
 		kind: q.kind, inquiry: q.id, part: meta.PartID{Attempt: q.part.Attempt, Index: index},
 		anchor: q.participants[index].Anchor, rangeID: q.participants[index].RangeID, commitTimestamp: q.commitTimestamp,
-	})
+	}
+	if iq.now.Sub(q.startedAt) >= minInquiryInterval && to != iq.config.NodeID && iq.deps.Versions.IsActive(clusterversion.RelayedInquiries) {
+		question.origin = iq.config.NodeID
+	}
+	iq.outbox.sendMessage(to, &question)
 }
 
 // advanceInquiries ends each pass, and returns when the next must run.
@@ -173,6 +181,11 @@ func (iq *inquirer) handleMessages(from meta.NodeID, payload []byte) error {
 		switch message = decodeInquiryMessage(decoder); {
 		case decoder.Err() != nil:
 			return decoder.Err()
+		case message.origin != 0 && iq.exclusions.IsExcluded(message.origin):
+		case message.destination != 0 && message.destination != iq.config.NodeID:
+			if message.origin == from {
+				iq.outbox.sendMessage(message.destination, &message)
+			}
 		case message.kind <= inquiryProgress:
 			iq.handleQuestion(from, &message)
 		default:
@@ -187,31 +200,46 @@ func (iq *inquirer) handleQuestion(from meta.NodeID, question *inquiryMessage) {
 	if r == nil || !r.state.Descriptor.Span.ContainsKey(question.anchor) {
 		r = iq.replicas.findReplica(0, question.anchor)
 	}
-	id, part := question.inquiry, question.part
 	if r == nil {
 		return
+	}
+	part, answer := question.part, inquiryMessage{inquiry: question.inquiry, part: question.part}
+	if question.destination != 0 {
+		answer.origin, answer.destination = iq.config.NodeID, question.origin
 	}
 	switch result, hasVote := r.machine.FindVote(part); {
 	case hasVote && question.kind == inquiryQuery:
 		// An applied vote is final, so any replica can give it, also one whose range has no leaseholder or no majority.
-		vote := result.ConvertToVote()
-		vote.Generation = iq.config.Generation
-		iq.outbox.sendMessage(from, &inquiryMessage{kind: inquiryVote, inquiry: id, part: part, vote: vote})
+		answer.kind, answer.vote = inquiryVote, result.ConvertToVote()
+		answer.vote.Generation = iq.config.Generation
+		iq.outbox.sendMessage(from, &answer)
 	case r.leader == nil:
-		iq.outbox.sendMessage(from, &inquiryMessage{kind: inquiryRedirect, inquiry: id, part: part, leaseholder: r.state.Lease.Holder.NodeID})
+		answer.kind, answer.leaseholder = inquiryRedirect, r.state.Lease.Holder.NodeID
+		iq.outbox.sendMessage(from, &answer)
+		iq.relayQuestion(*question, answer.leaseholder)
 	case question.kind == inquiryProgress:
 		if kind, isDecided := r.getProgress(part, question.commitTimestamp); isDecided {
-			iq.outbox.sendMessage(from, &inquiryMessage{kind: kind, inquiry: id, part: part})
+			answer.kind = kind
+			iq.outbox.sendMessage(from, &answer)
 		}
 	default:
 		request := &meta.StepRequest{Header: meta.Write{Key: question.anchor}, Step: meta.Step{Kind: meta.StepQuery, ID: part}}
 		iq.writer.submitStep(r.getRangeID(), request, func(vote meta.Vote, requestErr *meta.Error) {
 			if requestErr == nil {
 				iq.postTask(func() {
-					iq.outbox.sendMessage(from, &inquiryMessage{kind: inquiryVote, inquiry: id, part: part, vote: vote})
+					answer.kind, answer.vote = inquiryVote, vote
+					iq.outbox.sendMessage(from, &answer)
 				})
 			}
 		})
+	}
+}
+
+// relayQuestion passes question to leaseholder if its sender permits that. A question takes at most one such hop.
+func (iq *inquirer) relayQuestion(question inquiryMessage, leaseholder meta.NodeID) {
+	if question.origin != 0 && question.destination == 0 && leaseholder != 0 && leaseholder != iq.config.NodeID && leaseholder != question.origin {
+		question.destination = leaseholder
+		iq.outbox.sendMessage(leaseholder, &question)
 	}
 }
 

@@ -24,6 +24,8 @@ const (
 	inquiryReplicated
 	// inquiryRedirect answers either question with the leaseholder that the node knows.
 	inquiryRedirect
+	// inquiryRelayHeader is only encoded. It precedes a message that has an origin.
+	inquiryRelayHeader
 )
 
 // inquiryID is unique among the inquiries of one process.
@@ -43,9 +45,15 @@ type inquiryMessage struct {
 
 	vote        meta.Vote
 	leaseholder meta.NodeID
+
+	// origin is zero unless a follower may relay the message. destination is zero until that follower has set it to its leaseholder.
+	origin, destination meta.NodeID
 }
 
 func (m *inquiryMessage) appendTo(buffer []byte) []byte {
+	if m.origin != 0 {
+		buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, inquiryRelayHeader), m.origin), m.destination)
+	}
 	buffer = m.part.AppendTo(wire.AppendInt(wire.AppendInt(buffer, m.kind), m.inquiry))
 	switch m.kind {
 	case inquiryQuery, inquiryProgress:
@@ -61,7 +69,11 @@ func (m *inquiryMessage) appendTo(buffer []byte) []byte {
 
 // decodeInquiryMessage returns a message whose anchor aliases the decoder's buffer.
 func decodeInquiryMessage(decoder *wire.Decoder) inquiryMessage {
-	m := inquiryMessage{kind: wire.ReadInt[inquiryKind](decoder), inquiry: wire.ReadInt[inquiryID](decoder), part: meta.DecodePartID(decoder)}
+	m := inquiryMessage{kind: wire.ReadInt[inquiryKind](decoder)}
+	if m.kind == inquiryRelayHeader {
+		m.origin, m.destination, m.kind = wire.ReadInt[meta.NodeID](decoder), wire.ReadInt[meta.NodeID](decoder), wire.ReadInt[inquiryKind](decoder)
+	}
+	m.inquiry, m.part = wire.ReadInt[inquiryID](decoder), meta.DecodePartID(decoder)
 	switch m.kind {
 	case inquiryQuery, inquiryProgress:
 		m.anchor, m.rangeID, m.commitTimestamp = decoder.ReadBytes(), wire.ReadInt[meta.RangeID](decoder), wire.ReadInt[hlc.Timestamp](decoder)

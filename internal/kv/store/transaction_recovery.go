@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -51,7 +52,28 @@ func (tr *transactionResolver) superviseTransactions(r *localReplica) {
 			}
 			continue
 		}
+		if !lock.Owner.isRecovered && lock.Owner.decisionLease == 0 {
+			tr.abortQueuedParts(r, lock)
+		}
 		tr.startRecovery(r, lock)
+	}
+}
+
+// abortQueuedParts logs a refusal of each unprepared part that waits for lock, whose coordinator is late. They may share
+// that coordinator, and each would then hold the keys for its own meta.RecoveryDelay. A live one retries at once, with the same priority.
+func (tr *transactionResolver) abortQueuedParts(r *localReplica, lock *rangeLock) {
+	if r.waiting == nil {
+		return
+	}
+	isDelayed := map[*rangeLock]bool{lock: true}
+	for _, pending := range r.waiting.blocked { // A queued blocker is older, and so precedes the requests that wait for it.
+		if !isDelayed[pending.lock.Owner.blocker] {
+			continue
+		}
+		if isDelayed[pending.lock] = true; pending.step != nil && pending.step.Kind == meta.StepPrepare {
+			query := &meta.StepRequest{Header: meta.Write{Key: bytes.Clone(pending.write.Key)}, Step: meta.Step{Kind: meta.StepQuery, ID: pending.step.ID}}
+			tr.writer.submitStep(r.getRangeID(), query, func(meta.Vote, *meta.Error) {}) // After an error, the part keeps waiting.
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package store
 import (
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
@@ -34,6 +35,7 @@ func (s *Store) ExecuteStep(rangeID meta.RangeID, request *meta.StepRequest, don
 // submitStep is safe for concurrent use.
 func (wt *writer) submitStep(rangeID meta.RangeID, request *meta.StepRequest, done func(meta.Vote, *meta.Error)) {
 	step := &pendingStep{header: request.Header, ValidatedStep: replica.ValidatedStep{Step: request.Step}, requestedFailure: request.Failure}
+	step.RecordsConflictKey = step.Kind == meta.StepCommit && wt.deps.Versions.IsActive(clusterversion.RecordedConflictKeys)
 	step.header.IsBelowFairShare = step.header.IsBelowFairShare || !step.HasPart()
 	wt.submitWrite(rangeID, pendingWrite{write: &step.header, step: step, done: func(_ hlc.Timestamp, requestErr *meta.Error) { done(step.vote, requestErr) }})
 }

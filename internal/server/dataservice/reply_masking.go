@@ -5,7 +5,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/net/security"
 )
 
-// maskReplies hides the range bounds outside scope in frames, which this node has encoded. It returns frames itself if they have no range.
+// maskReplies hides the range bounds and conflict keys outside scope in frames, which this node has encoded. It returns frames itself if they have neither.
 func maskReplies(scope *security.Scope, frames []byte) []byte {
 	var masked []byte
 	copiedBytes := 0
@@ -22,7 +22,7 @@ func maskReplies(scope *security.Scope, frames []byte) []byte {
 	return append(masked, frames[copiedBytes:]...)
 }
 
-// maskReply returns nil for a frame without a range.
+// maskReply returns nil for a frame without a range or a conflict.
 func maskReply(scope *security.Scope, frame dataprotocol.Frame) []byte {
 	switch frame.Kind {
 	case dataprotocol.KindRows:
@@ -36,7 +36,11 @@ func maskReply(scope *security.Scope, frame dataprotocol.Frame) []byte {
 			return dataprotocol.AppendError(nil, frame.CallID, requestErr)
 		}
 	case dataprotocol.KindVote:
-		if vote, _ := dataprotocol.DecodeVote(frame.Body); len(vote.Ranges) > 0 {
+		if vote, _ := dataprotocol.DecodeVote(frame.Body); len(vote.Ranges) > 0 || vote.Failure != nil {
+			// The recorded conflict of a request ID can be that of another identity's commit.
+			if vote.Failure != nil && !scope.ContainsKey(vote.Failure.Key) {
+				vote.Failure.Key = nil
+			}
 			vote.Ranges = scope.MaskRanges(vote.Ranges)
 			return dataprotocol.AppendVote(nil, frame.CallID, &vote)
 		}

@@ -50,17 +50,26 @@ func decodeKey(engineKey []byte) (key replica.RequestKey, err error) {
 	return replica.RequestKey{Key: bytes.ReplaceAll(escaped, escapedZeroByte, zeroByte), Digest: meta.RequestDigest(digest)}, nil
 }
 
-// valueFlag is set in the encoded outcome of a record that ends with its replica.Result.Value.
-const valueFlag replica.Outcome = 1 << 6
+// These flags are set in the encoded outcome of a record that ends with its replica.Result.Value, and then its ConflictKey.
+const (
+	valueFlag       replica.Outcome = 1 << 6
+	conflictKeyFlag replica.Outcome = 1 << 5
+)
 
 func appendRecord(buffer []byte, record replica.RequestRecord) []byte {
 	outcome := record.Result.Outcome
 	if record.Result.Value != 0 {
 		outcome |= valueFlag
 	}
+	if record.Result.ConflictKey != "" {
+		outcome |= conflictKeyFlag
+	}
 	buffer = wire.AppendInt(wire.AppendInt(buffer, outcome), record.Result.Timestamp)
 	if buffer = wire.AppendInt(wire.AppendInt(buffer, record.RecordedAt), record.IssuedAt); record.Result.Value != 0 {
 		buffer = wire.AppendInt(buffer, record.Result.Value)
+	}
+	if record.Result.ConflictKey != "" {
+		buffer = wire.AppendBytes(buffer, []byte(record.Result.ConflictKey))
 	}
 	return buffer
 }
@@ -68,12 +77,15 @@ func appendRecord(buffer []byte, record replica.RequestRecord) []byte {
 func decodeRecord(decoder *wire.Decoder) replica.RequestRecord {
 	outcome := wire.ReadInt[replica.Outcome](decoder)
 	record := replica.RequestRecord{
-		Result:     replica.Result{Outcome: outcome &^ valueFlag, Timestamp: wire.ReadInt[hlc.Timestamp](decoder)},
+		Result:     replica.Result{Outcome: outcome &^ (valueFlag | conflictKeyFlag), Timestamp: wire.ReadInt[hlc.Timestamp](decoder)},
 		RecordedAt: wire.ReadInt[hlc.Timestamp](decoder),
 		IssuedAt:   wire.ReadInt[hlc.Timestamp](decoder),
 	}
 	if outcome&valueFlag != 0 {
 		record.Result.Value = wire.ReadInt[int64](decoder)
+	}
+	if outcome&conflictKeyFlag != 0 {
+		record.Result.ConflictKey = string(decoder.ReadBytes())
 	}
 	return record
 }

@@ -1,0 +1,12 @@
+# The repeat of a conflict in a read interval lacked its key
+
+**Found by** two independent testers (models). The repeat of a failed commit's `request_id` had a `current_timestamp`, but no `key`.
+Cases: `repeated-conflict-omits-its-key`, `repeated-commit-conflict-lacks-key`.
+
+**Cause.** The recorded result had only a hash, which can be matched only against the keys that a commit lists.
+
+**Fix.** From cluster version 8 it has the key. A flag in the log entry says so, so that all replicas record the same. The key is withheld from a repeat that has not read it, which may come from another identity.
+
+**Cost.** The record of a conflict grows by its key. Results of nonces are in memory, and keep only keys of up to 255 bytes. So a call without a `request_id` still lacks a longer key if its first reply was lost.
+
+**Tests.** `TestRepeatedCommitNamesTheKeyOfItsFirstConflict`, `TestRetryOfACommitGetsItsConflictKey`, `TestVotesHideForeignConflictKeys`.
