@@ -93,7 +93,7 @@ func (c *TransactionCall) CheckCommit(nodeID meta.NodeID, timestamp hlc.Timestam
 
 // CheckPlannedCommit is CheckCommit for the decision of a recovery from a minority.
 func (c *TransactionCall) CheckPlannedCommit(timestamp hlc.Timestamp) {
-	if c.committedAt == 0 {
+	if c.reopenAfterRestore(timestamp); c.committedAt == 0 {
 		for _, call := range c.writes {
 			history := &c.model.keys[call.key]
 			history.plannedAt = timestamp
