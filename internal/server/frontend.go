@@ -88,6 +88,7 @@ func (p *process) startFrontend(seedAddresses []string) (*frontend, error) {
 		Self:              p.describeSelf(),
 		ClusterID:         identity.ClusterID,
 		Generation:        identity.Generation,
+		GenerationStart:   identity.GenerationStart,
 		StoredView:        storedView,
 		ExpectedClusterID: p.config.ClusterID,
 		IsRecovered:       p.isRecovered,

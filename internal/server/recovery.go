@@ -22,7 +22,7 @@ var (
 func (p *process) newReporter(opened *node.Node) func() *recovery.Report {
 	stored := p.directory.GetIdentity()
 	identity := recovery.Identity{ClusterID: stored.ClusterID, Generation: stored.Generation, NodeID: stored.NodeID, Self: p.describeSelf()}
-	config := p.newNodeConfig(stored.NodeID).System
+	config := p.newNodeConfig(stored.NodeID)
 	return func() *recovery.Report {
 		report := recovery.NewReport(identity, opened.GetView(), config, opened.Clock)
 		report.IsDiskFull, report.IsCopy = p.isDiskFull(), p.directory.IsCopy()
@@ -62,6 +62,9 @@ func (p *process) runRecovery(ctx context.Context, front *frontend, view *system
 			}
 		}
 		p.config.Logger.Warn("rebuilding the storage for a new cluster generation", "generation", staged.Generation, "replica_count", len(staged.Store.Ranges))
+		if err := p.directory.SetGeneration(staged.Generation, staged.Store.WriteLowerBound); err != nil {
+			return err
+		}
 		return staged.Apply(stopped, p.directory)
 	})
 }
@@ -105,6 +108,8 @@ func (p *process) waitForCommit(ctx context.Context, front *frontend, stopped *n
 	go func() { cancel(front.discovery.WaitForRemoval(ctx, report.NodeID, report.View)) }()
 	if report.IsCopy {
 		go front.retireCopy(ctx, report, cancel)
+	} else {
+		go front.discovery.AnnounceMove(ctx, report.NodeID, report.View)
 	}
 	select {
 	case <-front.recovery.committed:

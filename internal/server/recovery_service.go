@@ -93,14 +93,14 @@ func (s *recoveryService) Inspect(ctx context.Context, _ *tidemarkv1.InspectRequ
 			report.Outcome, err = recovery.LoadOutcome(s.directory)
 		}
 	} else if waiting := s.waitingReport.Load(); waiting != nil {
-		report, err = waiting, nil
+		report, err = new(*waiting), nil
 	} else if s.front.discovery.IsWaitingForSeeds() {
 		sendSignal(s.reportRequests)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if report.IsCopy {
+	if report.IsCopy || report.IsSuspended {
 		report.PeerAddresses = s.front.discovery.ListMovedNodes(ctx, report.NodeID, report.View)
 	}
 	return &tidemarkv1.InspectResponse{Report: recovery.Encode(report), Versions: s.versions.GetRange().ToProto()}, nil

@@ -196,7 +196,7 @@ func (p *process) openNode(front *frontend, disks *storage, markers node.BootMar
 
 func (p *process) newNodeConfig(nodeID meta.NodeID) node.Config {
 	config := node.NewConfig(nodeID)
-	config.Store.Generation = p.directory.GetGeneration()
+	config.Store.Generation, config.Store.GenerationStart = p.directory.GetGeneration(), p.directory.GetIdentity().GenerationStart
 	config.Store.RandomSeed = rand.Uint64()
 	config.Store.CloseInterval = p.config.CloseInterval
 	config.Store.PeerTimeout = max(config.Store.PeerTimeout, 3*p.config.CloseInterval)

@@ -90,7 +90,7 @@ func (p *process) joinCluster(ctx context.Context, service *discovery.Service) (
 	if err := p.directory.WriteNodes(result.View.Encode()); err != nil {
 		return nil, err
 	}
-	if err := p.directory.SetGeneration(service.GetGeneration()); err != nil {
+	if err := p.directory.SetGeneration(service.GetGeneration(), service.GetGenerationStart()); err != nil {
 		return nil, err
 	}
 	if err := p.directory.SetHasAlwaysHadPeers(len(result.View.Nodes) > 1); err != nil {

@@ -81,3 +81,14 @@ func (s *Service) ListMovedNodes(ctx context.Context, nodeID meta.NodeID, view *
 	}
 	return addresses
 }
+
+// AnnounceMove repeats the new address of a suspended node to its seeds until ctx ends, so that the recover command finds it.
+// A suspension restarts the service of each seed, which forgets the earlier announcements.
+func (s *Service) AnnounceMove(ctx context.Context, nodeID meta.NodeID, view *system.View) {
+	if record, _ := view.GetNode(nodeID); record.Address == s.config.Self.Address {
+		return
+	}
+	for err := error(nil); err == nil; err = retry.SleepFor(ctx, removalCheckInterval) {
+		_, _, _ = s.announceOnce(ctx, nodeID, view) // WaitForRemoval handles a seed of a later generation.
+	}
+}

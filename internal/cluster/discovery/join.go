@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/eventloop"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
@@ -126,7 +127,7 @@ func (s *Service) requestJoinFromContacts(ctx context.Context, isCompatible map[
 		response, err := callAddress(callContext, s, address, tidemarkv1.ClusterClient.Join, request)
 		cancel()
 		if err == nil {
-			s.setGeneration(meta.ClusterGeneration(response.GetGeneration()))
+			s.setGeneration(meta.ClusterGeneration(response.GetGeneration()), hlc.Timestamp(response.GetGenerationStart()))
 			if err := s.config.Versions.Activate(clusterversion.Version(response.GetActiveVersion())); err != nil {
 				return system.JoinResult{}, s.recordRefusal(err)
 			}
@@ -224,7 +225,8 @@ func (s *Service) encodeJoinResponse(result system.JoinResult, err error) (*tide
 	}
 	return &tidemarkv1.JoinResponse{
 		ClusterId: result.ClusterID, NodeId: uint32(result.NodeID), View: result.View.Encode(), Ranges: result.EncodedRanges,
-		Generation: uint32(s.GetGeneration()), ActiveVersion: uint32(s.config.Versions.GetRange().Min),
+		Generation: uint32(s.GetGeneration()), GenerationStart: int64(s.GetGenerationStart()),
+		ActiveVersion: uint32(s.config.Versions.GetRange().Min),
 	}, nil
 }
 

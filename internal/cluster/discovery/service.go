@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/retry"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
@@ -31,7 +32,9 @@ type Config struct {
 	// ClusterID is empty unless the data directory belongs to a cluster.
 	ClusterID  string
 	Generation meta.ClusterGeneration
-	Versions   *clusterversion.Tracker
+	// GenerationStart is the write lower bound of the recovery that has started Generation, or zero.
+	GenerationStart hlc.Timestamp
+	Versions        *clusterversion.Tracker
 	// ExpectedClusterID is --cluster-id. Unless it is empty, the node creates and joins no other cluster.
 	ExpectedClusterID string
 	// StoredView is that of the data directory, or nil.
@@ -80,10 +83,11 @@ type Service struct {
 	// waitReason is nil, or says what an operator must do before the node can start.
 	waitReason atomic.Pointer[string]
 
-	mutex      sync.Mutex
-	clusterID  string
-	generation meta.ClusterGeneration
-	running    *RunningNode
+	mutex           sync.Mutex
+	clusterID       string
+	generation      meta.ClusterGeneration
+	generationStart hlc.Timestamp
+	running         *RunningNode
 	// coordinatorAddress is the last node that reserved this one. No other may do so before reservedUntil.
 	coordinatorAddress string
 	reservedUntil      time.Time
@@ -101,15 +105,16 @@ func NewService(config Config) *Service {
 		_ = retry.SleepExcludingPauses(context.Background(), initDelay) // The context never ends.
 	}()
 	return &Service{
-		initDelayEnded: initDelayEnded,
-		config:         config,
-		startTime:      time.Now(),
-		processID:      rand.Uint64() | 1,
-		initCommands:   make(chan initCommand),
-		reserved:       make(chan struct{}, 1),
-		started:        make(chan struct{}),
-		clusterID:      config.ClusterID,
-		generation:     config.Generation,
+		initDelayEnded:  initDelayEnded,
+		config:          config,
+		startTime:       time.Now(),
+		processID:       rand.Uint64() | 1,
+		initCommands:    make(chan initCommand),
+		reserved:        make(chan struct{}, 1),
+		started:         make(chan struct{}),
+		clusterID:       config.ClusterID,
+		generation:      config.Generation,
+		generationStart: config.GenerationStart,
 	}
 }
 
@@ -134,10 +139,17 @@ func (s *Service) GetGeneration() meta.ClusterGeneration {
 	return s.generation
 }
 
-func (s *Service) setGeneration(generation meta.ClusterGeneration) {
+// GetGenerationStart returns Config.GenerationStart. A node that joins takes that of the cluster.
+func (s *Service) GetGenerationStart() hlc.Timestamp {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.generation = generation
+	return s.generationStart
+}
+
+func (s *Service) setGeneration(generation meta.ClusterGeneration, start hlc.Timestamp) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.generation, s.generationStart = generation, start
 }
 
 // listSeeds returns the seed addresses other than the node's own, with one for each known host of a name.

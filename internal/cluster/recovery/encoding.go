@@ -7,6 +7,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/cluster/settings"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	controlv1 "github.com/tidemark-db/tidemark/proto/tidemark/control/v1"
 )
@@ -74,6 +75,8 @@ func (r *Report) toProto() *controlv1.RecoveryReport {
 		StagedClusterId:  r.StagedClusterID,
 		MaxExpiration:    int64(r.MaxExpiration),
 		HasClusterTime:   r.HasClusterTime,
+		WallTime:         int64(r.WallTime),
+		FlagSettings:     r.FlagSettings.ToProto(),
 		View:             r.View.ToProto(),
 		Store:            convertStoreInventory(&r.Store),
 		Member:           r.Member.ToProto(),
@@ -100,6 +103,8 @@ func parseReport(v *wire.Validator, m *controlv1.RecoveryReport) *Report {
 		StagedClusterID:  m.GetStagedClusterId(),
 		MaxExpiration:    hlc.Timestamp(m.GetMaxExpiration()),
 		HasClusterTime:   m.GetHasClusterTime(),
+		WallTime:         hlc.Timestamp(m.GetWallTime()),
+		FlagSettings:     settings.ParseValues(m.GetFlagSettings()),
 		View:             system.ParseView(v, m.GetView()),
 		Store:            parseStoreInventory(v, m.GetStore()),
 		Member:           system.ParseInventory(v, m.GetMember()),

@@ -3,14 +3,13 @@ package recovery
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"slices"
-	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/collection"
 	"github.com/tidemark-db/tidemark/internal/cluster/placement"
+	"github.com/tidemark-db/tidemark/internal/cluster/settings"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/kv/store"
 )
@@ -128,8 +127,6 @@ func (p *planner) chooseLowerBounds(view *system.View) {
 	}
 	var maxExpirations []hlc.Timestamp
 	for _, report := range p.reports {
-		// A plan that only lost nodes have committed must not share its generation with this one.
-		p.Generation = max(p.Generation, report.Generation+1, report.StagedGeneration+1)
 		p.WriteLowerBound = max(p.WriteLowerBound, report.Store.HighestTimestamp, report.Member.HighestExpiration)
 		if maxExpirations = append(maxExpirations, report.MaxExpiration); report.HasClusterTime {
 			p.WriteLowerBound = max(p.WriteLowerBound, report.MaxExpiration)
@@ -144,10 +141,8 @@ func (p *planner) chooseLowerBounds(view *system.View) {
 	}
 	slices.Sort(maxExpirations)
 	p.WriteLowerBound = max(p.WriteLowerBound, maxExpirations[(len(maxExpirations)-1)/2])
-	// Restored copies, and nodes that were once named as lost, have missed recoveries. The present in Unix seconds exceeds their generations.
-	presentSeconds := min(p.WriteLowerBound/hlc.Timestamp(time.Second), math.MaxUint32-sequenceMargin)
-	p.Generation = max(p.Generation, meta.ClusterGeneration(presentSeconds))
-	// Clients may have cached the sequence numbers of those generations too.
+	p.Generation = chooseGeneration(p.reports, p.WriteLowerBound)
+	// Clients may have cached the sequence numbers of generations that the survivors have missed.
 	p.firstSequence, p.nextRangeID = max(highestSequence+sequenceMargin, uint64(p.Generation)*sequenceMargin), highestRangeID+1
 }
 
@@ -162,7 +157,7 @@ func (p *planner) getTimeStep() collection.RecoveryStep {
 
 // planView removes the lost nodes, ends every epoch, and chooses the system group's voters.
 func (p *planner) planView(former *system.View, reports map[meta.NodeID]*Report) *system.View {
-	view := &system.View{Version: system.ViewVersion(p.firstSequence), Nodes: slices.Clone(former.Nodes), HistoryHold: former.HistoryHold}
+	view := &system.View{Version: system.ViewVersion(p.firstSequence), Nodes: slices.Clone(former.Nodes), HistoryHold: former.HistoryHold, Settings: former.Settings}
 	if step := p.getTimeStep(); step.NeedsHold() {
 		view.HistoryHold = min(view.HistoryHold, step.From) // Every survivor stores the view, so the hold outlasts a loss of all members.
 	}
@@ -265,6 +260,13 @@ func (p *planner) planSystemGroup(view *system.View) *system.Rebuild {
 		rebuild.StoreIDs[report.NodeID] = report.Self.StoreID
 		rebuild.Holds = append(rebuild.Holds, report.Member.Holds...)
 		rebuild.MaxThreshold = max(rebuild.MaxThreshold, report.Store.HighestThreshold)
+	}
+	// All voters must build the same state, and an earlier release neither reports its flags nor takes them from a plan.
+	if !slices.ContainsFunc(p.reports, func(report *Report) bool { return report.FlagSettings == settings.Values{} }) {
+		rebuild.FlagSettings = map[meta.NodeID]settings.Values{}
+		for _, report := range p.reports {
+			rebuild.FlagSettings[report.NodeID] = report.FlagSettings
+		}
 	}
 	for _, planned := range p.Ranges {
 		if rebuild.Ranges = append(rebuild.Ranges, planned.Info); planned.IsEmpty {

@@ -3,6 +3,7 @@ package recovery
 import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/settings"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/kv/store"
 	"github.com/tidemark-db/tidemark/internal/server/node"
@@ -36,17 +37,24 @@ type Report struct {
 	MaxExpiration hlc.Timestamp
 	// HasClusterTime is false if that clock is the wall clock, because the machine has rebooted.
 	HasClusterTime bool
-	View           *system.View
-	Store          store.Inventory
-	Member         system.Inventory
+	// WallTime is the node's wall clock, and FlagSettings has the values of its flags. An earlier release reports neither.
+	WallTime     hlc.Timestamp
+	FlagSettings settings.Values
+	View         *system.View
+	Store        store.Inventory
+	Member       system.Inventory
 	// Outcome is that of LoadOutcome.
 	Outcome *Outcome
 }
 
 // NewReport returns a node's report without its inventories, which belong to the node's two threads.
-func NewReport(identity Identity, view *system.View, config system.Config, clock hlc.ClusterSource) *Report {
+func NewReport(identity Identity, view *system.View, config node.Config, clock *hlc.ClusterClock) *Report {
 	reading := clock.GetReading(clock.ReadMonotonic())
-	return &Report{Identity: identity, View: view, MaxExpiration: reading.Time.Add(config.LivenessTTL), HasClusterTime: reading.IsSynchronized()}
+	wallOffset, _ := clock.MeasureWallOffset()
+	return &Report{
+		Identity: identity, View: view, MaxExpiration: reading.Time.Add(config.System.LivenessTTL), HasClusterTime: reading.IsSynchronized(),
+		WallTime: reading.Time.Add(wallOffset), FlagSettings: settings.Values{settings.Retention: config.Store.Retention},
+	}
 }
 
 // TakeInventories completes the report of a node whose threads are not running.

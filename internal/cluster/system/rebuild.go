@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/cluster/backupstate"
 	"github.com/tidemark-db/tidemark/internal/cluster/collection"
+	"github.com/tidemark-db/tidemark/internal/cluster/settings"
 	"github.com/tidemark-db/tidemark/internal/kv/store"
 )
 
@@ -79,6 +80,8 @@ type Rebuild struct {
 	MaxThreshold hlc.Timestamp
 	// TimeStep is zero in a plan that an earlier release has staged.
 	TimeStep collection.RecoveryStep
+	// FlagSettings has the values of each survivor's flags. It is empty if the command or a survivor has an earlier release.
+	FlagSettings map[meta.NodeID]settings.Values
 }
 
 // Rebuild durably discards the member's replica. If rebuild is not nil, the member becomes a voter of a new group.
@@ -103,13 +106,14 @@ func (m *Member) Rebuild(rebuild *Rebuild) error {
 // buildState must be deterministic, because each voter runs it.
 func (r *Rebuild) buildState() (*state, error) {
 	s, holds := newState(), slices.Clone(r.Holds)
+	var readOnlyRegions []meta.Region
 	if len(r.EncodedCore) > 0 {
 		decoder := wire.NewDecoder(r.EncodedCore)
 		former := decodeCore(decoder)
 		if err := decoder.Finish(); err != nil {
 			return nil, fmt.Errorf("decode the former state of the system group: %w", err)
 		}
-		s.preferences, s.explicitSettings = former.preferences, former.explicitSettings
+		s.preferences, s.explicitSettings, readOnlyRegions = former.preferences, former.explicitSettings, former.readOnlyRegions
 		for _, status := range former.collection.ListHolds() {
 			holds = append(holds, status.Hold)
 		}
@@ -128,6 +132,10 @@ func (r *Rebuild) buildState() (*state, error) {
 		}
 		node.liveness.Epoch, node.liveness.EndedExpiration = record.Epoch, record.EndedExpiration
 	}
+	if len(r.FlagSettings) > 0 {
+		r.restoreSettings(s)
+		r.restoreEmptyRegions(s, readOnlyRegions)
+	}
 	var config raftpb.ConfState
 	for _, nodeID := range r.View.ListMembers() {
 		config.Voters = append(config.Voters, uint64(newMemberID(nodeID, s.viewVersion)))
@@ -137,4 +145,26 @@ func (r *Rebuild) buildState() (*state, error) {
 		s.mergeRange(info)
 	}
 	return s, nil
+}
+
+// restoreSettings lets no setting fall below its value in the view, because a shorter one collects history for good.
+// That value becomes explicit if it came from the flag of a lost node, or from a command that no surviving member has applied.
+func (r *Rebuild) restoreSettings(s *state) {
+	for _, node := range s.nodes {
+		node.flagSettings = r.FlagSettings[node.id]
+	}
+	for id, value := range s.getSettings() {
+		if former := r.View.Settings[id]; value < former {
+			s.explicitSettings[id] = former
+		}
+	}
+}
+
+// restoreEmptyRegions keeps the read-only regions that have no node yet. The node records decide for the others.
+func (r *Rebuild) restoreEmptyRegions(s *state, readOnlyRegions []meta.Region) {
+	for _, region := range readOnlyRegions {
+		if !slices.ContainsFunc(r.View.Nodes, func(record meta.NodeRecord) bool { return record.Region == region }) {
+			s.setReadOnly(region, true)
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/cluster/collection"
+	"github.com/tidemark-db/tidemark/internal/cluster/settings"
 	controlv1 "github.com/tidemark-db/tidemark/proto/tidemark/control/v1"
 )
 
@@ -51,6 +52,9 @@ func (r *Rebuild) ToProto() *controlv1.SystemRebuild {
 		StepFrom:     int64(r.TimeStep.From),
 		StepTo:       int64(r.TimeStep.To),
 		LastExpiry:   int64(r.TimeStep.LastExpiry),
+		FlagSettings: wire.ConvertMap(r.FlagSettings, func(nodeID meta.NodeID, values settings.Values) *controlv1.SystemRebuild_FlagSettings {
+			return &controlv1.SystemRebuild_FlagSettings{NodeId: uint32(nodeID), Values: values.ToProto()}
+		}),
 	}
 }
 
@@ -73,5 +77,8 @@ func ParseRebuild(v *wire.Validator, m *controlv1.SystemRebuild) *Rebuild {
 		TimeStep: collection.RecoveryStep{
 			From: hlc.Timestamp(m.GetStepFrom()), To: hlc.Timestamp(m.GetStepTo()), LastExpiry: hlc.Timestamp(m.GetLastExpiry()),
 		},
+		FlagSettings: wire.ParseMap(m.GetFlagSettings(), func(entry *controlv1.SystemRebuild_FlagSettings) (meta.NodeID, settings.Values) {
+			return meta.NodeID(entry.GetNodeId()), settings.ParseValues(entry.GetValues())
+		}),
 	}
 }

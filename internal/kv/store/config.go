@@ -3,6 +3,7 @@ package store
 import (
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
@@ -11,6 +12,8 @@ type Config struct {
 	NodeID meta.NodeID
 	// Generation is reported with every read.
 	Generation meta.ClusterGeneration
+	// GenerationStart is the write lower bound of the recovery that has started Generation, or zero.
+	GenerationStart hlc.Timestamp
 	// RandomSeed seeds election jitter.
 	RandomSeed uint64
 	// CloseInterval is the period of closed timestamp updates, which double as node heartbeats between peers.

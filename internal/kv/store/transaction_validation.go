@@ -71,6 +71,10 @@ func (r *localReplica) findLastConflictingEntry(lock *rangeLock) meta.LogIndex {
 
 // startValidation returns nil if it must wait for the clock.
 func (lm *lockManager) startValidation(r *localReplica, lock *rangeLock, part *meta.Transaction) *validation {
+	if key, hasReads := findFirstRead(part); hasReads && part.ReadTimestamp < lm.config.GenerationStart {
+		// The recovery may have discarded a version that was read, and the rows at the read timestamp would not show that.
+		return &validation{Verdict: transaction.Verdict{Failure: meta.NewConflict(key, 0), ValidUntil: hlc.MaxTimestamp}, isDone: true}
+	}
 	// The step's own timestamp will be higher, and so above its read timestamp.
 	at, isStamped := lm.clock.Next(max(r.getProposalLowerBound(), part.ReadTimestamp), lm.health.liveness.Expiration)
 	if !isStamped {
@@ -96,6 +100,17 @@ func (lm *lockManager) startValidation(r *localReplica, lock *rangeLock, part *m
 		}
 	})
 	return result
+}
+
+// findFirstRead returns the first read key of part, or else the start of its first read span.
+func findFirstRead(part *meta.Transaction) (key []byte, hasReads bool) {
+	if len(part.ReadKeys) > 0 {
+		return part.ReadKeys[0], true
+	}
+	if len(part.ReadSpans) > 0 {
+		return part.ReadSpans[0].Start, true
+	}
+	return nil, false
 }
 
 func refuseUncachedChanges(meta.ChangeQuery) (meta.ChangePage, error) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
@@ -14,6 +15,8 @@ type Identity struct {
 	ClusterID string `json:"cluster_id"`
 	// Generation is that of the cluster in which the node has joined, or that a recovery has moved it to.
 	Generation meta.ClusterGeneration `json:"generation,omitempty"`
+	// GenerationStart is the write lower bound of the recovery that has started Generation. An earlier release drops it.
+	GenerationStart hlc.Timestamp `json:"generation_start,omitempty"`
 	// NodeID is zero until the node has joined, and again after its data was set aside.
 	NodeID meta.NodeID `json:"node_id"`
 	// StoreID is random. It makes joining idempotent.

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"github.com/tidemark-db/tidemark/internal/base/atomicfile"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
@@ -15,10 +16,10 @@ const outcomeName = "recovery-outcome"
 // GetGeneration returns the cluster generation of the node.
 func (d *Directory) GetGeneration() meta.ClusterGeneration { return d.identity.Generation }
 
-// SetGeneration durably changes the cluster generation.
-func (d *Directory) SetGeneration(generation meta.ClusterGeneration) error {
+// SetGeneration durably changes the cluster generation and Identity.GenerationStart.
+func (d *Directory) SetGeneration(generation meta.ClusterGeneration, start hlc.Timestamp) error {
 	identity := d.identity
-	identity.Generation = generation
+	identity.Generation, identity.GenerationStart = generation, start
 	return d.setIdentity(identity)
 }
 

@@ -133,7 +133,7 @@ func (m *machine) describeNode(opened *node.Node) *recovery.Report {
 		ClusterID: "simulation", Generation: m.disk.generation, NodeID: m.disk.nodeID,
 		Self: system.JoinRequest{Region: m.region, Address: m.getAddress(), HTTPAddress: m.getAddress()},
 	}
-	report := recovery.NewReport(identity, opened.GetView(), m.simulation.parameters.node.System, opened.Clock)
+	report := recovery.NewReport(identity, opened.GetView(), m.simulation.parameters.node, opened.Clock)
 	report.IsCopy = m.disk.isCopy
 	var outcomeErr error
 	report.Outcome, outcomeErr = recovery.LoadOutcome(failingDisk{disk: m.disk})

@@ -393,6 +393,8 @@ type JoinResponse struct {
 	IsStoreStale bool `protobuf:"varint,5,opt,name=is_store_stale,json=isStoreStale,proto3" json:"is_store_stale,omitempty"`
 	// The cluster generation.
 	Generation uint32 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The timestamp below all writes of that generation, or zero.
+	GenerationStart int64 `protobuf:"fixed64,7,opt,name=generation_start,json=generationStart,proto3" json:"generation_start,omitempty"`
 	// The active cluster version, which the candidate stores before it uses the other fields.
 	ActiveVersion uint32 `protobuf:"varint,15,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -467,6 +469,13 @@ func (x *JoinResponse) GetIsStoreStale() bool {
 func (x *JoinResponse) GetGeneration() uint32 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *JoinResponse) GetGenerationStart() int64 {
+	if x != nil {
+		return x.GenerationStart
 	}
 	return 0
 }
@@ -793,7 +802,7 @@ const file_tidemark_v1_cluster_proto_rawDesc = "" +
 	"\tcandidate\x18\x01 \x01(\v2\x16.tidemark.v1.CandidateR\tcandidate\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x125\n" +
-	"\bversions\x18\x0f \x01(\v2\x19.tidemark.v1.VersionRangeR\bversionsJ\x04\b\x03\x10\x04\"\xdf\x01\n" +
+	"\bversions\x18\x0f \x01(\v2\x19.tidemark.v1.VersionRangeR\bversionsJ\x04\b\x03\x10\x04\"\x8a\x02\n" +
 	"\fJoinResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -803,7 +812,8 @@ const file_tidemark_v1_cluster_proto_rawDesc = "" +
 	"\x0eis_store_stale\x18\x05 \x01(\bR\fisStoreStale\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x06 \x01(\rR\n" +
-	"generation\x12%\n" +
+	"generation\x12)\n" +
+	"\x10generation_start\x18\a \x01(\x10R\x0fgenerationStart\x12%\n" +
 	"\x0eactive_version\x18\x0f \x01(\rR\ractiveVersion\"\xe9\x01\n" +
 	"\x0fAnnounceRequest\x12\x1d\n" +
 	"\n" +

@@ -41,7 +41,7 @@ var recoveryMutations = []Mutation{
 	newMutation("A new generation writes below the expirations of lost nodes", inPackage("cluster/recovery", "TestWriteFloorIsAboveEveryKnownExpiration"),
 		newEdit("cluster/recovery/plan.go", ", report.Store.HighestTimestamp, report.Member.HighestExpiration)", ")")),
 	newMutation("A recovery repeats a generation that its survivors have missed", inPackage("cluster/recovery", "TestGenerationExceedsThoseThatTheSurvivorsMissed"),
-		newEdit("cluster/recovery/plan.go", "meta.ClusterGeneration(presentSeconds)", "meta.ClusterGeneration(0*presentSeconds)")),
+		newEdit("cluster/recovery/generation.go", "return max(lowest, present)", "return lowest")),
 	newMutation("A range without a survivor answers past reads with no rows", disasters,
 		newEdit("kv/store/rebuild.go", "r.state.CollectionThreshold = writeLowerBound", "r.state.CollectionThreshold = 0")),
 	newMutation("A node removes its plan before its rebuilt ranges are durable", disasters,
@@ -55,7 +55,7 @@ var recoveryMutations = []Mutation{
 	newMutation("A plan from the disk spares a node its restart checks", inPackage("cluster/recovery", "TestStoredPlanDoesNotCountAsReceived"),
 		newEdit("cluster/recovery/node.go", "return n.hasReceivedPlan", "return n.report.StagedGeneration != 0")),
 	newMutation("Two plans share a generation", inPackage("cluster/recovery", "TestPlanThatOnlyALostNodeCommittedHasItsOwnGeneration"),
-		newEdit("cluster/recovery/plan.go", ", report.StagedGeneration+1", "")),
+		newEdit("cluster/recovery/generation.go", ", report.StagedGeneration+1", "")),
 	newMutation("A lost node connects to the new generation", inPackage("net/transport", "TestHandshakeRefusesOtherGeneration"),
 		newEdit("net/transport/handshake.go", "case h.generation != local.Generation:", "case false:")),
 }

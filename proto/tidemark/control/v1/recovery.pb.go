@@ -41,6 +41,8 @@ type RecoveryReport struct {
 	Store               *StoreInventory               `protobuf:"bytes,15,opt,name=store,proto3" json:"store,omitempty"`
 	Member              *SystemInventory              `protobuf:"bytes,16,opt,name=member,proto3" json:"member,omitempty"`
 	Outcome             *RecoveryOutcome              `protobuf:"bytes,17,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	WallTime            int64                         `protobuf:"fixed64,18,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	FlagSettings        []int64                       `protobuf:"varint,19,rep,packed,name=flag_settings,json=flagSettings,proto3" json:"flag_settings,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -190,6 +192,20 @@ func (x *RecoveryReport) GetMember() *SystemInventory {
 func (x *RecoveryReport) GetOutcome() *RecoveryOutcome {
 	if x != nil {
 		return x.Outcome
+	}
+	return nil
+}
+
+func (x *RecoveryReport) GetWallTime() int64 {
+	if x != nil {
+		return x.WallTime
+	}
+	return 0
+}
+
+func (x *RecoveryReport) GetFlagSettings() []int64 {
+	if x != nil {
+		return x.FlagSettings
 	}
 	return nil
 }
@@ -1013,9 +1029,11 @@ type SystemRebuild struct {
 	Holds        []*Hold `protobuf:"bytes,7,rep,name=holds,proto3" json:"holds,omitempty"`
 	MaxThreshold int64   `protobuf:"fixed64,8,opt,name=max_threshold,json=maxThreshold,proto3" json:"max_threshold,omitempty"`
 	// The step of the cluster time between the generations, and the highest expiry of any row.
-	StepFrom      int64 `protobuf:"fixed64,9,opt,name=step_from,json=stepFrom,proto3" json:"step_from,omitempty"`
-	StepTo        int64 `protobuf:"fixed64,10,opt,name=step_to,json=stepTo,proto3" json:"step_to,omitempty"`
-	LastExpiry    int64 `protobuf:"fixed64,11,opt,name=last_expiry,json=lastExpiry,proto3" json:"last_expiry,omitempty"`
+	StepFrom   int64 `protobuf:"fixed64,9,opt,name=step_from,json=stepFrom,proto3" json:"step_from,omitempty"`
+	StepTo     int64 `protobuf:"fixed64,10,opt,name=step_to,json=stepTo,proto3" json:"step_to,omitempty"`
+	LastExpiry int64 `protobuf:"fixed64,11,opt,name=last_expiry,json=lastExpiry,proto3" json:"last_expiry,omitempty"`
+	// Empty if a survivor runs a release that would refuse the field.
+	FlagSettings  []*SystemRebuild_FlagSettings `protobuf:"bytes,12,rep,name=flag_settings,json=flagSettings,proto3" json:"flag_settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1125,6 +1143,13 @@ func (x *SystemRebuild) GetLastExpiry() int64 {
 		return x.LastExpiry
 	}
 	return 0
+}
+
+func (x *SystemRebuild) GetFlagSettings() []*SystemRebuild_FlagSettings {
+	if x != nil {
+		return x.FlagSettings
+	}
+	return nil
 }
 
 // RecoveryOutcome is what a plan gives up. Each survivor stores it until it has been printed.
@@ -1568,11 +1593,63 @@ func (x *SystemRebuild_Store) GetStoreId() []byte {
 	return nil
 }
 
+type SystemRebuild_FlagSettings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Values        []int64                `protobuf:"varint,2,rep,packed,name=values,proto3" json:"values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SystemRebuild_FlagSettings) Reset() {
+	*x = SystemRebuild_FlagSettings{}
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SystemRebuild_FlagSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SystemRebuild_FlagSettings) ProtoMessage() {}
+
+func (x *SystemRebuild_FlagSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SystemRebuild_FlagSettings.ProtoReflect.Descriptor instead.
+func (*SystemRebuild_FlagSettings) Descriptor() ([]byte, []int) {
+	return file_tidemark_control_v1_recovery_proto_rawDescGZIP(), []int{12, 1}
+}
+
+func (x *SystemRebuild_FlagSettings) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *SystemRebuild_FlagSettings) GetValues() []int64 {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
 var File_tidemark_control_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_tidemark_control_v1_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\"tidemark/control/v1/recovery.proto\x12\x13tidemark.control.v1\x1a\x1ftidemark/control/v1/agent.proto\x1a tidemark/control/v1/member.proto\x1a$tidemark/control/v1/system_log.proto\"\xe2\x06\n" +
+	"\"tidemark/control/v1/recovery.proto\x12\x13tidemark.control.v1\x1a\x1ftidemark/control/v1/agent.proto\x1a tidemark/control/v1/member.proto\x1a$tidemark/control/v1/system_log.proto\"\xa4\a\n" +
 	"\x0eRecoveryReport\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1e\n" +
@@ -1595,7 +1672,9 @@ const file_tidemark_control_v1_recovery_proto_rawDesc = "" +
 	"\x04view\x18\x0e \x01(\v2\x1f.tidemark.control.v1.ViewUpdateR\x04view\x129\n" +
 	"\x05store\x18\x0f \x01(\v2#.tidemark.control.v1.StoreInventoryR\x05store\x12<\n" +
 	"\x06member\x18\x10 \x01(\v2$.tidemark.control.v1.SystemInventoryR\x06member\x12>\n" +
-	"\aoutcome\x18\x11 \x01(\v2$.tidemark.control.v1.RecoveryOutcomeR\aoutcome\x1a@\n" +
+	"\aoutcome\x18\x11 \x01(\v2$.tidemark.control.v1.RecoveryOutcomeR\aoutcome\x12\x1b\n" +
+	"\twall_time\x18\x12 \x01(\x10R\bwallTime\x12#\n" +
+	"\rflag_settings\x18\x13 \x03(\x03R\fflagSettings\x1a@\n" +
 	"\vPeerAddress\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xf0\x02\n" +
@@ -1672,7 +1751,7 @@ const file_tidemark_control_v1_recovery_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x03R\x05index\x12\x1f\n" +
 	"\vprepared_at\x18\x03 \x01(\x10R\n" +
 	"preparedAt\x12)\n" +
-	"\x10commit_timestamp\x18\x04 \x01(\x10R\x0fcommitTimestamp\"\xee\x03\n" +
+	"\x10commit_timestamp\x18\x04 \x01(\x10R\x0fcommitTimestamp\"\x85\x05\n" +
 	"\rSystemRebuild\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x123\n" +
@@ -1687,10 +1766,14 @@ const file_tidemark_control_v1_recovery_proto_rawDesc = "" +
 	"\astep_to\x18\n" +
 	" \x01(\x10R\x06stepTo\x12\x1f\n" +
 	"\vlast_expiry\x18\v \x01(\x10R\n" +
-	"lastExpiry\x1a;\n" +
+	"lastExpiry\x12T\n" +
+	"\rflag_settings\x18\f \x03(\v2/.tidemark.control.v1.SystemRebuild.FlagSettingsR\fflagSettings\x1a;\n" +
 	"\x05Store\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x19\n" +
-	"\bstore_id\x18\x02 \x01(\fR\astoreId\"\xc9\x05\n" +
+	"\bstore_id\x18\x02 \x01(\fR\astoreId\x1a?\n" +
+	"\fFlagSettings\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x16\n" +
+	"\x06values\x18\x02 \x03(\x03R\x06values\"\xc9\x05\n" +
 	"\x0fRecoveryOutcome\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -1733,7 +1816,7 @@ func file_tidemark_control_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_tidemark_control_v1_recovery_proto_rawDescData
 }
 
-var file_tidemark_control_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_tidemark_control_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_tidemark_control_v1_recovery_proto_goTypes = []any{
 	(*RecoveryReport)(nil),                  // 0: tidemark.control.v1.RecoveryReport
 	(*StoreInventory)(nil),                  // 1: tidemark.control.v1.StoreInventory
@@ -1754,48 +1837,50 @@ var file_tidemark_control_v1_recovery_proto_goTypes = []any{
 	(*RecoveryReport_PeerAddress)(nil),      // 16: tidemark.control.v1.RecoveryReport.PeerAddress
 	(*StoreInventory_DestroyedReplica)(nil), // 17: tidemark.control.v1.StoreInventory.DestroyedReplica
 	(*SystemRebuild_Store)(nil),             // 18: tidemark.control.v1.SystemRebuild.Store
-	(*NodeIdentity)(nil),                    // 19: tidemark.control.v1.NodeIdentity
-	(*ViewUpdate)(nil),                      // 20: tidemark.control.v1.ViewUpdate
-	(*LogPosition)(nil),                     // 21: tidemark.control.v1.LogPosition
-	(*Hold)(nil),                            // 22: tidemark.control.v1.Hold
+	(*SystemRebuild_FlagSettings)(nil),      // 19: tidemark.control.v1.SystemRebuild.FlagSettings
+	(*NodeIdentity)(nil),                    // 20: tidemark.control.v1.NodeIdentity
+	(*ViewUpdate)(nil),                      // 21: tidemark.control.v1.ViewUpdate
+	(*LogPosition)(nil),                     // 22: tidemark.control.v1.LogPosition
+	(*Hold)(nil),                            // 23: tidemark.control.v1.Hold
 }
 var file_tidemark_control_v1_recovery_proto_depIdxs = []int32{
-	19, // 0: tidemark.control.v1.RecoveryReport.self:type_name -> tidemark.control.v1.NodeIdentity
+	20, // 0: tidemark.control.v1.RecoveryReport.self:type_name -> tidemark.control.v1.NodeIdentity
 	16, // 1: tidemark.control.v1.RecoveryReport.peer_addresses:type_name -> tidemark.control.v1.RecoveryReport.PeerAddress
-	20, // 2: tidemark.control.v1.RecoveryReport.view:type_name -> tidemark.control.v1.ViewUpdate
+	21, // 2: tidemark.control.v1.RecoveryReport.view:type_name -> tidemark.control.v1.ViewUpdate
 	1,  // 3: tidemark.control.v1.RecoveryReport.store:type_name -> tidemark.control.v1.StoreInventory
 	7,  // 4: tidemark.control.v1.RecoveryReport.member:type_name -> tidemark.control.v1.SystemInventory
 	13, // 5: tidemark.control.v1.RecoveryReport.outcome:type_name -> tidemark.control.v1.RecoveryOutcome
 	2,  // 6: tidemark.control.v1.StoreInventory.replicas:type_name -> tidemark.control.v1.ReplicaInventory
 	17, // 7: tidemark.control.v1.StoreInventory.destroyed:type_name -> tidemark.control.v1.StoreInventory.DestroyedReplica
-	21, // 8: tidemark.control.v1.ReplicaInventory.last_entry:type_name -> tidemark.control.v1.LogPosition
+	22, // 8: tidemark.control.v1.ReplicaInventory.last_entry:type_name -> tidemark.control.v1.LogPosition
 	3,  // 9: tidemark.control.v1.ReplicaInventory.applied:type_name -> tidemark.control.v1.RangeCopy
 	3,  // 10: tidemark.control.v1.ReplicaInventory.logged:type_name -> tidemark.control.v1.RangeCopy
 	4,  // 11: tidemark.control.v1.RangeCopy.transactions:type_name -> tidemark.control.v1.TransactionInventory
 	5,  // 12: tidemark.control.v1.TransactionInventory.prepared:type_name -> tidemark.control.v1.PartInventory
 	5,  // 13: tidemark.control.v1.TransactionInventory.committed:type_name -> tidemark.control.v1.PartInventory
 	6,  // 14: tidemark.control.v1.PartInventory.attempt:type_name -> tidemark.control.v1.AttemptID
-	20, // 15: tidemark.control.v1.SystemInventory.view:type_name -> tidemark.control.v1.ViewUpdate
-	22, // 16: tidemark.control.v1.SystemInventory.holds:type_name -> tidemark.control.v1.Hold
-	20, // 17: tidemark.control.v1.RecoveryPlan.view:type_name -> tidemark.control.v1.ViewUpdate
+	21, // 15: tidemark.control.v1.SystemInventory.view:type_name -> tidemark.control.v1.ViewUpdate
+	23, // 16: tidemark.control.v1.SystemInventory.holds:type_name -> tidemark.control.v1.Hold
+	21, // 17: tidemark.control.v1.RecoveryPlan.view:type_name -> tidemark.control.v1.ViewUpdate
 	9,  // 18: tidemark.control.v1.RecoveryPlan.store:type_name -> tidemark.control.v1.StoreRebuild
 	12, // 19: tidemark.control.v1.RecoveryPlan.system:type_name -> tidemark.control.v1.SystemRebuild
 	13, // 20: tidemark.control.v1.RecoveryPlan.outcome:type_name -> tidemark.control.v1.RecoveryOutcome
 	10, // 21: tidemark.control.v1.StoreRebuild.ranges:type_name -> tidemark.control.v1.RebuiltRange
 	11, // 22: tidemark.control.v1.RebuiltRange.decisions:type_name -> tidemark.control.v1.PartDecision
 	6,  // 23: tidemark.control.v1.PartDecision.attempt:type_name -> tidemark.control.v1.AttemptID
-	20, // 24: tidemark.control.v1.SystemRebuild.view:type_name -> tidemark.control.v1.ViewUpdate
+	21, // 24: tidemark.control.v1.SystemRebuild.view:type_name -> tidemark.control.v1.ViewUpdate
 	18, // 25: tidemark.control.v1.SystemRebuild.stores:type_name -> tidemark.control.v1.SystemRebuild.Store
-	22, // 26: tidemark.control.v1.SystemRebuild.holds:type_name -> tidemark.control.v1.Hold
-	14, // 27: tidemark.control.v1.RecoveryOutcome.losses:type_name -> tidemark.control.v1.Loss
-	14, // 28: tidemark.control.v1.RecoveryOutcome.oldest_ranges:type_name -> tidemark.control.v1.Loss
-	15, // 29: tidemark.control.v1.RecoveryOutcome.partial_transactions:type_name -> tidemark.control.v1.PartialTransaction
-	6,  // 30: tidemark.control.v1.PartialTransaction.attempt:type_name -> tidemark.control.v1.AttemptID
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	23, // 26: tidemark.control.v1.SystemRebuild.holds:type_name -> tidemark.control.v1.Hold
+	19, // 27: tidemark.control.v1.SystemRebuild.flag_settings:type_name -> tidemark.control.v1.SystemRebuild.FlagSettings
+	14, // 28: tidemark.control.v1.RecoveryOutcome.losses:type_name -> tidemark.control.v1.Loss
+	14, // 29: tidemark.control.v1.RecoveryOutcome.oldest_ranges:type_name -> tidemark.control.v1.Loss
+	15, // 30: tidemark.control.v1.RecoveryOutcome.partial_transactions:type_name -> tidemark.control.v1.PartialTransaction
+	6,  // 31: tidemark.control.v1.PartialTransaction.attempt:type_name -> tidemark.control.v1.AttemptID
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_tidemark_control_v1_recovery_proto_init() }
@@ -1812,7 +1897,7 @@ func file_tidemark_control_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidemark_control_v1_recovery_proto_rawDesc), len(file_tidemark_control_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
