@@ -67,6 +67,8 @@ type call struct {
 	measurement         stalenessMeasurement
 	// canceled is closed when the caller has stopped waiting. It may be nil.
 	canceled <-chan struct{}
+	// callerCanceled is that of the commit, for a step that can write. No such step is sent after a cancellation.
+	callerCanceled <-chan struct{}
 
 	entry        *rangecache.Entry
 	target       *node
@@ -170,11 +172,16 @@ func (c *call) appendRequest(buffer []byte, callID dataprotocol.CallID) []byte {
 
 // isAbandoned reports whether nobody waits for the call's outcome any more.
 func (c *call) isAbandoned() bool {
+	return isClosed(c.canceled) || c.isStep && isClosed(c.callerCanceled) || c.hedge.hasLost()
+}
+
+// isClosed returns false for a nil signal.
+func isClosed(signal <-chan struct{}) bool {
 	select {
-	case <-c.canceled:
+	case <-signal:
 		return true
 	default:
-		return c.hedge.hasLost()
+		return false
 	}
 }
 

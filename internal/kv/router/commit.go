@@ -33,6 +33,8 @@ type commitCall struct {
 	// availableAt is startedAt, or the end of the last wait for an unavailable range.
 	availableAt   hlc.Instant
 	needsOneRange bool
+	// refusal is nil unless planAttempt has refused a commit whose request ID the home range must look up first.
+	refusal *Error
 	// canceledAttempt is nil unless ctx was canceled during an attempt.
 	canceledAttempt *commitAttempt
 }
@@ -96,6 +98,9 @@ func (c *commitCall) runAttempts(parts []transaction.Part) (Timestamp, *Error) {
 			c.coordinator.Abandon(err)
 			return c.coordinator.GetResult()
 		}
+		if c.refusal != nil {
+			c.coordinator.RecordRefusal(c.refusal)
+		}
 		lifetime, present := c.chooseLifetime(&c.header)
 		requests := c.coordinator.BeginAttempt(parts, generateNonce(), present, lifetime.expiration)
 		if requests[0].Header.Expiration == lifetime.expiration {
@@ -104,7 +109,7 @@ func (c *commitCall) runAttempts(parts []transaction.Part) (Timestamp, *Error) {
 		attempt := &commitAttempt{template: c.call, leaseholders: leaseholders, coordinator: c.coordinator, finished: make(chan struct{})}
 		attempt.sendSteps(requests)
 		if !c.client.waitForCall(c.ctx, attempt.finished) {
-			// The attempt goes on, so that its locks are released as soon as it has all votes.
+			// The attempt sends no further part, but goes on, so that its locks are released as soon as it has all votes.
 			c.canceledAttempt = attempt
 			return 0, newUnknownOutcomeError(errCanceled, c.lifetime.expiration)
 		}
@@ -165,6 +170,9 @@ func (c *commitCall) planAttempt() ([]transaction.Part, *Error) {
 	}
 	read.plan.deadline = c.deadline
 	parts, err := c.findAvailableParts(read)
+	if transaction.MustRecordRefusal(&c.header, err) {
+		c.refusal, err = err, nil
+	}
 	now = c.client.time.ReadMonotonic()
 	for ; err == nil && c.needsClockSample(now); now = c.client.time.ReadMonotonic() {
 		if !c.waitForClock(now) {

@@ -56,6 +56,9 @@ func (a *commitAttempt) sendSteps(requests []*meta.StepRequest) {
 			startedAt: now, deadline: a.template.deadline, canceled: a.finished,
 		}
 		step.isStep, step.isSingleRound = true, request.Kind == meta.StepPrepare
+		if request.HasPart() {
+			step.callerCanceled = a.template.canceled
+		}
 		if request.Kind == meta.StepDecide {
 			step.deadline, step.canceled = now.Add(decisionTimeout), nil
 			client.commits.pendingDecisionCount.Add(1)
@@ -138,7 +141,9 @@ func (s *stepCall) handleSuccess(frame dataprotocol.Frame) error {
 func (s *stepCall) failCall(cause *Error) {
 	// A decision also times out on a range that is merely slow.
 	isUnanswered := s.request.Kind != meta.StepDecide && (cause.Code == meta.CodeUnavailable || s.retry.IsAmbiguous)
-	if isUnanswered && s.entry != nil && !s.isAbandoned() {
+	// The caller's context also ends at its deadline, which is no cancellation.
+	isCanceled := isClosed(s.canceled) || isClosed(s.callerCanceled) && s.client.time.ReadMonotonic() < s.deadline
+	if isUnanswered && s.entry != nil && !isCanceled {
 		s.client.commits.failedRanges.Store(s.entry.RangeID, nil)
 	}
 	if cause.Code == meta.CodeOverloaded && cause.Timestamp == 0 && s.target != nil {

@@ -63,15 +63,6 @@ func TestBlockingCallEndsGathering(t *testing.T) {
 	}
 }
 
-func isClosed(signal <-chan struct{}) bool {
-	select {
-	case <-signal:
-		return true
-	default:
-		return false
-	}
-}
-
 func TestCostlyReadsAreGatheredAtLowerRates(t *testing.T) {
 	const period, duration = 200 * time.Microsecond, 10 * time.Second
 	for _, test := range []struct {

@@ -48,6 +48,8 @@ type Coordinator struct {
 	isAmbiguous bool
 	// failure, if not nil, must be recorded in the home range before it is reported.
 	failure *meta.Failure
+	// refusal is the cause of RecordRefusal that failure records, or nil.
+	refusal *meta.Error
 
 	// requests holds the first request of each part of the current attempt.
 	requests []meta.StepRequest
@@ -85,6 +87,9 @@ func (c *Coordinator) GetResult() (hlc.Timestamp, *meta.Error) { return c.timest
 func (c *Coordinator) BeginAttempt(parts []Part, nonce meta.Nonce, now, expiration hlc.Timestamp) []*meta.StepRequest {
 	if c.header.IsRetry = c.isAmbiguous; !c.isAmbiguous {
 		c.header.Expiration = expiration
+	}
+	if c.refusal != nil && c.failure == nil {
+		c.failure = &meta.Failure{Kind: meta.FailureTimestampBound, Timestamp: max(now, 1)}
 	}
 	if c.failure != nil {
 		// The delete never takes effect. It makes the request wait for an earlier attempt's lock on the home key.
@@ -196,7 +201,11 @@ func (c *Coordinator) HandleError(request *meta.StepRequest, requestErr *meta.Er
 	// Only the coordinator sends this part, so it is never prepared.
 	c.tally.Decision, c.isUnprepared[request.ID.Index] = DecisionAbort, true
 	if c.status, c.err = StatusNeedsAttempt, requestErr; !isTransient(requestErr.Code) {
-		c.Abandon(requestErr)
+		if c.failure == nil && MustRecordRefusal(&c.header, requestErr) {
+			c.RecordRefusal(requestErr)
+		} else {
+			c.Abandon(requestErr)
+		}
 	}
 	return c.listDecisions()
 }
@@ -205,6 +214,19 @@ func isTransient(code meta.Code) bool {
 	return slices.Contains([]meta.Code{
 		meta.CodeUnavailable, meta.CodeOverloaded, meta.CodeNotLeaseholder, meta.CodeNoLocalReplica, meta.CodeRangeMismatch, meta.CodeWriteExpired,
 	}, code)
+}
+
+// MustRecordRefusal reports whether cause, which may be nil, must not end a call before the home range has looked up
+// the RequestID of header. An earlier call with that ID may have committed, or may yet.
+func MustRecordRefusal(header *meta.Write, cause *meta.Error) bool {
+	return cause != nil && header.HasRequestID() && (cause.Code == meta.CodeTimestampRefused || cause.Code == meta.CodeInvalidArgument)
+}
+
+// RecordRefusal makes the next attempt, which needs no parts, return the first result of the request ID, or record cause under it.
+func (c *Coordinator) RecordRefusal(cause *meta.Error) {
+	if c.err = nil; c.failure == nil {
+		c.refusal = cause
+	}
 }
 
 // Abandon ends the call with cause, or with meta.CodeOutcomeUnknown if it may take effect. It does nothing at StatusDone.

@@ -13,7 +13,12 @@ func (c *Coordinator) explainFailure(failure *meta.Failure) (requestErr *meta.Er
 	case meta.FailureConflict:
 		requestErr = explainConflict(c.whole, failure)
 	case meta.FailureTimestampBound:
-		return c.header.NewTimestampBoundError(failure.Timestamp)
+		if c.refusal == nil {
+			return c.header.NewTimestampBoundError(failure.Timestamp)
+		}
+		if requestErr = meta.NewError(c.refusal.Code, "%s", c.refusal.Message); requestErr.Code != meta.CodeTimestampRefused {
+			return requestErr
+		}
 	case meta.FailureHistoryCollected:
 		requestErr = meta.NewError(meta.CodeHistoryCollected, "read_timestamp %d is below the oldest retained timestamp, %d",
 			c.whole.ReadTimestamp, failure.Timestamp)
