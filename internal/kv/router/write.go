@@ -43,6 +43,8 @@ type Write struct {
 	WriteOptions
 	// deletedSpan extends a delete to a span that starts at Key.
 	deletedSpan *meta.Span
+	// revoked makes the write a further attempt of that earlier one; see revokeDeletion.
+	revoked *writeLifetime
 }
 
 // WriteResult is the outcome of a Write: an error, or the commit timestamp and the leaseholder that acknowledged it.
@@ -133,6 +135,10 @@ func (w *writeCall) beginCall(client *Client, write *Write, now, deadline hlc.In
 		return
 	}
 	w.key = w.request.Key
+	if write.revoked != nil {
+		w.beginRevocation(write.revoked)
+		return
+	}
 	w.dispatchFirstAttempt(now)
 }
 
@@ -217,7 +223,11 @@ func (w *writeCall) failCall(cause *Error) {
 		err := meta.NewError(meta.CodeOutcomeUnknown, "the write may or may not have taken effect: %s", cause.Message)
 		w.deliverResult(WriteResult{Err: err}, true)
 	default:
-		w.client.fences.addFence(w.key, w.lifetime)
+		if w.lifetime.expiration != 0 { // A revocation needs no fence.
+			if fence := w.client.fences.addFence(w.key, w.lifetime); fence.deletedSpan != nil {
+				go w.client.revokeDeletion(fence)
+			}
+		}
 		w.deliverResult(WriteResult{Err: newUnknownOutcomeError(cause, w.lifetime.expiration)}, false)
 	}
 }

@@ -27,6 +27,7 @@ type writeLifetime struct {
 	// expiresAt is when the cluster time is expected to reach expiration.
 	expiresAt hlc.Instant
 	requestID meta.RequestID
+	nonce     meta.Nonce
 	// deletedSpan is nil unless the write deletes an interval.
 	deletedSpan *meta.Span
 }
@@ -44,7 +45,7 @@ func (c *call) chooseLifetime(write *meta.Write) (writeLifetime, Timestamp) {
 		present = last.Timestamp // The leaseholder's time decides.
 	}
 	present = max(present, c.client.lastCommit.Load())
-	lifetime := writeLifetime{expiration: present.Add(duration), expiresAt: now.Add(duration), requestID: write.RequestID}
+	lifetime := writeLifetime{expiration: present.Add(duration), expiresAt: now.Add(duration), requestID: write.RequestID, nonce: write.Nonce}
 	if write.IsRangeDelete {
 		lifetime.deletedSpan = &meta.Span{Start: bytes.Clone(write.Key), End: write.EndKey}
 	}

@@ -143,9 +143,6 @@ class AsyncOperations:
         """
         request, timeout = encode_delete_range(options), self._get_timeout(options)
         deadline, first_key = monotonic() + timeout, (request.prefix or request.start or b"\0")[:MAX_KEY_BYTES]
-        # The deletion has no request ID, so only this bound keeps a paused gateway from deleting later writes.
-        present = await self.get(first_key, trust_lease=True, timeout=timeout)
-        request.max_timestamp = min(present.read_timestamp + round(timeout * 1e9), MAX_INT64)
         return self._observe_commit(await self._writer.run_delete_range(first_key, request, deadline))
 
     async def increment(self, key: Data, delta: int = 1, **options: Unpack[WriteOptions]) -> IncrementResult:
