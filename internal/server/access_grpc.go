@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/cluster/collection"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
+	"github.com/tidemark-db/tidemark/internal/net/commandticket"
 	"github.com/tidemark-db/tidemark/internal/net/security"
 	"github.com/tidemark-db/tidemark/internal/server/admin"
 	"github.com/tidemark-db/tidemark/internal/server/forward"
@@ -68,7 +69,9 @@ func (f *frontend) auditCall(ctx context.Context, request any, info *grpc.UnaryS
 		arguments = fmt.Sprint(request)
 	}
 	response, err := handler(ctx, request)
-	if err != nil {
+	if _, isRepeated := commandticket.FindTicket(apiconvert.FromStatus(err)); isRepeated {
+		return response, err // The log gets the attempt that has the ticket.
+	} else if err != nil {
 		outcome = string(apiconvert.FromStatus(err).Code)
 	}
 	caller.RecordAction(info.FullMethod, "request", arguments, "outcome", outcome)

@@ -171,6 +171,9 @@ func (f *frontend) interceptUnary(ctx context.Context, request any, info *grpc.U
 			return nil, apiconvert.ToStatus(requestErr)
 		}
 	}
+	if isAdministrativeAction(info.FullMethod, request) && inlinegrpc.IsCanceled(ctx) {
+		return nil, apiconvert.ToStatus(meta.NewError(meta.CodeUnavailable, "the call was canceled or timed out before the command began"))
+	}
 	response, err := handler(ctx, request)
 	if requestErr, isRequestErr := errors.AsType[*meta.Error](err); isRequestErr {
 		return nil, apiconvert.ToStatus(requestErr)

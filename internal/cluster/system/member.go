@@ -64,6 +64,7 @@ type host struct {
 	// The next fields are read by other goroutines.
 	publishedDirectory atomic.Pointer[directory.Snapshot]
 	publishedLeader    atomic.Uint32
+	publishedTerm      atomic.Uint64
 	publishedAwaited   atomic.Pointer[[]meta.NodeID]
 	lastAppliedAt      atomic.Int64 // an hlc.Instant
 	hasSuccessor       atomic.Bool

@@ -282,6 +282,7 @@ func (r *replica) applyEntries(entries []raftpb.Entry, status *raft.BasicStatus)
 			return
 		}
 		r.state.appliedIndex, r.state.appliedTerm = entry.Index, entry.Term
+		r.publishedTerm.Store(entry.Term)
 		if r.leader == nil && status.RaftState == raft.StateLeader && entry.Term == status.Term {
 			r.leader = newLeader(r, meta.Term(entry.Term))
 		}

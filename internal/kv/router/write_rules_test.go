@@ -69,11 +69,15 @@ func TestNoWriteStartsAfterItsCallHasEnded(t *testing.T) {
 	for endingName, newEndingContext := range map[string]func(*testing.T) context.Context{
 		"canceled during retries": newCanceledContext,
 		"canceled before the call": func(t *testing.T) context.Context {
+			t.Helper()
 			ctx, cancel := context.WithCancel(t.Context())
 			cancel()
 			return ctx
 		},
-		"timed out": func(t *testing.T) context.Context { return router.WithTimeout(t.Context(), 50*time.Millisecond) },
+		"timed out": func(t *testing.T) context.Context {
+			t.Helper()
+			return router.WithTimeout(t.Context(), 50*time.Millisecond)
+		},
 	} {
 		for kindName, write := range writeKinds {
 			t.Run(endingName+"/"+kindName, func(t *testing.T) {

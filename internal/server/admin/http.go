@@ -52,6 +52,9 @@ func newJSONHandler[Reply RangeJSON | rangesJSON | json.RawMessage](serve func(c
 	return func(writer http.ResponseWriter, request *http.Request) {
 		var reply Reply
 		encoding, err := parseQueryEncoding(request)
+		if err == nil && request.Method == http.MethodPost {
+			err = httpapi.CheckClientConnected(request)
+		}
 		if err == nil {
 			reply, err = serve(request.Context(), httpRequest{request, writer, encoding})
 		}

@@ -22,7 +22,7 @@ func (s *Service) SetLeasePreference(
 		return nil, meta.NewError(meta.CodeInvalidArgument, "no node is in region %q", preference.Region)
 	}
 	setLocally := func(ctx context.Context) (*tidemarkv1.SetLeasePreferenceResponse, error) {
-		return &tidemarkv1.SetLeasePreferenceResponse{}, awaitError(ctx, func(done func(error)) {
+		return &tidemarkv1.SetLeasePreferenceResponse{}, awaitLeaderError(ctx, s, "lease preference "+string(preference.Prefix), func(done func(error)) {
 			s.config.Node.Member.SetLeasePreference(preference, done)
 		})
 	}

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"fmt"
 
 	"github.com/tidemark-db/tidemark/internal/base/eventloop"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -78,7 +79,11 @@ func (s *Service) runHandover(ctx context.Context, request handoverRequest, memb
 }
 
 func (s *Service) setMembership(ctx context.Context, nodeID meta.NodeID, membership meta.Membership, group []meta.NodeID) (system.NodeSummary, error) {
-	return awaitCommand(ctx, func(done func(system.NodeSummary, error)) {
+	await := awaitMemberCommand[system.NodeSummary]
+	if membership == meta.MembershipDraining {
+		await = awaitLeaderCommand
+	}
+	return await(ctx, s, fmt.Sprint("node ", nodeID), func(done func(system.NodeSummary, error)) {
 		s.config.Node.Member.SetMembership(nodeID, membership, done, group...)
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
+	"github.com/tidemark-db/tidemark/internal/net/commandticket"
 	"github.com/tidemark-db/tidemark/internal/server/forward"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -25,7 +26,7 @@ func (s *Service) Split(ctx context.Context, request *tidemarkv1.SplitRequest) (
 		return nil, meta.NewError(meta.CodeInvalidArgument, "key is empty")
 	}
 	call := newCall(s, tidemarkv1.Admin_Split_FullMethodName, request, func(ctx context.Context) (*tidemarkv1.SplitResponse, error) {
-		changed, err := s.changeLocalRange(ctx, key, func(done func(*meta.Error)) { s.config.Node.Store.Split(key, done) })
+		changed, err := s.changeLocalRange(ctx, key, false, func(done func(*meta.Error)) { s.config.Node.Store.Split(key, done) })
 		return &tidemarkv1.SplitResponse{Range: changed}, err
 	})
 	return runOnLeaseholder(ctx, s, call, key, func(info meta.RangeInfo) bool { return bytes.Equal(info.Descriptor.Span.Start, key) })
@@ -38,7 +39,7 @@ func (s *Service) Unsplit(ctx context.Context, request *tidemarkv1.UnsplitReques
 		return nil, meta.NewError(meta.CodeInvalidArgument, "key is empty")
 	}
 	call := newCall(s, tidemarkv1.Admin_Unsplit_FullMethodName, request, func(ctx context.Context) (*tidemarkv1.UnsplitResponse, error) {
-		changed, err := s.changeLocalRange(ctx, key, func(done func(*meta.Error)) { s.config.Node.Store.Unsplit(key, done) })
+		changed, err := s.changeLocalRange(ctx, key, false, func(done func(*meta.Error)) { s.config.Node.Store.Unsplit(key, done) })
 		return &tidemarkv1.UnsplitResponse{Range: changed}, err
 	})
 	return runOnLeaseholder(ctx, s, call, key, func(meta.RangeInfo) bool { return true })
@@ -51,15 +52,19 @@ func (s *Service) TransferLease(ctx context.Context, request *tidemarkv1.Transfe
 		return nil, meta.NewError(meta.CodeInvalidArgument, "node_id %d is not a node of this cluster", target)
 	}
 	call := newCall(s, tidemarkv1.Admin_TransferLease_FullMethodName, request, func(ctx context.Context) (*tidemarkv1.TransferLeaseResponse, error) {
-		changed, err := s.changeLocalRange(ctx, key, func(done func(*meta.Error)) { s.config.Node.Store.TransferLease(key, target, done) })
+		changed, err := s.changeLocalRange(ctx, key, true, func(done func(*meta.Error)) { s.config.Node.Store.TransferLease(key, target, done) })
 		return &tidemarkv1.TransferLeaseResponse{Range: changed}, err
 	})
 	return runOnLeaseholder(ctx, s, call, key, func(info meta.RangeInfo) bool { return info.Leaseholder == target })
 }
 
 // changeLocalRange runs a command of the store, and returns the range that holds key afterwards.
-func (s *Service) changeLocalRange(ctx context.Context, key []byte, start func(done func(*meta.Error))) (*tidemarkv1.Range, error) {
-	requestErr, err := awaitCommand(ctx, func(done func(*meta.Error, error)) {
+func (s *Service) changeLocalRange(ctx context.Context, key []byte, isLeaseChange bool, start func(done func(*meta.Error))) (*tidemarkv1.Range, error) {
+	info, isLocal := s.config.Node.Store.FindRange(key)
+	if !isLocal {
+		return nil, s.newNoReplicaError(key)
+	}
+	requestErr, err := commandticket.AwaitCommand(ctx, &s.sequencer, newRangeCommand(info, key, isLeaseChange), func(done func(*meta.Error, error)) {
 		start(func(requestErr *meta.Error) { done(requestErr, nil) })
 	})
 	switch {
@@ -71,8 +76,7 @@ func (s *Service) changeLocalRange(ctx context.Context, key []byte, start func(d
 	case requestErr != nil:
 		return nil, requestErr
 	}
-	info, isLocal := s.config.Node.Store.FindRange(key)
-	if !isLocal {
+	if info, isLocal = s.config.Node.Store.FindRange(key); !isLocal {
 		return nil, s.newNoReplicaError(key)
 	}
 	return apiconvert.EncodeRange(info), nil

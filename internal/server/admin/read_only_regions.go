@@ -25,7 +25,7 @@ func (s *Service) SetReadOnlyRegion(
 			return nil, meta.NewError(meta.CodeConditionFailed,
 				"region %q has nodes; run 'tidemark decommission --region %s' first, or pass --promote to let them vote", region, region)
 		}
-		return &tidemarkv1.SetReadOnlyRegionResponse{}, awaitError(ctx, func(done func(error)) {
+		return &tidemarkv1.SetReadOnlyRegionResponse{}, awaitLeaderError(ctx, s, "region "+string(region), func(done func(error)) {
 			s.config.Node.Member.SetReadOnlyRegion(region, request.GetIsReadOnly(), done)
 		})
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/eventloop"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/commandticket"
 	"github.com/tidemark-db/tidemark/internal/net/socket"
 	"github.com/tidemark-db/tidemark/internal/server/forward"
 	"github.com/tidemark-db/tidemark/internal/server/hotspots"
@@ -45,6 +46,7 @@ type Service struct {
 	tidemarkv1.UnimplementedDirectoryServer
 	config        Config
 	clusterStatus statusCache
+	sequencer     commandticket.Sequencer
 }
 
 // NewService returns a service that is safe for concurrent use.

@@ -35,7 +35,9 @@ func (s *Service) SetSetting(ctx context.Context, request *tidemarkv1.SetSetting
 		return nil, err
 	}
 	setLocally := func(ctx context.Context) (*tidemarkv1.SetSettingResponse, error) {
-		summary, err := awaitCommand(ctx, func(done func(system.SettingsSummary, error)) { s.config.Node.Member.SetSetting(id, value, done) })
+		summary, err := awaitLeaderCommand(ctx, s, "setting "+id.GetDefinition().Name, func(done func(system.SettingsSummary, error)) {
+			s.config.Node.Member.SetSetting(id, value, done)
+		})
 		return &tidemarkv1.SetSettingResponse{Setting: encodeSetting(summary, id)}, err
 	}
 	return newCall(s, tidemarkv1.Admin_SetSetting_FullMethodName, request, setLocally).RunOnLeader(ctx)

@@ -18,7 +18,7 @@ func (s *Service) FinalizeUpgrade(
 	ctx context.Context, request *tidemarkv1.FinalizeUpgradeRequest,
 ) (*tidemarkv1.FinalizeUpgradeResponse, error) {
 	finalizeLocally := func(ctx context.Context) (*tidemarkv1.FinalizeUpgradeResponse, error) {
-		active, err := awaitCommand(ctx, func(done func(clusterversion.Version, error)) {
+		active, err := awaitLeaderCommand(ctx, s, "upgrade", func(done func(clusterversion.Version, error)) {
 			s.config.Node.Member.FinalizeUpgrade(clusterversion.Version(request.GetVersion()), done)
 		})
 		return &tidemarkv1.FinalizeUpgradeResponse{ActiveVersion: uint32(active)}, err

@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/cluster/backupstate"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
+	"github.com/tidemark-db/tidemark/internal/net/commandticket"
 	"github.com/tidemark-db/tidemark/internal/server/forward"
 	"github.com/tidemark-db/tidemark/internal/storage/backupformat"
 	"github.com/tidemark-db/tidemark/internal/storage/objectstore"
@@ -52,6 +53,7 @@ type Service struct {
 	calls  *semaphore.Weighted
 	// bufferBytes is the size of a part, and of the rows that one call restores.
 	bufferBytes int
+	sequencer   commandticket.Sequencer
 }
 
 // New returns a service that is safe for concurrent use.
@@ -120,13 +122,20 @@ func (s *Service) UpdateBackupState(ctx context.Context, request *controlv1.Upda
 	return forward.Call[controlv1.UpdateBackupStateResponse]{
 		Forwarder: s.config.Forwarder, Method: controlv1.Backup_UpdateBackupState_FullMethodName, Request: request,
 		RunLocally: func(ctx context.Context) (*controlv1.UpdateBackupStateResponse, error) {
-			if err := ctx.Err(); err != nil {
-				return nil, err
-			}
-			state, err := eventloop.Await(ctx, func(done func(backupstate.State, error)) {
-				s.config.Member.UpdateBackupState(backupstate.ParseCommand(request.GetCommand()), done)
-			})
+			state, err := s.runStateCommand(ctx, backupstate.ParseCommand(request.GetCommand()))
 			return &controlv1.UpdateBackupStateResponse{State: state.ToProto()}, err
 		},
 	}.RunOnLeader(ctx)
+}
+
+// runStateCommand keeps the order of the commands that begin and end restores. The others cannot undo anything.
+func (s *Service) runStateCommand(ctx context.Context, command backupstate.Command) (backupstate.State, error) {
+	start := func(done func(backupstate.State, error)) { s.config.Member.UpdateBackupState(command, done) }
+	if command.BeginRestore.ID != 0 || command.EndRestoreID != 0 {
+		return commandticket.AwaitCommand(ctx, &s.sequencer, commandticket.Command{Subject: "restores", Term: s.config.Member.DescribeTerm()}, start)
+	}
+	if err := ctx.Err(); err != nil {
+		return backupstate.State{}, err
+	}
+	return eventloop.Await(ctx, start)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/retry"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
+	"github.com/tidemark-db/tidemark/internal/net/commandticket"
 )
 
 const (
@@ -48,7 +49,8 @@ func (c Call[Response]) RunOnNode(ctx context.Context, nodeID meta.NodeID) (*Res
 	}
 	defer time.AfterFunc(hedgeDelay, connection.closeIfUnresponsive).Stop()
 	response := new(Response)
-	if err := connection.Invoke(metadata.AppendToOutgoingContext(ctx, forwardedHeader, "1"), c.Method, c.Request, response); err != nil {
+	ctx = commandticket.AppendOutgoing(metadata.AppendToOutgoingContext(ctx, forwardedHeader, "1"), commandticket.ListIncoming(ctx))
+	if err := connection.Invoke(ctx, c.Method, c.Request, response); err != nil {
 		return nil, apiconvert.FromStatus(err)
 	}
 	return response, nil
@@ -70,6 +72,7 @@ func (c Call[Response]) RunOnMember(ctx context.Context) (*Response, error) {
 
 // RunOnAny tries the candidates in order, repeatedly, until one succeeds or fails with a final error;
 // see meta.Error.IsFinal. targetName describes the node that can answer, for the error message.
+// It obtains the tickets of package commandticket, unless the caller does that.
 func (c Call[Response]) RunOnAny(
 	ctx context.Context, targetName string, listCandidates func(context.Context) ([]meta.NodeID, error),
 ) (*Response, error) {
@@ -78,6 +81,20 @@ func (c Call[Response]) RunOnAny(
 	if IsForwarded(ctx) {
 		return c.RunLocally(ctx)
 	}
+	if len(commandticket.ListIncoming(ctx)) > 0 {
+		return c.runRounds(ctx, targetName, listCandidates)
+	}
+	var response *Response
+	err := commandticket.RunCall(ctx, func(tickets []string) (err error) {
+		response, err = c.runRounds(commandticket.WithIncoming(ctx, tickets), targetName, listCandidates)
+		return err
+	})
+	return response, err
+}
+
+func (c Call[Response]) runRounds(
+	ctx context.Context, targetName string, listCandidates func(context.Context) ([]meta.NodeID, error),
+) (*Response, error) {
 	var cause error
 	for {
 		var response *Response
@@ -137,5 +154,6 @@ func (c Call[Response]) runRound(ctx context.Context, candidates []meta.NodeID) 
 }
 
 func isFinal(err error) bool {
-	return err == nil || apiconvert.ToUserError(err).IsFinal()
+	_, hasTicket := commandticket.FindTicket(err)
+	return err == nil || hasTicket || apiconvert.ToUserError(err).IsFinal()
 }

@@ -63,6 +63,14 @@ func (h *handler) serveWrite(w http.ResponseWriter, r *http.Request, isDelete bo
 	return nil
 }
 
+// CheckClientConnected precedes every request that changes something. A request can have waited for any time, as during a pause of this process.
+func CheckClientConnected(r *http.Request) error {
+	if hasClientGone(r) {
+		return meta.NewError(meta.CodeUnavailable, "the client closed its side of the connection before the write began")
+	}
+	return nil
+}
+
 // receiveWrite decodes body, and then calls parseFields. The result has the rest of the request's timeout.
 func receiveWrite(w http.ResponseWriter, r *http.Request, body any, parseFields func(*query)) (*query, error) {
 	q := parseQuery(r, writeParameters)
@@ -77,8 +85,8 @@ func receiveWrite(w http.ResponseWriter, r *http.Request, body any, parseFields 
 	if parseFields(q); q.err != nil {
 		return nil, q.err
 	}
-	if hasClientGone(r) {
-		return nil, meta.NewError(meta.CodeUnavailable, "the client closed its side of the connection before the write began")
+	if err := CheckClientConnected(r); err != nil {
+		return nil, err
 	}
 	headerAge += socket.GetTotalPause() - earlierPauses
 	if q.timeout = cmp.Or(q.timeout, router.DefaultTimeout) - max(headerAge, getRequestAge(r)); q.timeout <= 0 {

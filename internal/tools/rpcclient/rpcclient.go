@@ -20,6 +20,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
+	"github.com/tidemark-db/tidemark/internal/net/commandticket"
 	"github.com/tidemark-db/tidemark/internal/net/resolver"
 	controlv1 "github.com/tidemark-db/tidemark/proto/tidemark/control/v1"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
@@ -109,8 +110,14 @@ func (c Config) interceptCall(
 	if err := resolver.WaitForAddress(ctx, c.Address); err != nil && !errors.Is(context.Cause(ctx), context.Canceled) {
 		return &ConnectError{Address: c.Address, Reason: err.Error()}
 	}
-	var remote peer.Peer
-	err := invoke(ctx, method, request, response, connection, append(options, grpc.Peer(&remote))...)
+	return commandticket.RunCall(ctx, func(tickets []string) error {
+		var remote peer.Peer
+		err := invoke(commandticket.AppendOutgoing(ctx, tickets), method, request, response, connection, append(options, grpc.Peer(&remote))...)
+		return c.convertError(ctx, err, remote.Addr != nil, isWrite(method, request))
+	})
+}
+
+func (c Config) convertError(ctx context.Context, err error, isSent, isWrite bool) error {
 	if err == nil {
 		return nil
 	}
@@ -120,10 +127,10 @@ func (c Config) interceptCall(
 	}
 	failure := apiconvert.FromStatus(err)
 	isAnswered := len(status.Convert(err).Details()) > 0 || failure.Code != meta.CodeUnavailable
-	switch isSent := remote.Addr != nil; {
+	switch {
 	case isAnswered:
 		return failure
-	case isSent && isWrite(method):
+	case isSent && isWrite:
 		return meta.NewError(meta.CodeOutcomeUnknown, "%s did not answer, so the write may or may not take effect: %s", c.Address, failure.Message)
 	case ctx.Err() == context.Canceled && !hasTimedOut:
 		return context.Canceled
@@ -134,11 +141,17 @@ func (c Config) interceptCall(
 	}
 }
 
-func isWrite(method string) bool {
+// isWrite includes the administrative commands, because a node of an earlier release runs them without a ticket.
+func isWrite(method string, request any) bool {
 	switch method {
 	case tidemarkv1.KV_Put_FullMethodName, tidemarkv1.KV_Delete_FullMethodName, tidemarkv1.KV_Write_FullMethodName,
-		tidemarkv1.KV_Commit_FullMethodName, tidemarkv1.KV_Increment_FullMethodName, tidemarkv1.KV_DeleteRange_FullMethodName:
+		tidemarkv1.KV_Commit_FullMethodName, tidemarkv1.KV_Increment_FullMethodName, tidemarkv1.KV_DeleteRange_FullMethodName,
+		tidemarkv1.Admin_SetSetting_FullMethodName, tidemarkv1.Admin_SetLeasePreference_FullMethodName, tidemarkv1.Admin_SetReadOnlyRegion_FullMethodName,
+		tidemarkv1.Admin_Split_FullMethodName, tidemarkv1.Admin_Unsplit_FullMethodName, tidemarkv1.Admin_TransferLease_FullMethodName,
+		tidemarkv1.Admin_FinalizeUpgrade_FullMethodName, tidemarkv1.Directory_ReleaseHold_FullMethodName:
 		return true
+	case tidemarkv1.Admin_Drain_FullMethodName, tidemarkv1.Admin_Decommission_FullMethodName:
+		return !request.(interface{ GetIsCheckOnly() bool }).GetIsCheckOnly()
 	}
 	return false
 }
