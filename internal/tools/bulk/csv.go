@@ -17,7 +17,7 @@ import (
 var (
 	// roundedNumber matches what a spreadsheet makes of a long numeric ID.
 	roundedNumber = regexp.MustCompile(`^-?\d([.,]\d+)?E\+\d+$`)
-	totalLabel    = regexp.MustCompile(`(?i)^(grand |sub)?totals?:?$`)
+	totalLabel    = regexp.MustCompile(`(?i)^(grand |sub)?totals?( \(\d+\))?:?$`)
 )
 
 // csvSource reads a delimited table.
@@ -41,6 +41,8 @@ type csvSource struct {
 	hasLiteralBackslash, hasQuoting bool
 	// blankLineErr becomes quoteErr if a row follows that line.
 	blankLineErr error
+	// summaryErr describes the latest row if it would be a summary row at the end of the input.
+	summaryErr error
 	// hasEarlyBackslash is true if the first lookaheadBytes have one.
 	hasEarlyBackslash bool
 }
@@ -115,7 +117,7 @@ func (s *csvSource) locateError(err error) error {
 func (s *csvSource) readRow() (Row, error) {
 	for {
 		if err := s.readRecord(); errors.Is(err, io.EOF) {
-			return Row{}, cmp.Or(s.backslashErr, s.quoteErr, err)
+			return Row{}, cmp.Or(s.backslashErr, s.quoteErr, s.summaryErr, err)
 		} else if err != nil {
 			return Row{}, s.locateError(err)
 		}
@@ -153,6 +155,9 @@ func (s *csvSource) buildRow(cells []string) (Row, error) {
 			return Row{}, err
 		}
 		s.schema.keyParts[i] = append(s.schema.keyParts[i][:0], cells[index]...)
+	}
+	if err := s.checkSummaryLabel(cells); err != nil {
+		return Row{}, err
 	}
 	switch {
 	case s.schema.valueIndex == noColumn:
@@ -205,10 +210,30 @@ func (s *csvSource) checkKeyCell(cells []string, index int) error {
 		return fmt.Errorf("key %.64q starts or ends with white space; pass --trim-spaces to remove it", key)
 	case strings.Contains(key, "E+") && roundedNumber.MatchString(key):
 		return fmt.Errorf("key %q is a number that a spreadsheet has rounded; format the column as text", key)
-	case (s.schema.valueIndex == noColumn || s.options.ValueColumn != "") && index == s.schema.keyIndexes[0] &&
-		len(key) <= len("grand totals:") && totalLabel.MatchString(key):
+	case index == s.schema.keyIndexes[0] && s.isSummaryLabel(key):
 		return fmt.Errorf("key %q marks a summary row; remove the row", key)
 	}
+	return nil
+}
+
+// isSummaryLabel is false in a plain table of keys and values, which does not come from a spreadsheet's report.
+func (s *csvSource) isSummaryLabel(cell string) bool {
+	const maxLabelBytes = 32
+	return (s.schema.valueIndex == noColumn || s.options.ValueColumn != "") && len(cell) <= maxLabelBytes && totalLabel.MatchString(cell)
+}
+
+// checkSummaryLabel looks at the first cell with content, where a spreadsheet puts the label.
+// "Total" is also a name, so it marks a summary only in the last row, or in one with a blank cell.
+func (s *csvSource) checkSummaryLabel(cells []string) error {
+	s.summaryErr = nil
+	label := strings.TrimSpace(cells[slices.IndexFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" })])
+	if !s.isSummaryLabel(label) {
+		return nil
+	}
+	if !strings.EqualFold(label, "total") || countNonBlank(cells) < countNonBlank(s.schema.names) {
+		return fmt.Errorf("%q marks a summary row; remove the row, or move that column if it is data", label)
+	}
+	s.summaryErr = newLineError(s.parser.line, fmt.Errorf("%q marks a summary row; remove the row, or move it up if it is data", label))
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 // maxNamePaddingBytes bounds the spaces and punctuation by which a cell may exceed the column name that it matches.
@@ -39,6 +40,10 @@ func (s *csvSource) isLikelyHeader(cells []string, line int) bool {
 	if len(namedIndexes) > 1 {
 		return hasKeyName || hasHeader && s.layout.isMostColumns(len(namedIndexes))
 	}
-	return hasKeyName && hasHeader &&
-		(line <= maxHeaderLine || keyIndex < len(cells) && strings.EqualFold(strings.TrimSpace(cells[keyIndex]), s.schema.names[keyIndex]))
+	if !hasKeyName || !hasHeader || keyIndex >= len(cells) {
+		return hasKeyName && hasHeader && line <= maxHeaderLine
+	}
+	// The key's name in another column is the real header only below a title, and beside a name: it may be a cell such as "No" or "ID".
+	keyName, keyCell := s.schema.names[keyIndex], strings.TrimSpace(cells[keyIndex])
+	return strings.EqualFold(keyCell, keyName) || line <= maxHeaderLine && !strings.ContainsFunc(keyCell, unicode.IsDigit)
 }

@@ -12,6 +12,8 @@ import (
 const escapedFormatHint = "pass --format escaped for PostgreSQL's COPY, MySQL or ClickHouse, " +
 	"--format escaped-csv for MySQL's ENCLOSED BY, or --format csv if backslashes are text"
 
+const literalQuoteHint = "--format escaped for PostgreSQL's COPY, MySQL or ClickHouse, or --format unquoted for bcp, psql -A or sqlite3 -list"
+
 var (
 	// literalBackslash matches an unescaped backslash before a letter that no exporter escapes, as in C:\Users.
 	literalBackslash = regexp.MustCompile(`(^|[^\\])(\\\\)*\\[A-MO-Ycdg-mo-qswyz]`)
@@ -35,14 +37,30 @@ func (s *csvSource) detectOtherDialect() {
 	if s.hasQuoting || !slices.Contains(p.kinds, cellQuoted) {
 		return
 	}
+	if s.mayHaveJoinedRows() {
+		s.quoteErr = cmp.Or(s.quoteErr, newLineError(p.line, fmt.Errorf("a quote joins this line with the next ones, which may be rows of their own; "+
+			"pass --format csv if the cell has line breaks, or %s", literalQuoteHint)))
+		return
+	}
 	// Without quoting, a delimiter inside a cell would give the row too many cells.
 	if s.hasQuoting = bytes.Count(p.text, []byte{p.delimiter}) >= len(p.cells); s.hasQuoting {
 		s.quoteErr = nil
 	} else if s.quoteErr == nil && !p.hasSpreadsheetDelimiter() {
-		s.quoteErr = newLineError(p.line, fmt.Errorf("the quotes around %.40q may belong to the value; pass --format csv to remove them, "+
-			"--format escaped for PostgreSQL's COPY, MySQL or ClickHouse, or --format unquoted for bcp, psql -A or sqlite3 -list",
-			p.cells[slices.Index(p.kinds, cellQuoted)]))
+		s.quoteErr = newLineError(p.line, fmt.Errorf("the quotes around %.40q may belong to the value; pass --format csv to remove them, %s",
+			p.cells[slices.Index(p.kinds, cellQuoted)], literalQuoteHint))
 	}
+}
+
+// mayHaveJoinedRows reports whether a further line of the latest record has the delimiters of a whole row.
+// Two quotes in different rows of an input without quoting look like that.
+func (s *csvSource) mayHaveJoinedRows() bool {
+	_, furtherLines, _ := bytes.Cut(s.parser.text, []byte("\n"))
+	for line := range bytes.Lines(furtherLines) {
+		if bytes.Count(line, []byte{s.parser.delimiter}) == len(s.parser.cells)-1 {
+			return true
+		}
+	}
+	return false
 }
 
 // findTruncatedValue returns an error if the latest record has bytes that no stored cell gets,

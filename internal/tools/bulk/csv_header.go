@@ -47,10 +47,10 @@ func findLayout(start []byte, options InputOptions) (csvLayout, error) {
 			return csvLayout{}, newLineError(position.lineOffset+1, errors.New("lines end with CR alone; save the file with LF or CRLF"))
 		}
 		var matches []csvLayout
-		for _, position.delimiter = range ",;\t|" {
-			if len(options.Columns) > 0 {
-				position.cells = splitFirstRecord(start[position.byteOffset:], options.getDialect(position.delimiter))
-			} else {
+		for _, position.delimiter = range options.listDelimiters() {
+			position.cells = splitFirstRecord(start[position.byteOffset:], options.getDialect(position.delimiter))
+			// A title's quotes need not be valid, but a header's quoted cell may continue on the next line.
+			if len(options.Columns) == 0 && !slices.ContainsFunc(position.cells, func(cell string) bool { return strings.Contains(cell, "\n") }) {
 				position.cells = splitLine(line, position.delimiter)
 			}
 			if isFirstRow(position.cells) {
@@ -60,12 +60,15 @@ func findLayout(start []byte, options InputOptions) (csvLayout, error) {
 				widest = position
 			}
 		}
+		if len(matches) > 1 {
+			matches = filterByLaterRows(matches, start, options)
+		}
 		if len(matches) == 1 {
 			err := matches[0].checkTitles(start, keyName)
 			return matches[0], err
 		}
 		if len(matches) > 1 {
-			return csvLayout{}, newLineError(position.lineOffset+1, fmt.Errorf("both %q and %q could be the delimiter; quote the cells that contain the other",
+			return csvLayout{}, newLineError(position.lineOffset+1, fmt.Errorf("both %q and %q could be the delimiter; pass --delimiter",
 				matches[0].delimiter, matches[1].delimiter))
 		}
 		if len(options.Columns) > 0 && len(bytes.TrimSpace(line)) > 0 {
@@ -79,6 +82,33 @@ func findLayout(start []byte, options InputOptions) (csvLayout, error) {
 	}
 	return csvLayout{}, fmt.Errorf("%w with a column %q and at least one other; line %d has %.40q; "+
 		"name the key's column with --key-column, or pass --columns if there is no header", errNoHeader, keyName, widest.lineOffset+1, widest.cells)
+}
+
+func (o *InputOptions) listDelimiters() []rune {
+	if delimiter, isGiven := Delimiters[o.Delimiter]; isGiven {
+		return []rune{delimiter}
+	}
+	return []rune(",;\t|")
+}
+
+// filterByLaterRows returns the one layout whose delimiter every record in start has, or else all of layouts.
+func filterByLaterRows(layouts []csvLayout, start []byte, options InputOptions) []csvLayout {
+	wholeLines := start[:bytes.LastIndexByte(start, '\n')+1]
+	remaining := slices.DeleteFunc(slices.Clone(layouts), func(layout csvLayout) bool {
+		syntax := options.getDialect(layout.delimiter)
+		syntax.allowsBareQuotes = true
+		parser := newCSVParser(bufio.NewReader(bytes.NewReader(wholeLines[min(layout.byteOffset, len(wholeLines)):])), syntax)
+		for parser.readRecord() == nil {
+			if len(parser.cells) == 1 && countNonBlank(parser.cells) == 1 {
+				return true
+			}
+		}
+		return false
+	})
+	if len(remaining) == 1 {
+		return remaining
+	}
+	return layouts
 }
 
 // checkTitles refuses to skip a line that could be a row, as in a file that was sorted with its header.

@@ -45,6 +45,9 @@ const (
 // Formats lists the formats. The first is the default.
 var Formats = []Format{FormatAuto, FormatCSV, FormatJSONLines, FormatEscaped, FormatEscapedCSV, FormatUnquoted}
 
+// Delimiters lists the names of the delimiters.
+var Delimiters = map[string]rune{"comma": ',', "semicolon": ';', "tab": '\t', "pipe": '|'}
+
 // InputOptions says how to read rows. The zero value reads key and value columns from UTF-8,
 // or from UTF-16 with a byte order mark.
 type InputOptions struct {
@@ -64,6 +67,8 @@ type InputOptions struct {
 
 	// Columns names the columns of a CSV input that has no header.
 	Columns []string
+	// Delimiter is detected unless it is a key of Delimiters.
+	Delimiter string
 	// TrimSpaces removes the white space around each CSV cell.
 	TrimSpaces bool
 	// LazyQuotes accepts a quote inside an unquoted CSV cell.
@@ -75,6 +80,8 @@ type InputOptions struct {
 
 	// isTranscoded says that the input is not UTF-8, so its decoder has replaced each invalid byte sequence with U+FFFD.
 	isTranscoded bool
+	// isJSON says that the columns are the members of JSON objects.
+	isJSON bool
 }
 
 func (o *InputOptions) checkCharacters(text []byte) error {

@@ -8,7 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -16,6 +18,9 @@ import (
 )
 
 var errDoubledBackslashes = errors.New("every backslash is doubled, as in JSON from PostgreSQL's COPY; export it with psql -At -c 'SELECT ...'")
+
+// exportedTimestamp matches a string of Unix nanoseconds from the year 2001 on, and so no time in another unit.
+var exportedTimestamp = regexp.MustCompile(`^"[1-9]\d{18}"$`)
 
 // jsonSource reads one JSON object per line.
 type jsonSource struct {
@@ -105,11 +110,23 @@ func (s *jsonSource) parseLine(text []byte) (row Row, isRow bool, err error) {
 	if !s.isVerbatim && bytes.IndexByte(text, '\\') >= 0 {
 		s.doubledLine, s.isVerbatim = cmp.Or(s.doubledLine, s.line), !hasDoubledBackslashes(text)
 	}
-	row, err = s.buildRow(text)
+	if s.isExpiringExportRow() {
+		row, err = s.buildExportRow(text)
+	} else {
+		row, err = s.buildRow(text)
+	}
 	return row, true, err
 }
 
-// buildExportRow takes the member memberExpiresAt for the row's expiry. In any other input, that is data.
+// isExpiringExportRow recognizes such a row of an edited export, which has no header.
+func (s *jsonSource) isExpiringExportRow() bool {
+	index := slices.Index(s.names, memberExpiresAt)
+	return index >= 0 && exportedTimestamp.Match(s.values[index]) && slices.Contains(s.names, columnValue) &&
+		s.options.ValueColumn == "" && !s.options.IsWholeRow && slices.Equal(s.options.listKeyColumns(), []string{columnKey}) &&
+		(s.schema == nil || s.schema.valueIndex != noColumn)
+}
+
+// buildExportRow takes the member memberExpiresAt for the row's expiry. In any other row, that is data.
 func (s *jsonSource) buildExportRow(text []byte) (row Row, err error) {
 	var expiresAt hlc.Timestamp
 	if index := slices.Index(s.names, memberExpiresAt); index >= 0 {
@@ -258,12 +275,22 @@ func (s *jsonSource) updateSchema() (err error) {
 		return nil
 	}
 	previous, options := s.schema, s.options
+	options.isJSON = true
 	options.IsWholeRow = options.IsWholeRow || previous != nil && previous.valueIndex == noColumn
 	if s.schema, err = newSchema(slices.Clone(s.names), options); err != nil {
 		return err
 	}
-	if previous != nil && previous.valueIndex != noColumn && s.schema.valueIndex == noColumn {
+	if previous == nil {
+		return nil
+	}
+	if previous.valueIndex != noColumn && s.schema.valueIndex == noColumn {
 		return fmt.Errorf("there is no member %q among %.40q, unlike in the earlier lines", previous.names[previous.valueIndex], s.names)
+	}
+	// A row that lacks "id" would otherwise be stored under its "_id".
+	for i, index := range s.schema.keyIndexes {
+		if name, previousName := s.names[index], previous.names[previous.keyIndexes[i]]; !strings.EqualFold(name, previousName) {
+			return fmt.Errorf("the key would come from member %q, but from %q in the earlier lines", name, previousName)
+		}
 	}
 	return nil
 }

@@ -46,8 +46,11 @@ func normalizeName(name string) string {
 	}, name), strings.TrimSpace(name))
 }
 
-// findColumn returns the index of the only one of names that matches name, or noColumn.
+// findColumn returns the index of the only one of names that equals name, or else of the only one that matches it, or noColumn.
 func findColumn(names []string, name string) (int, error) {
+	if index := slices.Index(names, name); index >= 0 && name != "" && !slices.Contains(names[index+1:], name) {
+		return index, nil
+	}
 	index, expected := noColumn, normalizeName(name)
 	for i, candidate := range names {
 		if normalizeName(candidate) != expected || candidate == "" {
@@ -61,7 +64,7 @@ func findColumn(names []string, name string) (int, error) {
 	return index, nil
 }
 
-// newSchema chooses the columns. An empty name stands for a column without content.
+// newSchema chooses the columns. In a table, an empty name stands for a column without content.
 func newSchema(names []string, options InputOptions) (*schema, error) {
 	s := &schema{names: names, valueIndex: noColumn, encodingIndex: noColumn, isBase64: options.IsBase64}
 	for _, keyName := range options.listKeyColumns() {
@@ -93,17 +96,19 @@ func (s *schema) chooseValueColumn(options InputOptions) error {
 	if err != nil {
 		return err
 	}
+	// Only beside the column "key" can a column describe the row, as in an item of the HTTP API. In any other table it is data.
+	hasItemKey := len(s.keyIndexes) == 1 && normalizeName(s.names[s.keyIndexes[0]]) == columnKey
 	var otherNames []string
 	for i, name := range s.names {
-		if !slices.Contains(s.keyIndexes, i) && i != valueIndex && !slices.Contains([]string{"", columnEncoding, columnTimestamp}, normalizeName(name)) {
+		isMetadata := hasItemKey && (normalizeName(name) == columnEncoding || options.isJSON && name == columnTimestamp)
+		if !slices.Contains(s.keyIndexes, i) && i != valueIndex && !isMetadata && (name != "" || options.isJSON) {
 			otherNames = append(otherNames, name)
 		}
 	}
 	switch {
 	case valueIndex != noColumn && (len(otherNames) == 0 || normalizeName(options.ValueColumn) == columnValue):
-		s.valueIndex = valueIndex
-		if s.encodingIndex, err = findColumn(s.names, columnEncoding); slices.Contains(s.keyIndexes, s.encodingIndex) {
-			s.encodingIndex = noColumn
+		if s.valueIndex = valueIndex; hasItemKey {
+			s.encodingIndex, err = findColumn(s.names, columnEncoding)
 		}
 		return err
 	case valueIndex != noColumn && options.ValueColumn != "":

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -73,6 +75,7 @@ A file that could be read in two ways is refused until --format names its syntax
 	r.output.registerFlags(r.command)
 	flags, input := r.command.Flags(), &r.inputOptions
 	addChoiceFlag(r.command, &input.Format, "format", "syntax of the input", bulk.Formats...)
+	addChoiceFlag(r.command, &input.Delimiter, "delimiter", "separator of the cells", append([]string{"auto"}, slices.Sorted(maps.Keys(bulk.Delimiters))...)...)
 	flags.StringVar(&input.Charset, "charset", "", "character `set` of an input without a byte order mark, such as windows-1252 (default UTF-8)")
 	flags.StringArrayVar(&input.KeyColumns, "key-column", []string{"key"}, "`name` of the column or member that holds the key; repeat it to join several with /")
 	flags.StringVar(&input.ValueColumn, "value-column", "", "store only the column or member with this `name` as the value")
@@ -88,7 +91,7 @@ A file that could be read in two ways is refused until --format names its syntax
 	flags.Var((*ttlValue)(&r.options.TTL), "ttl", "time until each row expires, unless it has an expiry from an export (default: never)")
 	flags.Var((*ttlValue)(&r.options.ExpiryExtension), "extend-expiry", "time to add to the expiries in an export")
 	flags.BoolVar(&r.isDryRun, "dry-run", false, "check the input and show its first rows, without a cluster")
-	refuseRepeatedFlags(flags, "value-column", "key-prefix", "format", "charset", "encoding", "null")
+	refuseRepeatedFlags(flags, "value-column", "key-prefix", "format", "delimiter", "charset", "encoding", "null")
 	r.command.MarkFlagsMutuallyExclusive("null", "literal-null")
 	r.command.MarkFlagsMutuallyExclusive("value-column", "whole-row")
 	return r.command
