@@ -15,6 +15,17 @@ import (
 func TestThirdNodeIsReadyOnlyWithItsCopies(t *testing.T) {
 	testkit.SkipIfShort(t)
 	t.Parallel()
+	runThirdNodeJoin(t, false)
+}
+
+func TestRestartedThirdNodeIsReadyOnlyWithItsCopies(t *testing.T) {
+	testkit.SkipIfShort(t)
+	t.Parallel()
+	runThirdNodeJoin(t, true)
+}
+
+func runThirdNodeJoin(t *testing.T, hasRestart bool) {
+	t.Helper()
 	const rangeCount, dataBytes, copyDuration = 60, 12_000_000, 30 * time.Second
 	cluster := clustertest.Start(t, localcluster.Config{
 		NodeCount: 2, HasFaultInjection: true, Sample: localcluster.Sample{RangeCount: rangeCount, KeyCount: dataBytes / 1000, ValueBytes: 1000},
@@ -28,6 +39,14 @@ func TestThirdNodeIsReadyOnlyWithItsCopies(t *testing.T) {
 	node, err := third.NewRPCClient()
 	testkit.RequireNoError(t, err)
 	defer node.Close()
+	if hasRestart {
+		testkit.WaitUntil(t, clustertest.Timeout, "the third node has a replica", func() bool {
+			response, _ := node.GetNodeStatus(ctx, &tidemarkv1.GetNodeStatusRequest{})
+			return response.GetStatus().GetReplicaCount() > 0
+		})
+		testkit.RequireNoError(t, third.Kill())
+		testkit.RequireNoError(t, third.Restart())
+	}
 	var status *tidemarkv1.NodeStatus
 	testkit.WaitUntil(t, clustertest.Timeout, "the third node is ready", func() bool {
 		response, _ := node.GetNodeStatus(ctx, &tidemarkv1.GetNodeStatusRequest{})

@@ -46,7 +46,8 @@ type monitor struct {
 	traffic    *trafficMeter
 
 	samplers []*hotspots.Sampler
-	// isNew is process.hasJoined.
+	copies   *copyCheck
+	// isNew is true if the node had never been ready when the process started.
 	isNew             bool
 	hasFaultInjection bool
 	maxLag            time.Duration
@@ -61,7 +62,7 @@ type monitor struct {
 }
 
 func newMonitor(p *process, running *runningNode, logger *slog.Logger, setServing func(bool)) *monitor {
-	m := &monitor{running: running, logger: logger, version: p.config.Version, isNew: p.hasJoined, startTime: time.Now(), setServing: setServing}
+	m := &monitor{running: running, logger: logger, version: p.config.Version, isNew: p.directory.IsJoining(), startTime: time.Now(), setServing: setServing}
 	m.samplers = []*hotspots.Sampler{p.keyLoad, p.clientLoad}
 	m.traffic, m.hasFaultInjection, m.maxLag = newTrafficMeter(p.time), p.config.HasFaultInjection, p.config.getMaxLag()
 	m.disk = &diskMonitor{measureSpace: p.directory.MeasureSpace, isFullSimulated: p.disk.IsFull, logger: logger, setLow: func(isLow bool) {
@@ -78,6 +79,7 @@ func newMonitor(p *process, running *runningNode, logger *slog.Logger, setServin
 		p.scaler.expandProcessors() // Returning pages cannot be preempted.
 		debug.FreeOSMemory()
 	}}
+	m.copies = newCopyCheck(m, p.directory)
 	m.lastStatus.Store(&store.Status{})
 	m.catchUp.Store(newCatchUpProgress(m.startTime))
 	return m
@@ -114,6 +116,9 @@ func (m *monitor) runChecks(ctx context.Context) {
 			m.running.storeLoop.Post(func() { m.running.node.Store.SetStarting(false) })
 			m.logger.Info("serving", "replica_count", status.ReplicaCount, "startup_duration", time.Since(m.startTime).Round(time.Millisecond))
 		}
+		if m.hasStarted.Load() {
+			m.copies.updateReason(ctx)
+		}
 		m.setServing(m.checkReady() == nil)
 	}
 }
@@ -131,6 +136,7 @@ func (m *monitor) getCondition() *nodeCondition {
 		liveDuration:     time.Since(catchUp.liveSince),
 		stallDuration:    time.Since(catchUp.progressTime),
 		maxLag:           m.maxLag,
+		missingCopies:    *m.copies.reason.Load(),
 		versionMismatch:  m.describeVersionMismatch(),
 	}
 }

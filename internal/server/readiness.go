@@ -13,11 +13,13 @@ import (
 )
 
 const (
-	// startupTimeout is how long a live node waits for its last replicas to be served and to catch up,
-	// counted from their last progress. The cause may be on another node.
+	// startupTimeout is how long a live node waits for its last replicas to be served and to catch up, counted from their
+	// last progress, before it takes leases and Go clients use it. It is ready only once its copyCheck has passed too.
 	startupTimeout = 20 * time.Second
 	// cacheLoadTimeout is how long it waits for its read cache. After a restart of all nodes, slow reads are better than none.
 	cacheLoadTimeout = time.Minute
+
+	redundancyReason = "is waiting for the system group and all ranges to have three voters, which takes three running nodes, and for its copies"
 )
 
 // catchUpProgress is the state of a starting node's catch-up. Only a new minimum counts as progress,
@@ -61,6 +63,8 @@ type nodeCondition struct {
 	isMoveUncommitted  bool
 	// versionMismatch is empty unless a running peer has an incompatible release.
 	versionMismatch string
+	// missingCopies is copyCheck.reason.
+	missingCopies string
 	// needsRedundancy is true while one disk's loss would stop the cluster or a range, and hasClusterFormed once all groups have their voters.
 	needsRedundancy, hasClusterFormed bool
 	isCacheLoaded                     bool
@@ -77,7 +81,7 @@ func (c *nodeCondition) findStartupWork() string {
 	isWaiting := c.stallDuration <= startupTimeout
 	switch {
 	case c.needsRedundancy:
-		return "is waiting for the system group and all ranges to have three voters, which takes three running nodes, and for its copies"
+		return redundancyReason
 	case !c.isLive || !c.status.IsVerified || isWaiting && (c.status.UnservedCount > 0 || !c.hasClusterFormed):
 		return "is starting"
 	case isWaiting && slices.ContainsFunc(c.status.FollowerLags, func(sample store.LagSample) bool { return sample.Lag > c.maxLag }):
@@ -103,6 +107,8 @@ func (c *nodeCondition) explainUnreadiness(hasStarted bool) string {
 		return "has no acknowledged heartbeat"
 	case !hasStarted:
 		return cmp.Or(c.findStartupWork(), "is starting")
+	case c.missingCopies != "":
+		return c.missingCopies
 	case c.status.CutOffPeerCount > c.status.LiveVotingPeerCount:
 		return fmt.Sprintf("cannot reach %d of its %d live peers", c.status.CutOffPeerCount, c.status.CutOffPeerCount+c.status.LiveVotingPeerCount)
 	case c.status.Degradation.IsOngoing() && c.status.Degradation.Cause == peerhealth.CauseNetwork:

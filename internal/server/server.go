@@ -45,8 +45,6 @@ type process struct {
 	sockets     boundSockets
 	// unknownNodeID is a node that the --join addresses know and the data directory does not, or zero. See announceRestart.
 	unknownNodeID meta.NodeID
-	// hasJoined is true if the process has obtained its node ID, instead of finding it on disk.
-	hasJoined bool
 	// isSuspended is true from a recover command's request until the node has rebuilt its storage.
 	isSuspended bool
 	// isRecovered is true for the start that follows that rebuild.
@@ -152,7 +150,7 @@ func (p *process) runIdentity(ctx context.Context) error {
 		return cmp.Or(p.runRecovery(ctx, front, view, staged), errRecovered)
 	}
 	front.names.waitForFirstLookups(ctx)
-	if p.hasJoined = p.directory.GetIdentity().NodeID == 0; p.hasJoined {
+	if p.directory.GetIdentity().NodeID == 0 {
 		view, err = p.joinCluster(ctx, front.discovery)
 	} else {
 		p.earlierCommitsEnd = p.time.ReadMonotonic().Add(p.config.MaxClockOffset)

@@ -20,6 +20,7 @@ import (
 func (p *process) createServices(r *runningNode, front *frontend) {
 	clusterID := p.directory.GetIdentity().ClusterID
 	r.clusterID = clusterID
+	r.monitor.copies.findWaitingNode = front.discovery.FindWaitingNode
 	r.forwarder = forward.New(forward.Config{
 		NodeID: r.id, GetView: r.node.GetView, GetLeader: r.node.Member.GetLeader,
 		Dial: func(ctx context.Context, nodeID meta.NodeID) (net.Conn, error) {

@@ -7,6 +7,7 @@
 //	store/engine/       the storage engine
 //	store/log/          the Raft log of all ranges
 //	store/system-log/   the system group's log
+//	store/joining       an empty file, from the join until the node has first been ready
 //	store/recovery-plan the node's part of an unfinished recovery; store/recovery-outcome then holds its unprinted report
 //	set-aside-*/        former store directories, which are never read or deleted
 //
@@ -160,13 +161,25 @@ func (d *Directory) GetSystemLogPath() string { return filepath.Join(d.path, sto
 
 // CommitJoin records the node's ID. The caller has made the engine and both logs durable, and has called WriteNodes.
 func (d *Directory) CommitJoin(clusterID string, nodeID meta.NodeID, region meta.Region) error {
-	if err := atomicfile.SyncDirectory(filepath.Join(d.path, storeName)); err != nil {
+	// This also syncs the directory of the engine and the logs.
+	if err := atomicfile.Replace(d.getJoiningPath(), nil, 0o600); err != nil {
 		return err
 	}
 	next := d.identity
 	next.ClusterID, next.NodeID, next.Region, next.CandidateAddress = clusterID, nodeID, region, ""
 	return d.sealIdentity(next)
 }
+
+func (d *Directory) getJoiningPath() string { return filepath.Join(d.path, storeName, "joining") }
+
+// IsJoining is true from CommitJoin until FinishJoining, also after a restart.
+func (d *Directory) IsJoining() bool {
+	_, err := os.Stat(d.getJoiningPath())
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// FinishJoining records that the node has had all its copies. If a crash undoes that, the node only checks them again.
+func (d *Directory) FinishJoining() error { return os.RemoveAll(d.getJoiningPath()) }
 
 // BindStoreID draws a new store ID for a directory that has not joined, unless it has one for address.
 // So the copies of such a directory on several machines join as several nodes.
