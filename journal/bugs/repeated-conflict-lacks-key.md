@@ -9,4 +9,4 @@ Cases: `repeated-conflict-omits-its-key`, `repeated-commit-conflict-lacks-key`.
 
 **Cost.** The record of a conflict grows by its key. Results of nonces are in memory, and keep only keys of up to 255 bytes. So a call without a `request_id` still lacks a longer key if its first reply was lost.
 
-**Tests.** `TestRepeatedCommitNamesTheKeyOfItsFirstConflict`, `TestRetryOfACommitGetsItsConflictKey`, `TestVotesHideForeignConflictKeys`.
+**Tests.** `TestRepeatedCommitNamesTheKeyOfItsFirstConflict`, `TestRetryOfACommitGetsItsConflictKey`, `TestVotesHideForeignConflictKeys`, `TestConflictNamesOnlyAKeyOfItsCommit`.

@@ -33,6 +33,9 @@ func (c *Coordinator) explainFailure(failure *meta.Failure) (requestErr *meta.Er
 
 func explainConflict(whole *meta.Transaction, failure *meta.Failure) (requestErr *meta.Error) {
 	key := failure.Key
+	if len(key) > 0 && !whole.Overlaps(newClosedSpan(key, key)) {
+		key = nil // The recorded conflict of a request ID can be that of another identity's commit.
+	}
 	for candidate := range whole.VisitKeys {
 		if len(key) == 0 && meta.HashKey(candidate) == failure.KeyHash {
 			key = bytes.Clone(candidate)
