@@ -51,6 +51,7 @@ type directory struct {
 	spanRefresh     backgroundTask
 	replicaSearch   backgroundTask
 	unchanged       unchangedEntries
+	pages           pageSizer
 
 	mutex     sync.Mutex
 	endpoints map[string]*endpoint

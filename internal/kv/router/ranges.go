@@ -239,7 +239,7 @@ func (p rangePage) contradictsEntry(key []byte, entry *rangecache.Entry) bool {
 // fetchRanges returns one page of the directory. It caches every page that it receives.
 func (d *directory) fetchRanges(ctx context.Context, startKey []byte, limit int, policy outdatedPolicy) (rangePage, *Error) {
 	return callMembers(ctx, d, func(ctx context.Context, service tidemarkv1.DirectoryClient) (rangePage, error) {
-		response, err := service.ListRanges(ctx, &tidemarkv1.ListRangesRequest{StartKey: startKey, Limit: uint32(limit)})
+		response, err := d.pages.listRanges(ctx, service, startKey, limit)
 		page := rangePage{make([]meta.RangeInfo, min(limit, len(response.GetRanges()))), response.GetIsOutdated()}
 		for i := range page.ranges {
 			page.ranges[i] = apiconvert.DecodeRange(response.GetRanges()[i])
