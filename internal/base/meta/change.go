@@ -54,6 +54,7 @@ type ChangeQuery struct {
 	// Position is zero, or the Next of the previous page, which may have come from another replica.
 	Position ChangePosition
 	// MaxBytes ends the page. It can reach twice that, plus one change and its deleted spans.
+	// Those are limited to that much for each layer of the storage, plus twice the ones that contain its first key.
 	MaxBytes int
 }
 

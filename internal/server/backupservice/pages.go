@@ -16,12 +16,14 @@ import (
 const (
 	// pageBytes take a fraction of a millisecond, for which a point read may have to wait.
 	pageBytes = 128 << 10
+	// maxDeletionBytes is larger, because each page visits all deleted intervals that contain its first key.
+	maxDeletionBytes = 2 << 20
 	// A call waits for closingTimeout in all for its replicas to close the timestamp.
 	closingTimeout      = 2 * time.Second
 	closingPollInterval = 20 * time.Millisecond
 )
 
-// pageReader reads the changes in (after, through], or the rows at through if after is zero.
+// pageReader reads the changes in (after, through], or the rows at through if after is zero. It omits deleted intervals that have no effect.
 // It finds the replica anew for each page, so ranges may split, merge and move in between.
 type pageReader struct {
 	replicas       Replicas
@@ -108,8 +110,12 @@ func (r *pageReader) readReplica(startTimestamp hlc.Timestamp) (meta.ChangePosit
 		Span: p.span, After: r.after, Through: r.through, MaxBytes: pageBytes,
 		Position: meta.ChangePosition{Key: p.span.Start, Timestamp: startTimestamp},
 	})
-	for i := range changes.Changes {
-		p.addChange(&changes.Changes[i])
+	selected, end := cutChanges(selectEffectiveChanges(changes.Changes), p.span.Start, maxDeletionBytes)
+	if end != nil {
+		changes.Next = meta.ChangePosition{Key: end}
+	}
+	for i := range selected {
+		p.addChange(&selected[i])
 	}
 	return changes.Next, requestErr
 }

@@ -22,6 +22,8 @@ type rowSet struct {
 	versions, deletedSpans []meta.Change
 	// usedBytes counts versions, and the whole buffers that they alias.
 	usedBytes int
+	// deletedBytes counts deletedSpans.
+	deletedBytes int
 }
 
 // addRecords keeps records.
@@ -37,17 +39,41 @@ func (s *rowSet) addRecords(records []byte) error {
 		case change.Timestamp > s.timestamp:
 		case change.Kind == meta.ChangeDeleteRange:
 			if change.GetDeletedSpan().Overlaps(s.span) {
-				change.Key, change.End = bytes.Clone(change.Key), bytes.Clone(change.End)
+				change.Key, change.End = bytes.Clone(slices.MaxFunc([][]byte{change.Key, s.span.Start}, bytes.Compare)), bytes.Clone(change.End)
 				s.deletedSpans = append(s.deletedSpans, change)
+				s.deletedBytes += change.GetSizeBytes()
 			}
 		case s.span.ContainsKey(change.Key):
 			s.versions = append(s.versions, change)
 		}
 	}
+	if s.deletedBytes > s.maxBytes {
+		s.compactDeletions()
+	}
 	if s.usedBytes += len(records) + changeBytes*(len(s.versions)-previousCount); s.usedBytes <= 2*s.maxBytes {
 		return nil
 	}
 	return s.compactVersions()
+}
+
+// selectNewestDeletions returns the newest deleted interval of each key. It overwrites s.deletedSpans.
+func (s *rowSet) selectNewestDeletions() []meta.Change {
+	deletions := slices.DeleteFunc(s.deletedSpans, func(deletion meta.Change) bool { return !deletion.GetDeletedSpan().Overlaps(s.span) })
+	slices.SortFunc(deletions, func(a, b meta.Change) int { return meta.CompareChanges(b, a) })
+	return selectEffectiveChanges(deletions)
+}
+
+// compactDeletions ends the span where the newest deleted intervals reach half of maxBytes.
+func (s *rowSet) compactDeletions() {
+	deletions, end := cutChanges(s.selectNewestDeletions(), s.span.Start, s.maxBytes/2)
+	if end != nil && s.span.EndsAfter(end) {
+		s.span.End = end
+		s.versions = slices.DeleteFunc(s.versions, func(version meta.Change) bool { return !s.span.EndsAfter(version.Key) })
+	}
+	s.deletedSpans, s.deletedBytes = slices.Clone(deletions), 0
+	for i := range deletions {
+		s.deletedBytes += deletions[i].GetSizeBytes()
+	}
 }
 
 func (s *rowSet) keepNewestVersions() {
@@ -78,7 +104,7 @@ func (s *rowSet) compactVersions() (err error) {
 // listRows returns the puts that are visible at the timestamp, in key order. It must be the last call.
 func (s *rowSet) listRows() []meta.Change {
 	s.keepNewestVersions()
-	for _, deletion := range s.deletedSpans {
+	for _, deletion := range s.selectNewestDeletions() {
 		index, _ := slices.BinarySearchFunc(s.versions, deletion.Key, compareKey)
 		for ; index < len(s.versions) && deletion.GetDeletedSpan().EndsAfter(s.versions[index].Key); index++ {
 			if meta.CompareChanges(s.versions[index], deletion) < 0 {

@@ -13,19 +13,17 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/storage/objectstore"
 	controlv1 "github.com/tidemark-db/tidemark/proto/tidemark/control/v1"
 )
 
 const (
-	// targetSegmentBytes of records end a segment. A reader refuses one above maxSegmentBytes.
+	// targetSegmentBytes of records end a segment.
 	targetSegmentBytes = 4 << 20
-	maxSegmentBytes    = 256 << 20
 	windowBytes        = 256 << 10
 )
 
 var getDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
-	return zstd.NewReader(nil, zstd.WithDecoderConcurrency(8), zstd.WithDecoderMaxMemory(maxSegmentBytes))
+	return zstd.NewReader(nil, zstd.WithDecoderConcurrency(8), zstd.WithDecoderMaxMemory(chunkBytes))
 })
 
 // PartWriter builds one part in memory. It is not safe for concurrent use.
@@ -89,44 +87,4 @@ func (a Archive) CreatePart(ctx context.Context, w *PartWriter) ([]*controlv1.Ba
 		return nil, err
 	}
 	return w.segments, nil
-}
-
-// readSegment returns the stored bytes of segment, once they match its checksum.
-func (a Archive) readSegment(ctx context.Context, segment *controlv1.BackupSegment) ([]byte, error) {
-	name, storedBytes, recordBytes := segment.GetPartName(), segment.GetStoredBytes(), segment.GetRecordBytes()
-	if min(storedBytes, recordBytes) <= 0 || max(storedBytes, recordBytes) > maxSegmentBytes {
-		return nil, newDamageError("a segment of %s has %d stored bytes and %d bytes of records, expected 1 to %d",
-			name, storedBytes, recordBytes, maxSegmentBytes)
-	}
-	stored := make([]byte, storedBytes)
-	switch err := a.store.ReadRange(ctx, name, segment.GetOffset(), stored); {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil, newDamageError("%s is missing", name)
-	case errors.Is(err, objectstore.ErrTruncated):
-		return nil, newDamageError("%s is truncated", name)
-	case err != nil:
-		return nil, err
-	}
-	if digest := sha256.Sum256(stored); !bytes.Equal(digest[:], segment.GetSha256()) {
-		return nil, newDamageError("the checksum of %s differs at offset %d", name, segment.GetOffset())
-	}
-	return stored, nil
-}
-
-// readRecords returns the decompressed records of segment.
-func (a Archive) readRecords(ctx context.Context, segment *controlv1.BackupSegment) ([]byte, error) {
-	stored, err := a.readSegment(ctx, segment)
-	if err != nil {
-		return nil, err
-	}
-	decoder, err := getDecoder()
-	if err != nil {
-		return nil, err
-	}
-	records, err := decoder.DecodeAll(stored, make([]byte, 0, segment.GetRecordBytes()))
-	if err != nil || int64(len(records)) != segment.GetRecordBytes() {
-		return nil, newDamageError("the segment of %s at offset %d does not decompress to %d bytes",
-			segment.GetPartName(), segment.GetOffset(), segment.GetRecordBytes())
-	}
-	return records, nil
 }

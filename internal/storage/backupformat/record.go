@@ -32,21 +32,35 @@ func AppendRecord(records []byte, change *meta.Change) []byte {
 func DecodeRecords(changes []meta.Change, records []byte) ([]meta.Change, error) {
 	decoder := wire.NewDecoder(records)
 	for decoder.HasMore() {
-		change := meta.Change{Key: decoder.ReadBytes(), Timestamp: wire.ReadInt[hlc.Timestamp](decoder)}
-		switch wire.ReadInt[int](decoder) {
-		case tagPut:
-			change.Kind, change.Value, change.ExpiresAt = meta.ChangePut, decoder.ReadBytes(), wire.ReadInt[hlc.Timestamp](decoder)
-		case tagDelete:
-			change.Kind = meta.ChangeDelete
-		case tagDeleteRange:
-			change.Kind, change.End = meta.ChangeDeleteRange, decoder.ReadBytes()
-		default:
-			decoder.Fail()
-		}
-		changes = append(changes, change)
+		changes = append(changes, decodeRecord(decoder))
 	}
 	if err := decoder.Finish(); err != nil {
 		return nil, newDamageError("a record is invalid: %v", err)
 	}
 	return changes, nil
+}
+
+// measureCompleteRecords returns the length of the longest prefix of records that consists of whole, valid ones.
+func measureCompleteRecords(records []byte) (sizeBytes int) {
+	for decoder := wire.NewDecoder(records); decoder.HasMore(); {
+		if decodeRecord(decoder); decoder.Err() == nil {
+			sizeBytes = len(records) - decoder.GetRemainingSize()
+		}
+	}
+	return sizeBytes
+}
+
+func decodeRecord(decoder *wire.Decoder) meta.Change {
+	change := meta.Change{Key: decoder.ReadBytes(), Timestamp: wire.ReadInt[hlc.Timestamp](decoder)}
+	switch wire.ReadInt[int](decoder) {
+	case tagPut:
+		change.Kind, change.Value, change.ExpiresAt = meta.ChangePut, decoder.ReadBytes(), wire.ReadInt[hlc.Timestamp](decoder)
+	case tagDelete:
+		change.Kind = meta.ChangeDelete
+	case tagDeleteRange:
+		change.Kind, change.End = meta.ChangeDeleteRange, decoder.ReadBytes()
+	default:
+		decoder.Fail()
+	}
+	return change
 }

@@ -37,13 +37,18 @@ func visitConcurrently(ctx context.Context, segments []*controlv1.BackupSegment,
 // VerifySegments reads segments, and compares their checksums.
 func (a Archive) VerifySegments(ctx context.Context, segments []*controlv1.BackupSegment) error {
 	return visitConcurrently(ctx, segments, func(ctx context.Context, index int) error {
-		_, err := a.readSegment(ctx, segments[index])
+		_, err := a.openSegment(ctx, segments[index]).readToEnd()
 		return err
 	})
 }
 
-// VisitRecords passes the verified records of each segment to visit, in order. visit may keep them.
+// VisitRecords passes the records of each segment to visit, in order. visit may keep them. They are verified once it returns nil.
 func (a Archive) VisitRecords(ctx context.Context, segments []*controlv1.BackupSegment, visit func(records []byte) error) error {
+	return a.VisitIndexedRecords(ctx, segments, func(_ int, records []byte) error { return visit(records) })
+}
+
+// VisitIndexedRecords is VisitRecords that also passes the index of the segment.
+func (a Archive) VisitIndexedRecords(ctx context.Context, segments []*controlv1.BackupSegment, visit func(index int, records []byte) error) error {
 	// turns[i] is closed once segment i is next.
 	turns := make([]chan struct{}, len(segments)+1)
 	for i := range turns {
@@ -51,16 +56,17 @@ func (a Archive) VisitRecords(ctx context.Context, segments []*controlv1.BackupS
 	}
 	close(turns[0])
 	return visitConcurrently(ctx, segments, func(ctx context.Context, index int) error {
-		records, err := a.readRecords(ctx, segments[index])
-		if err != nil {
-			return err
+		err := a.visitSegment(ctx, segments[index], func(records []byte) error {
+			select {
+			case <-turns[index]:
+				return visit(index, records)
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		})
+		if err == nil {
+			close(turns[index+1])
 		}
-		select {
-		case <-turns[index]:
-			defer close(turns[index+1])
-			return visit(records)
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+		return err
 	})
 }

@@ -59,6 +59,8 @@ func (s *Store) ReadChanges(query meta.ChangeQuery) (page meta.ChangePage, err e
 	if err != nil {
 		return page, err
 	}
+	covered.End = c.findDeletionLimit(after, through, query.MaxBytes)
+	c.span.End = covered.End
 	page = c.readVersionPage(after, through, max(query.MaxBytes, 1))
 	switch {
 	case page.Next.Timestamp != 0:
@@ -68,13 +70,48 @@ func (s *Store) ReadChanges(query meta.ChangeQuery) (page meta.ChangePage, err e
 	case !bytes.Equal(covered.End, query.Span.End):
 		page.Next.Key, page.IsLast = covered.End, false
 	}
-	for _, t := range c.ListRangeTombstones() {
-		if after < t.Timestamp && t.Timestamp <= through {
-			page.Changes = append(page.Changes, meta.Change{Kind: meta.ChangeDeleteRange, Key: t.Start, End: t.End, Timestamp: t.Timestamp})
-		}
-	}
+	page.Changes = c.appendDeletions(page.Changes, after, through)
 	slices.SortFunc(page.Changes, meta.CompareChanges)
 	return page, c.Close()
+}
+
+// findDeletionLimit returns the end of the cursor's span, or an earlier key before which the range tombstones in (after, through]
+// that start within the span reach maxBytes in one layer. Those from before the span add to that limit, because each page repeats them.
+func (c *Cursor) findDeletionLimit(after, through hlc.Timestamp, maxBytes int) (end []byte) {
+	span := c.span
+	for _, l := range c.layers {
+		remainingBytes := int64(maxBytes)
+		l.getTombstones().visitClipped(span, after, through, func(t RangeTombstone) bool {
+			if bytes.Equal(t.Start, span.Start) {
+				remainingBytes += t.GetSizeBytes()
+				return true
+			}
+			if remainingBytes <= 0 {
+				span.End = t.Start
+				return false
+			}
+			remainingBytes -= t.GetSizeBytes()
+			return true
+		})
+	}
+	return span.End
+}
+
+// appendDeletions appends the parts of the range tombstones in (after, through] that lie in the cursor's span, and that no fence hides.
+func (c *Cursor) appendDeletions(changes []meta.Change, after, through hlc.Timestamp) []meta.Change {
+	var fenceSets []fenceSet
+	for _, l := range c.layers {
+		l.getTombstones().visitClipped(c.span, after, through, func(t RangeTombstone) bool {
+			visitUnfenced(t.Span, fenceSets, func(span meta.Span) {
+				changes = append(changes, meta.Change{Kind: meta.ChangeDeleteRange, Key: span.Start, End: span.End, Timestamp: t.Timestamp})
+			})
+			return true
+		})
+		if l.getFences().hasOverlap(c.span) {
+			fenceSets = append(fenceSets, l.getFences())
+		}
+	}
+	return changes
 }
 
 func getNextKey(key []byte) []byte { return slices.Concat(key, []byte{0}) }

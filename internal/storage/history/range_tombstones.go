@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"iter"
+	"math"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -141,17 +142,19 @@ func (t *tombstoneTree) findOldest(key []byte, after, before hlc.Timestamp) hlc.
 func (t *tombstoneTree) listClipped(span meta.Span) iter.Seq[RangeTombstone] {
 	return func(yield func(RangeTombstone) bool) {
 		if span.EndsAfter(span.Start) {
-			t.visitClipped(span, yield)
+			t.visitClipped(span, math.MinInt64, hlc.MaxTimestamp, yield)
 		}
 	}
 }
 
-func (t *tombstoneTree) visitClipped(span meta.Span, visit func(RangeTombstone) bool) (continues bool) {
-	if !t.hasEndAfter(span.Start) {
+// visitClipped omits the tombstones outside (after, through].
+func (t *tombstoneTree) visitClipped(span meta.Span, after, through hlc.Timestamp, visit func(RangeTombstone) bool) (continues bool) {
+	if !t.hasEndAfter(span.Start) || t.newest <= after || t.oldest > through {
 		return true
 	}
-	return t.left.visitClipped(span, visit) && span.EndsAfter(t.Start) &&
-		(!t.EndsAfter(span.Start) || visit(RangeTombstone{clipSpan(t.Span, span), t.Timestamp})) && t.right.visitClipped(span, visit)
+	return t.left.visitClipped(span, after, through, visit) && span.EndsAfter(t.Start) &&
+		(!t.EndsAfter(span.Start) || t.Timestamp <= after || t.Timestamp > through || visit(RangeTombstone{clipSpan(t.Span, span), t.Timestamp})) &&
+		t.right.visitClipped(span, after, through, visit)
 }
 
 func (t *tombstoneTree) hasOverlap(span meta.Span) bool {
@@ -185,13 +188,19 @@ func (t *tombstoneTree) clipTo(span meta.Span) (clipped *tombstoneTree) {
 
 // withUnfenced returns a tree that also has the parts of added that lie outside all of fenceSets.
 func (t *tombstoneTree) withUnfenced(added RangeTombstone, fenceSets []fenceSet) *tombstoneTree {
-	if len(fenceSets) == 0 {
-		return t.withTombstone(added)
-	}
-	for span := range fenceSets[0].listUnfenced(added.Span) {
-		t = t.withUnfenced(RangeTombstone{span, added.Timestamp}, fenceSets[1:])
-	}
+	visitUnfenced(added.Span, fenceSets, func(span meta.Span) { t = t.withTombstone(RangeTombstone{span, added.Timestamp}) })
 	return t
+}
+
+// visitUnfenced passes visit the parts of span that lie outside all of fenceSets.
+func visitUnfenced(span meta.Span, fenceSets []fenceSet, visit func(meta.Span)) {
+	if len(fenceSets) == 0 {
+		visit(span)
+		return
+	}
+	for part := range fenceSets[0].listUnfenced(span) {
+		visitUnfenced(part, fenceSets[1:], visit)
+	}
 }
 
 // withoutSpan returns the parts of the tombstones that lie outside span.
