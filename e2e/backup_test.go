@@ -225,20 +225,22 @@ func TestBackupToABucket(t *testing.T) {
 	}
 }
 
+func (c backupCluster) waitForCollection(timestamp client.Timestamp) {
+	c.t.Helper()
+	testkit.WaitUntil(c.t, clustertest.Timeout, "the timestamp can no longer be held", func() bool {
+		hold, err := c.database.HoldHistory(c.t.Context(), timestamp)
+		if err == nil {
+			testkit.RequireNoError(c.t, hold.Release(c.t.Context()))
+			time.Sleep(time.Second) // The bound rises only with a heartbeat between two holds.
+		}
+		return errors.Is(err, client.ErrHistoryCollected)
+	})
+}
+
 func TestBackupChainHoldsHistoryUntilItsRelease(t *testing.T) {
 	t.Parallel()
 	testkit.SkipIfShort(t)
 	c, directory := startBackupCluster(t, 1, "--retention", "5s"), t.TempDir()
-	waitForCollection := func(timestamp client.Timestamp) {
-		testkit.WaitUntil(t, clustertest.Timeout, "the timestamp can no longer be held", func() bool {
-			hold, err := c.database.HoldHistory(t.Context(), timestamp)
-			if err == nil {
-				testkit.RequireNoError(t, hold.Release(t.Context()))
-				time.Sleep(time.Second) // The bound rises only with a heartbeat between two holds.
-			}
-			return errors.Is(err, client.ErrHistoryCollected)
-		})
-	}
 	c.cli.requireSuccess("setting", "set", "backup_hold", "2h")
 	requireContains(t, c.cli.requireSuccess("status"), "No backup", "2h")
 	c.runBackup(directory)
@@ -257,7 +259,7 @@ func TestBackupChainHoldsHistoryUntilItsRelease(t *testing.T) {
 	requireContains(t, string(metrics), "\ntidemark_last_backup_age_seconds ")
 
 	c.cli.requireSuccess("hold", "release", run.HoldID)
-	waitForCollection(client.Timestamp(run.Timestamp))
+	c.waitForCollection(client.Timestamp(run.Timestamp))
 	c.cli.requireFailure(exitFailure, "start a new chain", "backup", "--to", directory)
 	other := startBackupCluster(t, 1)
 	other.cli.requireFailure(exitConditionFailed, "start a new chain", "backup", "--to", directory)

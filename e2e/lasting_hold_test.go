@@ -29,6 +29,21 @@ func (c backupCluster) dialBackupCluster(reportStage func(stage string)) *backup
 	return cluster
 }
 
+// interruptRestoreAt cancels a restore at the start of stage.
+func (c backupCluster) interruptRestoreAt(stage string, options backup.RestoreOptions) {
+	c.t.Helper()
+	ctx, cancel := context.WithCancel(c.t.Context())
+	defer cancel()
+	_, err := c.dialBackupCluster(func(reported string) {
+		if reported == stage {
+			cancel()
+		}
+	}).RunRestore(ctx, options)
+	if err == nil || ctx.Err() == nil {
+		c.t.Fatalf("the restore has ended with %v, expected its cancellation in stage %s", err, stage)
+	}
+}
+
 type holdJSON struct {
 	Timestamp  client.Timestamp `json:"timestamp,string"`
 	TTLSeconds float64          `json:"ttl_seconds"`

@@ -36,7 +36,7 @@ const LateWriteWindow = 8 * time.Second
 
 // Restore has found the keys with Prefix empty, and has not written all its rows yet.
 type Restore struct {
-	// ID is not zero, and differs between restores with different start timestamps.
+	// ID is not zero, and differs between restores with different start timestamps. It is even if the restore has only an interval of the keys.
 	ID        uint64
 	ChainID   string
 	Timestamp hlc.Timestamp
@@ -103,8 +103,12 @@ func (r Restore) GetHoldLabel() string { return RestoreHoldPrefix + strconv.Form
 
 // NewConflictError refuses an operation that r excludes.
 func (r Restore) NewConflictError() error {
-	return meta.NewError(meta.CodeConditionFailed, "the restore of prefix %.64q at timestamp %s from backup chain %s is unfinished; "+
-		"repeat its command, or run 'tidemark restore --cancel' with that --prefix", r.Prefix, r.Timestamp, r.ChainID)
+	keys := "prefix"
+	if r.ID%2 == 0 {
+		keys = "an interval (--start, --end) within prefix"
+	}
+	return meta.NewError(meta.CodeConditionFailed, "the restore of %s %.64q at timestamp %s from backup chain %s is unfinished; "+
+		"repeat its command, or run 'tidemark restore --cancel' with that --prefix", keys, r.Prefix, r.Timestamp, r.ChainID)
 }
 
 func (r Restore) toProto() *controlv1.RestoreRecord {

@@ -34,7 +34,7 @@ const (
 
 type progressTimeoutKey struct{}
 
-// WithProgressTimeout is WithTimeout for pages of a scan, whose requests do not expire while large replies arrive at the client.
+// WithProgressTimeout is WithTimeout for pages of a scan and gets of many keys, whose requests do not expire while large replies arrive at the client.
 func WithProgressTimeout(ctx context.Context, timeout time.Duration) context.Context {
 	return context.WithValue(WithTimeout(ctx, timeout), progressTimeoutKey{}, true)
 }

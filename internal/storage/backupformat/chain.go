@@ -11,6 +11,7 @@ package backupformat
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -114,11 +115,19 @@ func (a Archive) CreateManifest(ctx context.Context, manifest *controlv1.BackupM
 	return a.store.ReplaceObject(ctx, headName, head)
 }
 
+// ErrDamagedHead means that the loss of the newest manifests cannot be detected, until the next run replaces the head.
+var ErrDamagedHead = errors.New("the checksum of " + headName + " differs")
+
 // CountRuns returns the highest sequence number that has had a manifest, and the lowest that has lost it, or zero.
+// With ErrDamagedHead, the numbers are those of the existing manifests.
 func (a Archive) CountRuns(ctx context.Context) (runCount, missingSequence uint64, _ error) {
 	// The head is read first, because a concurrent run writes it last.
 	head := &controlv1.BackupHead{}
-	if err := a.readMessage(ctx, headName, head); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	var headErr error
+	switch err := a.readMessage(ctx, headName, head); {
+	case errors.As(err, new(*meta.Error)):
+		head, headErr = nil, ErrDamagedHead
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return 0, 0, err
 	}
 	names, err := a.store.ListObjects(ctx, manifestDirectory)
@@ -133,7 +142,7 @@ func (a Archive) CountRuns(ctx context.Context) (runCount, missingSequence uint6
 	if nextSequence <= runCount {
 		missingSequence = nextSequence
 	}
-	return runCount, missingSequence, err
+	return runCount, missingSequence, cmp.Or(err, headErr)
 }
 
 // ReadManifest returns a run of the chain with chainID.

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -22,6 +23,15 @@ const (
 	// operationTimeout ends a transfer whose server has stopped in the middle of a body.
 	operationTimeout = 10 * time.Minute
 	maxAttemptCount  = 3
+)
+
+// Besides those with a status of 500 or more, these replies can succeed later or from another node. nginx uses 499 for a closed connection.
+var (
+	transientStatuses = []int{http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests, 499}
+	transientCodes    = []string{
+		"RequestTimeout", "RequestError", "IncompleteBody", "BadDigest", "RequestTimeTooSkewed", "InternalError",
+		"Throttling", "ThrottlingException", "RequestThrottled", "RequestLimitExceeded", "SlowDown", "SlowDownRead", "SlowDownWrite",
+	}
 )
 
 // bucketTransport shares connections among the stores of a process. It uses no proxy.
@@ -142,10 +152,10 @@ func (s *bucketStore) convertError(name string, err error) error {
 		cause = fs.ErrExist
 	case status == http.StatusRequestedRangeNotSatisfiable:
 		cause = ErrTruncated
+	case slices.Contains(transientStatuses, status) || status >= http.StatusInternalServerError || slices.Contains(transientCodes, response.Code):
+		cause = ErrUnavailable
 	case status == http.StatusForbidden || status == http.StatusUnauthorized:
 		cause = fs.ErrPermission
-	case status >= http.StatusInternalServerError || status == http.StatusTooManyRequests || status == http.StatusConflict:
-		cause = ErrUnavailable
 	}
 	return fmt.Errorf("%s: %w (HTTP status %d, code %.64q)", subject, cause, response.StatusCode, response.Code)
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -47,6 +48,15 @@ func (c *Cluster) RunBackup(ctx context.Context, location objectstore.Location) 
 	heldTimestamp := hlc.Timestamp(cmp.Or(manifest.GetAfter(), manifest.GetThrough()))
 	release, err := c.holdHistory(ctx, heldTimestamp, "running backup")
 	if errors.Is(err, router.ErrHistoryCollected) {
+		// A run that has completed since planManifest has released the chain's hold of heldTimestamp.
+		switch runs, err := countRuns(ctx, archive); {
+		case err != nil:
+			return Run{}, err
+		case runs.count >= manifest.GetSequence():
+			return Run{}, newConcurrentRunError(manifest.GetSequence())
+		case manifest.GetSequence() == 1:
+			return Run{}, meta.NewError(meta.CodeUnavailable, "timestamp %s has left the retention before the run could hold it; repeat the command", heldTimestamp)
+		}
 		return Run{}, meta.NewError(meta.CodeHistoryCollected, "the cluster no longer has the history since the last run, at timestamp %s; "+
 			"start a new chain in an empty destination, and repeat its runs within the setting backup_hold", heldTimestamp)
 	} else if err != nil {
@@ -60,28 +70,58 @@ func (c *Cluster) RunBackup(ctx context.Context, location objectstore.Location) 
 	return c.completeRun(ctx, archive, manifest)
 }
 
+func newConcurrentRunError(sequence uint64) error {
+	return meta.NewError(meta.CodeUnavailable, "a concurrent backup has completed run %d first; repeat the command", sequence)
+}
+
+// EndsPeriodicBackup reports whether no later run of a chain that has worked can succeed after err, unless the command is restarted.
+// Any other error can pass: a full or unmounted destination, or a proxy that denies the existence of objects.
+func EndsPeriodicBackup(err error) bool {
+	requestErr, hasCode := errors.AsType[*meta.Error](err)
+	return errors.Is(err, fs.ErrPermission) || hasCode && slices.Contains([]meta.Code{
+		meta.CodeHistoryCollected, meta.CodeConditionFailed, meta.CodeUnauthenticated, meta.CodePermissionDenied,
+	}, requestErr.Code)
+}
+
+// runListing is the result of backupformat.Archive.CountRuns.
+type runListing struct {
+	count, missingSequence uint64
+	hasDamagedHead         bool
+}
+
+func countRuns(ctx context.Context, archive backupformat.Archive) (runListing, error) {
+	return repeatCall(ctx, func() (runs runListing, err error) {
+		runs.count, runs.missingSequence, err = archive.CountRuns(ctx)
+		if runs.hasDamagedHead = errors.Is(err, backupformat.ErrDamagedHead); runs.hasDamagedHead {
+			return runs, nil
+		}
+		return runs, err
+	})
+}
+
 // planManifest returns the next manifest, without segments.
 func (c *Cluster) planManifest(ctx context.Context, archive backupformat.Archive) (*controlv1.BackupManifest, error) {
-	runCount, missingSequence, err := archive.CountRuns(ctx)
+	runs, err := countRuns(ctx, archive) // This run replaces a damaged head.
 	if err != nil {
 		return nil, err
 	}
-	if missingSequence != 0 {
-		return nil, backupformat.NewGapError(missingSequence)
+	if runs.missingSequence != 0 {
+		return nil, backupformat.NewGapError(runs.missingSequence)
 	}
-	chainID, err := c.openChain(ctx, archive, runCount == 0)
+	chainID, err := repeatCall(ctx, func() (string, error) { return c.openChain(ctx, archive, runs.count == 0) })
 	if err != nil {
 		return nil, err
 	}
 	var previous *controlv1.BackupManifest
-	if runCount > 0 {
-		if previous, err = archive.ReadManifest(ctx, chainID, runCount); err != nil {
+	if runs.count > 0 {
+		previous, err = repeatCall(ctx, func() (*controlv1.BackupManifest, error) { return archive.ReadManifest(ctx, chainID, runs.count) })
+		if err != nil {
 			return nil, err
 		}
 	}
-	present, err := c.readFirstRow(ctx, nil)
+	present, err := c.readFirstRow(ctx, meta.Span{})
 	return &controlv1.BackupManifest{
-		ChainId: chainID, Sequence: runCount + 1, After: previous.GetThrough(), Through: max(previous.GetThrough(), int64(present.ReadTimestamp)),
+		ChainId: chainID, Sequence: runs.count + 1, After: previous.GetThrough(), Through: max(previous.GetThrough(), int64(present.ReadTimestamp)),
 	}, err
 }
 
@@ -117,9 +157,9 @@ func (c *Cluster) completeRun(ctx context.Context, archive backupformat.Archive,
 	}
 	err = retry.RepeatAttempt(ctx, IsTransient, func() error { return archive.CreateManifest(ctx, manifest) })
 	if errors.Is(err, fs.ErrExist) {
-		conflict := meta.NewError(meta.CodeUnavailable, "a concurrent backup has completed run %d first; repeat the command", run.Sequence)
-		return Run{}, errors.Join(conflict, c.releaseHold(ctx, run.HoldID))
+		return Run{}, errors.Join(newConcurrentRunError(run.Sequence), c.releaseHold(ctx, run.HoldID))
 	} else if err != nil {
+		c.releaseRedundantHold(ctx, run, hlc.Timestamp(manifest.GetAfter()))
 		return Run{}, err
 	}
 	_, err = c.updateState(ctx, backupstate.Command{LastBackup: run.Timestamp})

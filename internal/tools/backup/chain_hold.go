@@ -78,3 +78,14 @@ func (c *Cluster) releaseHold(ctx context.Context, id uint64) error {
 	})
 	return err
 }
+
+// releaseRedundantHold follows a failed attempt to store the manifest of run, which may exist nevertheless. It releases the run's hold
+// if that of an earlier such attempt keeps the same history for half as long, so that repeated failures do not reach the limit of holds.
+func (c *Cluster) releaseRedundantHold(ctx context.Context, run Run, previousRunAt hlc.Timestamp) {
+	holds, _ := c.listHolds(ctx, run.getHoldLabel()) // After an error, the hold expires.
+	if slices.ContainsFunc(holds, func(hold *tidemarkv1.Hold) bool {
+		return int64(previousRunAt) < hold.GetTimestamp() && hold.GetTimestamp() < int64(run.Timestamp) && hold.GetTtl().AsDuration() > run.HoldDuration/2
+	}) {
+		_ = c.releaseHold(ctx, run.HoldID)
+	}
+}

@@ -77,9 +77,8 @@ func (c *Cluster) visitChangedKeys(ctx context.Context, span meta.Span, after, t
 				}
 			}
 		}
-		for _, change := range changes {
-			deleted := meta.Span{Start: slices.MaxFunc([][]byte{change.Key, lastKey}, bytes.Compare), End: change.End}
-			if change.Kind != meta.ChangeDeleteRange || !deleted.EndsAfter(deleted.Start) {
+		for _, deleted := range mergeDeletedSpans(changes) {
+			if deleted.Start = slices.MaxFunc([][]byte{deleted.Start, lastKey}, bytes.Compare); !deleted.EndsAfter(deleted.Start) {
 				continue
 			}
 			if err := c.visitKeys(ctx, deleted, after, func(key []byte) { visitWritesBefore(key); visitOnce(key) }); err != nil {
@@ -91,10 +90,24 @@ func (c *Cluster) visitChangedKeys(ctx context.Context, span meta.Span, after, t
 	})
 }
 
+// mergeDeletedSpans returns the union of the deleted intervals among changes, which are in key order.
+func mergeDeletedSpans(changes []meta.Change) (spans []meta.Span) {
+	for _, change := range changes {
+		switch last := len(spans) - 1; {
+		case change.Kind != meta.ChangeDeleteRange:
+		case last < 0 || !spans[last].EndsAfter(change.Key) && !bytes.Equal(spans[last].End, change.Key):
+			spans = append(spans, change.GetDeletedSpan())
+		case !spans[last].ContainsSpan(change.GetDeletedSpan()):
+			spans[last].End = change.End
+		}
+	}
+	return spans
+}
+
 func (c *Cluster) visitKeys(ctx context.Context, span meta.Span, at hlc.Timestamp, visit func(key []byte)) error {
 	for request := (router.ScanRequest{Start: span.Start, End: span.End, Limit: router.MaxScanLimit}); ; {
 		page, err := repeatCall(ctx, func() (router.ReadResult, error) {
-			return c.client.ScanPage(ctx, request, router.ReadOptions{Timestamp: at})
+			return c.client.ScanPage(router.WithProgressTimeout(ctx, c.config.Timeout), request, router.ReadOptions{Timestamp: at})
 		})
 		for _, item := range page.Items {
 			visit(item.Key)

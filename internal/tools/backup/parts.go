@@ -69,7 +69,7 @@ func (p *partCollector) runRound(ctx context.Context) error {
 		return bytes.Compare(a.GetSpan().GetStart(), b.GetSpan().GetStart())
 	})
 	bounds := meta.Span{Start: p.pending[0].GetSpan().GetStart(), End: p.pending[len(p.pending)-1].GetSpan().GetEnd()}
-	ranges, err := p.cluster.divideSpan(ctx, bounds, directoryPageSize)
+	ranges, err := p.cluster.divideSpan(ctx, bounds)
 	if err != nil {
 		return err
 	}

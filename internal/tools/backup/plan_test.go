@@ -38,10 +38,10 @@ func TestPartTasksFollowRangesAndKeepOnlyTheFirstPosition(t *testing.T) {
 func TestRestoreTasksHaveEveryOverlappingSegment(t *testing.T) {
 	var segments []*controlv1.BackupSegment
 	for _, name := range []string{"eg", "a", "ce", "bc", "df"} {
-		segments = append(segments, &controlv1.BackupSegment{PartName: name, Span: newSpan(name[:1], name[1:]), RecordBytes: 1})
+		segments = append(segments, &controlv1.BackupSegment{PartName: name, Span: newSpan(name[:1], name[1:]), RecordBytes: 1 << 20})
 	}
 	var actual []string
-	for _, task := range planRestoreTasks(meta.Span{Start: []byte("b")}, segments, 2) {
+	for _, task := range planRestoreTasks(meta.Span{Start: []byte("b")}, segments, 2<<20) {
 		text := fmt.Appendf(nil, "%s-%s inherits %d:", task.span.Start, task.span.End, task.inheritedCount)
 		for _, segment := range task.segments {
 			text = fmt.Append(text, " ", segment.GetPartName())

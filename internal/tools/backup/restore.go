@@ -21,7 +21,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/storage/backupformat"
 	"github.com/tidemark-db/tidemark/internal/tools/rpcclient"
 	controlv1 "github.com/tidemark-db/tidemark/proto/tidemark/control/v1"
-	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
 const (
@@ -58,7 +57,7 @@ func (c *Cluster) RunRestore(ctx context.Context, options RestoreOptions) (Resto
 		return RestoreResult{}, err
 	}
 	r := &restoreRun{
-		cluster: c, options: options, snapshot: snapshot, record: state.FindRestore(options.Prefix), hold: lastingHold{stopRenewing: func() {}},
+		cluster: c, options: options, snapshot: snapshot, record: state.FindRestore(options.Keys.getCommonPrefix()), hold: lastingHold{stopRenewing: func() {}},
 		source: &controlv1.BackupSource{Location: backupformat.ConvertLocation(options.Location), ChainId: snapshot.Chain.GetId()},
 	}
 	defer func() { r.hold.stopRenewing() }()
@@ -83,15 +82,15 @@ func (c *Cluster) RunRestore(ctx context.Context, options RestoreOptions) (Resto
 			return RestoreResult{}, r.addResumeAdvice(err)
 		}
 	}
-	return r.result, c.endRestore(ctx, r.record)
+	return r.result, c.endRestore(ctx, r.record, options.Keys.getStartLabelPrefix())
 }
 
 // beginAttempt finds or chooses the start timestamp, and holds it. It precedes the reads of the manifests, which can take long.
 func (r *restoreRun) beginAttempt(ctx context.Context) (err error) {
 	switch record, options := r.record, r.options; {
 	case record.ID == 0:
-		r.record = backupstate.Restore{ChainID: r.source.GetChainId(), Prefix: options.Prefix}
-	case record.ChainID == r.source.GetChainId() && bytes.Equal(record.Prefix, options.Prefix) &&
+		r.record = backupstate.Restore{ChainID: r.source.GetChainId(), Prefix: options.Keys.getCommonPrefix()}
+	case record.ChainID == r.source.GetChainId() && options.Keys.matchesRecord(record) &&
 		(options.Timestamp == 0 || options.Timestamp == record.Timestamp):
 		r.snapshot.Timestamp = record.Timestamp
 	default:
@@ -108,7 +107,7 @@ func (r *restoreRun) beginAttempt(ctx context.Context) (err error) {
 		return r.maintainHold(ctx, r.record.GetHoldLabel())
 	case r.result.IsResumed:
 	case r.record.ID != 0:
-		return cmp.Or(r.checkBackup(ctx), newMissingHoldError(r.record))
+		return cmp.Or(r.checkBackup(ctx), newMissingHoldError(r.options.Keys))
 	default:
 		if r.startTimestamp, err = r.checkEmpty(ctx); err != nil {
 			return err
@@ -130,28 +129,38 @@ func (r *restoreRun) addResumeAdvice(err error) error {
 		"or run 'tidemark restore --cancel' with the same keys to give up", err, r.holdDuration)
 }
 
-// CancelRestore ends the unfinished restore of prefix, and returns once it can write no more. It deletes no row.
-func (c *Cluster) CancelRestore(ctx context.Context, prefix []byte) error {
+// CancelRestore ends the unfinished restore of keys, and returns once it can write no more. It deletes no row.
+// The common prefix of an interval selects its restore too, because the record has only that.
+func (c *Cluster) CancelRestore(ctx context.Context, keys KeySelection) error {
 	state, err := c.updateState(ctx, backupstate.Command{})
 	if err != nil {
 		return err
 	}
-	record := state.FindRestore(prefix)
+	record, startLabelPrefix := state.FindRestore(keys.getCommonPrefix()), keys.getStartLabelPrefix()
+	if !keys.isInterval() {
+		startLabelPrefix = getCommonLabelPrefix(keys.Prefix)
+	}
 	if record.ID == 0 {
-		startHolds, err := c.listHolds(ctx, getStartLabelPrefix(prefix))
+		startHolds, err := c.listHolds(ctx, startLabelPrefix)
 		if err != nil || len(startHolds) > 0 {
-			return cmp.Or(err, c.releaseHolds(ctx, getStartLabelPrefix(prefix), hlc.MaxTimestamp), c.waitForLateWrites(ctx))
+			return cmp.Or(err, c.releaseHolds(ctx, startLabelPrefix, hlc.MaxTimestamp), c.waitForLateWrites(ctx))
 		}
 		// An earlier command may have ended the record, and died during its wait.
-		return cmp.Or[error](c.waitForLateWrites(ctx), meta.NewError(meta.CodeConditionFailed, "no restore of prefix %.64q is unfinished", prefix))
+		return cmp.Or[error](c.waitForLateWrites(ctx), meta.NewError(meta.CodeConditionFailed, "no restore of %s is unfinished", keys))
 	}
-	if !bytes.Equal(record.Prefix, prefix) {
+	if !bytes.Equal(record.Prefix, keys.getCommonPrefix()) || keys.isInterval() && !keys.matchesRecord(record) {
 		return record.NewConflictError()
 	}
-	if err := c.endRestore(ctx, record); err != nil {
+	if err := c.endRestore(ctx, record, startLabelPrefix); err != nil {
 		return err
 	}
-	return c.waitForLateWrites(ctx)
+	if err := c.waitForLateWrites(ctx); err != nil {
+		return err
+	}
+	if err := (&restoreRun{cluster: c, record: record}).unsplitListedRanges(ctx); err != nil {
+		return fmt.Errorf("the restore is canceled, but some of its split keys remain: %w", err)
+	}
+	return nil
 }
 
 func (c *Cluster) waitForLateWrites(ctx context.Context) error {
@@ -161,17 +170,18 @@ func (c *Cluster) waitForLateWrites(ctx context.Context) error {
 
 // checkEmpty returns a timestamp at which no selected key exists.
 func (r *restoreRun) checkEmpty(ctx context.Context) (hlc.Timestamp, error) {
-	first, err := r.cluster.readFirstRow(ctx, r.options.Prefix)
+	first, err := r.cluster.readFirstRow(ctx, r.snapshot.span)
 	if err != nil || len(first.Items) == 0 {
 		return first.ReadTimestamp, err
 	}
 	if err := r.checkBackup(ctx); err != nil {
 		return 0, err
 	}
-	return 0, meta.NewError(meta.CodeConditionFailed, "the interval of prefix %.64q is not empty, because it has key %.64q; "+
-		"restore into another cluster, or undo recent changes with 'tidemark revert'. To replace all its rows by those of timestamp %s (%s), "+
+	return 0, meta.NewError(meta.CodeConditionFailed, "%s is not empty, because it has key %.64q; "+
+		"restore into another cluster, select absent keys with --start and --end, or undo recent changes with 'tidemark revert'. "+
+		"To replace all its rows by those of timestamp %s (%s), "+
 		"first verify the backup by adding --dry-run to this command, and only then clear the interval with 'tidemark delete-range'",
-		r.options.Prefix, first.Items[0].Key, r.snapshot.Timestamp, formatTime(r.snapshot.Timestamp))
+		r.options.Keys, first.Items[0].Key, r.snapshot.Timestamp, formatTime(r.snapshot.Timestamp))
 }
 
 // checkBackup precedes any advice to delete rows. It finds each obstacle to the restore except a damaged part, which would take long.
@@ -230,10 +240,13 @@ func (r *restoreRun) runStage(ctx context.Context, stage string, taskCount, coun
 // verifySegments ends the record of a restore whose backup is damaged and that has written no row, so that it excludes no other restore.
 // The start hold remains for a repeat.
 func (r *restoreRun) verifySegments(ctx context.Context) error {
-	err := r.runStage(ctx, "Verifying", len(r.tasks), tasksPerNode, func(ctx context.Context, index int) error {
-		task := r.tasks[index]
+	var calls [][]*controlv1.BackupSegment
+	for _, task := range r.tasks {
+		calls = slices.AppendSeq(calls, slices.Chunk(task.segments[task.inheritedCount:], maxCallSegments))
+	}
+	err := r.runStage(ctx, "Verifying", len(calls), tasksPerNode, func(ctx context.Context, index int) error {
 		return r.cluster.runTask(ctx, func(node *rpcclient.Client) error {
-			_, err := node.Backup.VerifySegments(ctx, &controlv1.VerifySegmentsRequest{Source: r.source, Segments: task.segments[task.inheritedCount:]})
+			_, err := node.Backup.VerifySegments(ctx, &controlv1.VerifySegmentsRequest{Source: r.source, Segments: omitSpans(calls[index])})
 			return err
 		})
 	})
@@ -252,41 +265,19 @@ func (r *restoreRun) beginRecord(ctx context.Context) (err error) {
 	return err
 }
 
-// splitRanges creates the ranges while they are empty, and cheap to move. Each pass halves all ranges concurrently.
-func (r *restoreRun) splitRanges(ctx context.Context) error {
-	stride := tasksPerRange
-	for 2*stride < len(r.tasks) {
-		stride *= 2
-	}
-	for ; stride >= tasksPerRange; stride /= 2 {
-		err := r.runStage(ctx, "Splitting", (len(r.tasks)+stride-1)/(2*stride), splitsPerNode, func(ctx context.Context, index int) error {
-			return r.cluster.runTask(ctx, func(node *rpcclient.Client) error {
-				_, err := node.Split(ctx, &tidemarkv1.SplitRequest{Key: r.tasks[(2*index+1)*stride].span.Start})
-				return err
-			})
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// unsplitRanges lets the ranges merge once their rows are deleted.
-func (r *restoreRun) unsplitRanges(ctx context.Context) error {
-	return r.runStage(ctx, "Finishing", (len(r.tasks)-1)/tasksPerRange, splitsPerNode, func(ctx context.Context, index int) error {
-		return r.cluster.runTask(ctx, func(node *rpcclient.Client) error {
-			_, err := node.Unsplit(ctx, &tidemarkv1.UnsplitRequest{Key: r.tasks[(index+1)*tasksPerRange].span.Start})
-			return err
-		})
-	})
-}
-
 // writeRows gives each concurrent call its own range, because a range applies nothing during its syncs.
 func (r *restoreRun) writeRows(ctx context.Context) error {
 	groups := slices.Collect(slices.Chunk(r.tasks, tasksPerRange))
 	return r.runStage(ctx, "Restoring", len(groups), tasksPerNode, func(ctx context.Context, index int) (err error) {
+		var tasks []restoreTask
 		for _, task := range groups[index] {
+			parts, err := r.snapshot.divideTask(ctx, task, maxCallSegments)
+			if err != nil {
+				return err
+			}
+			tasks = append(tasks, parts...)
+		}
+		for _, task := range tasks {
 			for isDone := false; err == nil && !isDone; {
 				task.span.Start, err = r.restoreSpan(ctx, task)
 				isDone = len(task.span.Start) == 0
@@ -307,6 +298,7 @@ func (r *restoreRun) restoreSpan(ctx context.Context, task restoreTask) (resumeK
 			request.Segments = append(request.Segments, segment)
 		}
 	}
+	request.Segments = omitSpans(request.GetSegments())
 	var response *controlv1.RestoreRowsResponse
 	err := r.cluster.runTask(ctx, func(node *rpcclient.Client) (err error) {
 		response, err = node.Backup.RestoreRows(ctx, request)

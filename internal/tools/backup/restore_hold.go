@@ -17,18 +17,26 @@ import (
 // The start hold precedes the record, and outlasts a record that a failed verification ends. Its label identifies the command.
 // The record's hold replaces it before the first row is written. So a restore with only a start hold has written no row.
 
-// getStartLabelPrefix is common to the start holds of all restores of prefix.
-func getStartLabelPrefix(prefix []byte) string {
+// getCommonLabelPrefix is common to the start holds of all restores whose records would have prefix.
+func getCommonLabelPrefix(prefix []byte) string {
 	return fmt.Sprintf("%sof prefix %016x ", backupstate.RestoreHoldPrefix, computeDigest(prefix))
 }
 
-func (r *restoreRun) getStartLabel() string {
-	return fmt.Sprintf("%sfrom %016x", getStartLabelPrefix(r.record.Prefix), computeDigest(r.record.ChainID, int64(r.options.Timestamp)))
+// getStartLabelPrefix is common to the start holds of all restores of k.
+func (k KeySelection) getStartLabelPrefix() string {
+	if !k.isInterval() {
+		return getCommonLabelPrefix(k.Prefix) + "from "
+	}
+	return fmt.Sprintf("%sinterval %016x from ", getCommonLabelPrefix(k.getCommonPrefix()), computeDigest(k.Start, k.End))
 }
 
-// computeRecordID lets a later command tell which start hold belongs to the record. The result is not zero.
+func (r *restoreRun) getStartLabel() string {
+	return fmt.Sprintf("%s%016x", r.options.Keys.getStartLabelPrefix(), computeDigest(r.record.ChainID, int64(r.options.Timestamp)))
+}
+
+// computeRecordID lets a later command tell which start hold belongs to the record.
 func (r *restoreRun) computeRecordID(startTimestamp hlc.Timestamp) uint64 {
-	return computeDigest(r.record.ChainID, r.record.Prefix, int64(r.record.Timestamp), int64(startTimestamp)) | 1
+	return r.options.Keys.markRecordID(computeDigest(r.record.ChainID, r.record.Prefix, int64(r.record.Timestamp), int64(startTimestamp)))
 }
 
 // findStartTimestamp sets r.startTimestamp and r.hasRecordHold from the holds of earlier attempts, if they have left any.
@@ -52,9 +60,9 @@ func (r *restoreRun) findStartTimestamp(ctx context.Context) error {
 	return nil
 }
 
-func newMissingHoldError(record backupstate.Restore) error {
-	return meta.NewError(meta.CodeConditionFailed, "the unfinished restore of prefix %.64q has no history hold, so it could restore deleted rows; "+
-		"run 'tidemark restore --cancel' and 'tidemark delete-range' with that --prefix, and repeat the command", record.Prefix)
+func newMissingHoldError(keys KeySelection) error {
+	return meta.NewError(meta.CodeConditionFailed, "the unfinished restore of %s has no history hold, so it could restore deleted rows; "+
+		"run 'tidemark restore --cancel' and 'tidemark delete-range' with the same keys, and repeat the command", keys)
 }
 
 // maintainHold replaces the hold that the command renews by one with label.
@@ -74,13 +82,13 @@ func (r *restoreRun) replaceStartHold(ctx context.Context) error {
 			return err
 		}
 	}
-	return r.cluster.releaseHolds(ctx, getStartLabelPrefix(r.record.Prefix), hlc.MaxTimestamp)
+	return r.cluster.releaseHolds(ctx, r.options.Keys.getStartLabelPrefix(), hlc.MaxTimestamp)
 }
 
 // endRestore removes the record and the holds of a restore.
-func (c *Cluster) endRestore(ctx context.Context, record backupstate.Restore) error {
+func (c *Cluster) endRestore(ctx context.Context, record backupstate.Restore, startLabelPrefix string) error {
 	// A start hold that outlasted the record would make the next restore skip its check of the interval.
-	if err := c.releaseHolds(ctx, getStartLabelPrefix(record.Prefix), hlc.MaxTimestamp); err != nil {
+	if err := c.releaseHolds(ctx, startLabelPrefix, hlc.MaxTimestamp); err != nil {
 		return err
 	}
 	if _, err := c.updateState(ctx, backupstate.Command{EndRestoreID: record.ID}); err != nil {

@@ -13,7 +13,6 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/base/retry"
 	"github.com/tidemark-db/tidemark/internal/cluster/backupstate"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
 )
@@ -46,8 +45,14 @@ type RevertResult struct {
 	UnchangedCount, SkippedCount int64
 }
 
+// keyChangedError is a transient error that does not depend on the size of the attempt.
+type keyChangedError struct{ error }
+
+func (e keyChangedError) Unwrap() error { return e.error }
+
 type revertRun struct {
 	cluster *Cluster
+	sizer   *attemptSizer
 	options RevertOptions
 	// ranges are those of the prefix at the start.
 	ranges []router.Range
@@ -64,7 +69,7 @@ func (c *Cluster) RunRevert(ctx context.Context, options RevertOptions) (RevertR
 	if _, err := c.updateState(ctx, backupstate.Command{}); err != nil {
 		return RevertResult{}, err
 	}
-	present, err := c.readFirstRow(ctx, options.Prefix)
+	present, err := c.readFirstRow(ctx, meta.NewPrefixSpan(options.Prefix))
 	if err != nil {
 		return RevertResult{}, err
 	}
@@ -81,13 +86,13 @@ func (c *Cluster) RunRevert(ctx context.Context, options RevertOptions) (RevertR
 		return RevertResult{}, err
 	}
 	defer release()
-	r := &revertRun{cluster: c, options: options, firstAttemptAt: present.ReadTimestamp}
+	r := &revertRun{cluster: c, sizer: newAttemptSizer(), options: options, firstAttemptAt: present.ReadTimestamp}
 	err = r.revertUnderLastingHold(ctx, labelPrefix)
 	return r.result, err
 }
 
 func (r *revertRun) revertChanges(ctx context.Context) error {
-	ranges, err := r.cluster.divideSpan(ctx, meta.NewPrefixSpan(r.options.Prefix), directoryPageSize)
+	ranges, err := r.cluster.divideSpan(ctx, meta.NewPrefixSpan(r.options.Prefix))
 	if err != nil {
 		return err
 	}
@@ -120,20 +125,29 @@ func (r *revertRun) revertChanges(ctx context.Context) error {
 	return err
 }
 
-// revertKeys takes keys in ascending order. It halves a batch whose values exceed the limit of a request.
+// revertKeys takes keys in ascending order, and divides them into attempts. It gives up after retry.Timeout without a finished key.
 // mayHaveWritten is true if an earlier attempt may have written some of keys.
 func (r *revertRun) revertKeys(ctx context.Context, keys [][]byte, mayHaveWritten bool) error {
-	err := retry.RepeatAttempt(ctx, IsTransient, func() (err error) {
-		keys, err = r.attemptKeys(ctx, keys, &mayHaveWritten)
-		return err
-	})
-	if !errors.Is(err, router.ErrInvalidArgument) || len(keys) < 2 {
-		return err
+	// After a failure, other batches' smaller values must not raise the size of the retry.
+	maxKeyCount := len(keys)
+	runAttempt := func() (_ struct{}, err error) {
+		keyCount := min(len(keys), maxKeyCount, r.sizer.getKeyCount())
+		failedKeys, err := r.attemptKeys(ctx, keys[:keyCount], &mayHaveWritten)
+		keys, maxKeyCount = slices.Concat(failedKeys, keys[keyCount:]), attemptKeyFactor*keyCount
+		if err != nil && !errors.As(err, new(keyChangedError)) {
+			maxKeyCount = r.sizer.recordFailure(keyCount)
+		}
+		if errors.Is(err, router.ErrInvalidArgument) && keyCount > 1 || IsTransient(err) && len(failedKeys) < keyCount {
+			err = nil // The next attempt is smaller, or this one has made progress.
+		}
+		return struct{}{}, err
 	}
-	if err := r.revertKeys(ctx, keys[:len(keys)/2], mayHaveWritten); err != nil {
-		return err
+	for len(keys) > 0 {
+		if _, err := repeatCall(ctx, runAttempt); err != nil {
+			return err
+		}
 	}
-	return r.revertKeys(ctx, keys[len(keys)/2:], mayHaveWritten)
+	return nil
 }
 
 // attemptKeys returns the keys that it has not counted, in ascending order, and the reason.
@@ -157,7 +171,7 @@ func (r *revertRun) attemptKeys(ctx context.Context, keys [][]byte, mayHaveWritt
 		case errors.Is(result.Err, router.ErrConditionFailed):
 			// The next attempt tells a later write from an expiration.
 			failedKeys = append(failedKeys, writes[i].Key)
-			err = meta.NewError(meta.CodeUnavailable, "key %.64q has changed during the revert", writes[i].Key)
+			err = cmp.Or[error](err, keyChangedError{meta.NewError(meta.CodeUnavailable, "key %.64q has changed during the revert", writes[i].Key)})
 		case result.Err != nil:
 			failedKeys, err = append(failedKeys, writes[i].Key), result.Err
 			*mayHaveWritten = *mayHaveWritten || errors.Is(err, router.ErrOutcomeUnknown)
@@ -228,7 +242,9 @@ func (r *revertRun) planWrites(ctx context.Context, keys [][]byte, mayHaveWritte
 	// A version shows a later write of a key that exists. Only the changes show that of an absent key,
 	// and whether a client has written a key before an earlier attempt could.
 	var uncertainKeys [][]byte
+	sizeBytes := 0
 	for i, key := range keys {
+		sizeBytes += len(key) + len(earlier[i].Value) + len(current[i].Value)
 		if earlier[i].ExpiresAt != 0 && earlier[i].ExpiresAt <= present {
 			earlier[i] = router.Item{}
 		}
@@ -236,6 +252,7 @@ func (r *revertRun) planWrites(ctx context.Context, keys [][]byte, mayHaveWritte
 			uncertainKeys = append(uncertainKeys, key)
 		}
 	}
+	r.sizer.recordRead(len(keys), sizeBytes)
 	laterWrites, err := r.findLaterWrites(ctx, uncertainKeys, present)
 	if err != nil {
 		return nil, nil, err
@@ -269,7 +286,7 @@ func (r *revertRun) planWrites(ctx context.Context, keys [][]byte, mayHaveWritte
 
 // readItems returns an item for each key, which is zero if the key is absent.
 func (r *revertRun) readItems(ctx context.Context, keys [][]byte, options router.ReadOptions) ([]router.Item, hlc.Timestamp, error) {
-	result, err := r.cluster.client.GetMany(ctx, keys, options)
+	result, err := r.cluster.client.GetMany(router.WithProgressTimeout(ctx, r.cluster.config.Timeout), keys, options)
 	items := make([]router.Item, len(keys))
 	for _, item := range result.Items {
 		index, _ := slices.BinarySearchFunc(keys, item.Key, bytes.Compare)

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/storage/backupformat"
@@ -22,7 +24,7 @@ const manifestConcurrency = 32
 // RestoreOptions selects rows of a backup.
 type RestoreOptions struct {
 	Location objectstore.Location
-	Prefix   []byte
+	Keys     KeySelection
 	// Timestamp zero selects that of the last run, or of the unfinished restore that is resumed.
 	Timestamp hlc.Timestamp
 }
@@ -65,27 +67,27 @@ func openSnapshot(ctx context.Context, options RestoreOptions) (*Snapshot, error
 	if err != nil {
 		return nil, err
 	}
-	chain, err := archive.ReadChain(ctx)
+	chain, err := repeatCall(ctx, func() (*controlv1.BackupChain, error) { return archive.ReadChain(ctx) })
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, meta.NewError(meta.CodeInvalidArgument, "there is no backup at %s", options.Location)
 	}
-	return &Snapshot{Chain: chain, Timestamp: options.Timestamp, archive: archive, span: meta.NewPrefixSpan(options.Prefix)}, err
+	return &Snapshot{Chain: chain, Timestamp: options.Timestamp, archive: archive, span: options.Keys.getSpan()}, err
 }
 
 // readManifests needs only the runs up to s.Timestamp, so damage to a later one does not matter.
 func (s *Snapshot) readManifests(ctx context.Context) error {
-	runCount, _, err := s.archive.CountRuns(ctx)
+	runs, err := countRuns(ctx, s.archive)
 	if err != nil {
 		return err
 	}
-	if runCount == 0 {
+	if runs.count == 0 {
 		return meta.NewError(meta.CodeInvalidArgument, "the backup is incomplete, because its first run has not finished")
 	}
 	var previous *controlv1.BackupManifest
 	var results []manifestResult
-	for ; s.RunCount < runCount && (s.Timestamp == 0 || previous.GetThrough() < int64(s.Timestamp)); results = results[1:] {
+	for ; s.RunCount < runs.count && (s.Timestamp == 0 || previous.GetThrough() < int64(s.Timestamp)); results = results[1:] {
 		if len(results) == 0 {
-			results = s.readNextManifests(ctx, min(runCount-s.RunCount, manifestConcurrency))
+			results = s.readNextManifests(ctx, min(runs.count-s.RunCount, manifestConcurrency))
 		}
 		if results[0].err != nil {
 			return results[0].err
@@ -97,6 +99,10 @@ func (s *Snapshot) readManifests(ctx context.Context) error {
 		s.addRun(previous)
 	}
 	s.lastTimestamp = hlc.Timestamp(previous.GetThrough())
+	if runs.hasDamagedHead && s.Timestamp == 0 {
+		return meta.NewError(meta.CodeInvalidArgument, "the backup is damaged: %v, so runs after run %d may be missing; to restore that run, add --timestamp %s",
+			backupformat.ErrDamagedHead, s.RunCount, s.lastTimestamp)
+	}
 	s.Timestamp = cmp.Or(s.Timestamp, s.lastTimestamp)
 	return nil
 }
@@ -153,7 +159,12 @@ type restoreTask struct {
 	inheritedCount int
 }
 
-// planRestoreTasks divides span, so that about targetBytes of records start in each task.
+// measureDescription returns what a segment counts toward its task besides its records. It keeps a task's request to a sixteenth of its size.
+func measureDescription(segment *controlv1.BackupSegment) int64 {
+	return 16 * int64(proto.Size(segment))
+}
+
+// planRestoreTasks divides span, so that about targetBytes of segments start in each task.
 func planRestoreTasks(span meta.Span, segments []*controlv1.BackupSegment, targetBytes int64) (tasks []restoreTask) {
 	slices.SortFunc(segments, func(a, b *controlv1.BackupSegment) int {
 		return bytes.Compare(a.GetSpan().GetStart(), b.GetSpan().GetStart())
@@ -169,7 +180,7 @@ func planRestoreTasks(span meta.Span, segments []*controlv1.BackupSegment, targe
 			tasks = append(tasks, task)
 			task, sizeBytes = restoreTask{meta.Span{Start: start, End: span.End}, inherited, len(inherited)}, 0
 		}
-		task.segments, sizeBytes = append(task.segments, segment), sizeBytes+segment.GetRecordBytes()
+		task.segments, sizeBytes = append(task.segments, segment), sizeBytes+segment.GetRecordBytes()+measureDescription(segment)
 	}
 	return append(tasks, task)
 }

@@ -129,7 +129,8 @@ func (r *backupRun) runCommand() error {
 	}
 	return r.runWithCluster(func(cluster *backup.Cluster) error {
 		if r.interval == 0 {
-			return r.writeBackup(cluster, location)
+			_, err := r.writeBackup(cluster, location)
+			return err
 		}
 		return r.repeatBackups(cluster, location)
 	})
@@ -137,11 +138,15 @@ func (r *backupRun) runCommand() error {
 
 // repeatBackups succeeds when the command is stopped.
 func (r *backupRun) repeatBackups(cluster *backup.Cluster, location objectstore.Location) error {
-	for ctx := r.command.Context(); ctx.Err() == nil; {
+	for ctx, hasSucceeded := r.command.Context(), false; ctx.Err() == nil; {
 		nextRunAt := time.Now().Add(r.interval)
-		switch err := r.writeBackup(cluster, location); {
-		case err == nil || ctx.Err() != nil:
-		case backup.IsTransient(err):
+		switch holdDuration, err := r.writeBackup(cluster, location); {
+		case ctx.Err() != nil:
+		case err == nil && r.interval >= holdDuration:
+			return newUsageError("--every %s must be below the setting backup_hold, which is %s", r.interval, holdDuration)
+		case err == nil:
+			hasSucceeded = true
+		case backup.IsTransient(err) || hasSucceeded && !backup.EndsPeriodicBackup(err):
 			delay := min(r.interval, retry.Timeout)
 			nextRunAt = time.Now().Add(delay)
 			r.progress.eraseLine()
@@ -154,11 +159,11 @@ func (r *backupRun) repeatBackups(cluster *backup.Cluster, location objectstore.
 	return nil
 }
 
-func (r *backupRun) writeBackup(cluster *backup.Cluster, location objectstore.Location) error {
+func (r *backupRun) writeBackup(cluster *backup.Cluster, location objectstore.Location) (holdDuration time.Duration, _ error) {
 	startedAt := time.Now()
 	run, err := cluster.RunBackup(r.command.Context(), location)
 	if err != nil {
-		return fmt.Errorf("the backup to %s has failed: %w", location, err)
+		return 0, fmt.Errorf("the backup to %s has failed: %w", location, err)
 	}
 	kind, unit, duration := "incremental", "version", time.Since(startedAt)
 	if run.Sequence == 1 {
@@ -168,11 +173,7 @@ func (r *backupRun) writeBackup(cluster *backup.Cluster, location objectstore.Lo
 		ChainID: run.ChainID, Sequence: run.Sequence, IsFull: run.Sequence == 1, Timestamp: int64(run.Timestamp),
 		VersionCount: run.RecordCount, StoredBytes: run.StoredBytes, HoldID: run.HoldID, Seconds: duration.Seconds(),
 	}
-	err = r.printResult(document, "Run %d (%s) has stored %s (%s) up to timestamp %s in %s.\nHold %d keeps all history for the next run, for up to %s.",
+	return run.HoldDuration, r.printResult(document, "Run %d (%s) has stored %s (%s) up to timestamp %s in %s.\nHold %d keeps all history for the next run, for up to %s.",
 		run.Sequence, kind, formatQuantity(int(run.RecordCount), unit), humanize.IBytes(uint64(run.StoredBytes)),
 		formatTimestamp(int64(run.Timestamp)), formatDuration(duration), run.HoldID, run.HoldDuration)
-	if err == nil && r.interval >= run.HoldDuration {
-		return newUsageError("--every %s must be below the setting backup_hold, which is %s", r.interval, run.HoldDuration)
-	}
-	return err
 }

@@ -20,6 +20,7 @@ import (
 // commandLineOnlyFlags are the only flags without a variable.
 var commandLineOnlyFlags = []string{
 	"decommission --region", "delete-range --all", "delete-range --end", "delete-range --prefix", "delete-range --start", "unsplit --all", "unsplit --prefix",
+	"restore --end", "restore --start",
 }
 
 // selectorNames are the names of flags that select keys, nodes or a position. An empty value of one must be refused, except in readOnlySelectors.

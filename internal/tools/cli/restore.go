@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/tools/backup"
 )
 
@@ -15,6 +16,7 @@ import (
 type restoreRun struct {
 	backupFlags
 	locationText, prefixText string
+	startText, endText       string
 	timestamp                timestampValue
 	isDryRun, isCancellation bool
 }
@@ -44,7 +46,8 @@ func newRestoreCommand() *cobra.Command {
 	r.command = &cobra.Command{
 		Use:   "restore --from URL",
 		Short: "Load the rows of a backup, as of any timestamp that it covers",
-		Long: `Verify a backup, and write its rows into an empty cluster, or into an empty --prefix. The rows get new timestamps, and keep their expiry.
+		Long: `Verify a backup, and write its rows into an empty cluster, an empty --prefix, or an empty interval from --start up to --end.
+The rows get new timestamps, and keep their expiry.
 Readers see rows as they arrive. A key that a client writes or deletes meanwhile keeps that change. To resume after a failure, repeat the command.
 
 ` + locationHelp,
@@ -56,14 +59,17 @@ Readers see rows as they arrive. A key that a client writes or deletes meanwhile
 	r.host.registerFlags(r.command, adminTimeout)
 	r.output.registerFlags(r.command)
 	flags := r.command.Flags()
-	flags.Lookup("encoding").Usage = "encoding of --prefix: text, base64"
+	flags.Lookup("encoding").Usage = "encoding of --prefix, --start and --end: text, base64"
 	flags.StringVar(&r.locationText, "from", "", "`URL` of the backup")
 	flags.StringVar(&r.prefixText, "prefix", "", "restore only the keys with this `prefix`")
+	flags.StringVar(&r.startText, "start", "", "restore only the keys from this `key` on")
+	flags.StringVar(&r.endText, "end", "", "restore only the keys before this `key`")
 	flags.Var(&r.timestamp, "timestamp", "restore the data as of this time, in Unix nanoseconds or RFC 3339 (default: the last run)")
 	flags.BoolVar(&r.isDryRun, "dry-run", false, "only verify the backup, without a cluster")
-	flags.BoolVar(&r.isCancellation, "cancel", false, "give up the unfinished restore of --prefix, and keep its rows")
-	refuseRepeatedFlags(flags, "from", "prefix", "timestamp")
-	refuseEmptyFlags(flags, "prefix")
+	flags.BoolVar(&r.isCancellation, "cancel", false, "give up the unfinished restore of the selected keys, and keep its rows")
+	markCommandLineOnly(flags, "start", "end") // A variable that is meant for scans must not make a restore omit rows.
+	refuseRepeatedFlags(flags, "from", "prefix", "start", "end", "timestamp")
+	refuseEmptyFlags(flags, "prefix", "start", "end")
 	r.command.MarkFlagsOneRequired("from", "cancel")
 	r.command.MarkFlagsMutuallyExclusive("dry-run", "cancel")
 	return r.command
@@ -77,19 +83,36 @@ func checkTimestampUnit(flagName string, value timestampValue) error {
 	return nil
 }
 
+func (r *restoreRun) parseKeys() (keys backup.KeySelection, _ error) {
+	var prefixErr, startErr, endErr error
+	keys.Prefix, prefixErr = r.output.encoding.decodeArgument("--prefix", r.prefixText)
+	keys.Start, startErr = r.output.encoding.decodeArgument("--start", r.startText)
+	keys.End, endErr = r.output.encoding.decodeArgument("--end", r.endText)
+	if err := errors.Join(prefixErr, startErr, endErr); err != nil || r.startText == "" && r.endText == "" {
+		return keys, err
+	}
+	if r.prefixText != "" {
+		return keys, newUsageError("--prefix excludes --start and --end")
+	}
+	if requestErr := (meta.Span{Start: keys.Start, End: keys.End}).Validate(); requestErr != nil {
+		return keys, requestErr
+	}
+	return keys, refuseIgnoredVariables(r.command.Flags(), "start", "end")
+}
+
 func (r *restoreRun) runCommand() error {
-	prefix, err := r.output.encoding.decodeArgument("--prefix", r.prefixText)
+	keys, err := r.parseKeys()
 	if err := errors.Join(err, checkTimestampUnit("--timestamp", r.timestamp)); err != nil {
 		return err
 	}
 	if r.isCancellation {
-		return r.runWithCluster(func(cluster *backup.Cluster) error { return r.cancelRestore(cluster, prefix) })
+		return r.runWithCluster(func(cluster *backup.Cluster) error { return r.cancelRestore(cluster, keys) })
 	}
 	location, err := parseLocation("--from", r.locationText)
 	if err != nil {
 		return err
 	}
-	options := backup.RestoreOptions{Location: location, Prefix: prefix, Timestamp: r.timestamp.timestamp}
+	options := backup.RestoreOptions{Location: location, Keys: keys, Timestamp: r.timestamp.timestamp}
 	if r.isDryRun {
 		return r.verifyBackup(options)
 	}
@@ -97,11 +120,11 @@ func (r *restoreRun) runCommand() error {
 	return r.runWithCluster(func(cluster *backup.Cluster) error { return r.restoreRows(cluster, options) })
 }
 
-func (r *restoreRun) cancelRestore(cluster *backup.Cluster, prefix []byte) error {
-	if err := cluster.CancelRestore(r.command.Context(), prefix); err != nil {
+func (r *restoreRun) cancelRestore(cluster *backup.Cluster, keys backup.KeySelection) error {
+	if err := cluster.CancelRestore(r.command.Context(), keys); err != nil {
 		return err
 	}
-	return r.printResult(struct{}{}, "Canceled the restore. To remove the rows that it has written, run 'tidemark delete-range'.")
+	return r.printResult(struct{}{}, "Canceled the restore. To remove the rows that it has written, run 'tidemark delete-range' with the keys of its command.")
 }
 
 func (r *restoreRun) verifyBackup(options backup.RestoreOptions) error {
