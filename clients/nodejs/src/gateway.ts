@@ -10,6 +10,7 @@ import * as kv from "./generated/tidemark/v1/kv.js";
 import type { Node, Topology } from "./generated/tidemark/v1/types.js";
 import { WatchRequest, WatchResponse } from "./generated/tidemark/v1/watch.js";
 import { encodeDuration, type ReadPlan } from "./messages.js";
+import type { ReceiveTimeout } from "./receive_timeout.js";
 
 export const tickMs = 50;
 // Time without a response is counted in ticks, so that a stall of this process is not attributed to the node.
@@ -18,8 +19,6 @@ const probeTimeoutMs = 500;
 const directoryTimeoutMs = 3000;
 // The node's own timeout error names the cause, so a call waits this much longer for it.
 const replyGraceMs = 100;
-// A watch has a response every second.
-const watchReceiveTimeoutMs = 3000;
 const deadlineStepMs = 10;
 const maxBatchKeyCount = 128;
 // A node that refuses a message for its size ends the stream. So a larger call gets a stream of its own.
@@ -88,17 +87,27 @@ export class Gateway {
   }
 
   /** Ends only by throwing a TidemarkError. */
-  async *receiveChanges(request: WatchRequest): AsyncGenerator<WatchResponse, void> {
+  async *receiveChanges(request: WatchRequest, timeout: ReceiveTimeout): AsyncGenerator<WatchResponse, void> {
     const decode = (encoded: Buffer) => WatchResponse.decode(encoded);
     const [method, encoded] = ["/tidemark.v1.Changes/Watch", WatchRequest.encode(request)];
     const rpc = this.channel.makeServerStreamRequest(method, finishMessage, decode, encoded, this.owner.metadata);
     rpc.on("error", () => undefined); // A cancellation emits an error after the iteration has ended.
     this.#rpcs.add(rpc);
-    const startTimer = () => setTimeout(() => rpc.cancel(), watchReceiveTimeoutMs);
+    let [startTime, hasHeaders] = [0, false];
+    rpc.on("metadata", () => (hasHeaders = true));
+    const endWait = () => timeout.recordWait(performance.now() - startTime);
+    const startTimer = () => {
+      startTime = performance.now();
+      return setTimeout(() => {
+        if (hasHeaders) endWait();
+        rpc.cancel();
+      }, timeout.durationMs);
+    };
     let timer = startTimer();
     try {
       for await (const response of rpc) {
         clearTimeout(timer);
+        endWait();
         yield response as WatchResponse;
         timer = startTimer();
       }

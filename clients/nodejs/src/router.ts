@@ -21,6 +21,7 @@ const topologyRefreshMs = 5000;
 const rangeLookupIntervalMs = 100;
 const maxBackoffMs = 1000;
 const regionWaitMs = 1000;
+const otherClusterText = " is in cluster ";
 const closedFailure = createUnavailable("the client is closed");
 
 export class Router implements GatewayOwner {
@@ -33,6 +34,8 @@ export class Router implements GatewayOwner {
   #addresses: Set<string>;
   readonly #maintainedAddresses = new Set<string>();
   #connectionFailure: Failure;
+  /** The first refusal by another cluster at a seed since a node has answered. */
+  #otherCluster?: { time: number; message: string };
   // #connections includes those that are opening. #gateways have answered.
   readonly #connections = new Set<Gateway>();
   readonly #gateways = new Set<Gateway>();
@@ -137,6 +140,10 @@ export class Router implements GatewayOwner {
 
   /** Returns the best gateway that has not failed, or else the one that failed longest ago. */
   chooseWatchGateway(failureTimes: ReadonlyMap<string, number>): Gateway | undefined {
+    if (this.#ranked.length === 0 && this.#otherCluster && performance.now() >= this.#otherCluster.time + this.#timeoutMs) {
+      const message = `another cluster has replaced that of the watch (${this.#otherCluster.message})`;
+      throw new TidemarkError("history_collected", `${message}; connect again, and start with a snapshot`);
+    }
     if (failureTimes.size === 0 && this.#preferred.size > 0) return chooseRandomly([...this.#preferred.values()]);
     const getFailureTime = ({ address }: Gateway) => failureTimes.get(address) ?? 0;
     return [...this.#ranked].sort((first, second) => getFailureTime(first) - getFailureTime(second))[0];
@@ -262,6 +269,10 @@ export class Router implements GatewayOwner {
         // grpc-js throws for a malformed address or certificate.
         this.#connectionFailure =
           error instanceof TidemarkError ? error : { code: "invalid_argument", message: `${address}: ${String(error)}` };
+        const { message } = this.#connectionFailure;
+        if (this.#seeds.includes(address) && this.#ranked.length === 0 && message.includes(otherClusterText)) {
+          this.#otherCluster ??= { time: performance.now(), message };
+        }
       }
       if (gateway) {
         gateway.closeConnection(this.#connectionFailure);
@@ -283,6 +294,7 @@ export class Router implements GatewayOwner {
       const message = `${gateway.address} is in cluster ${topology.clusterId}, expected ${this.#topology.clusterId}`;
       throw new TidemarkError("unavailable", message);
     }
+    this.#otherCluster = undefined;
     gateway.openPipeline();
     this.#gateways.add(gateway);
     this.rankGateways();

@@ -3,6 +3,7 @@
 import { createError, createUnavailable, requireTidemarkError } from "./errors.js";
 import type * as messages from "./generated/tidemark/v1/watch.js";
 import { checkBoolean, checkOptionNames, checkTimestamp, encodeInterval, refuseArgument } from "./messages.js";
+import { ReceiveTimeout } from "./receive_timeout.js";
 import type { Router } from "./router.js";
 import type { Interval } from "./types.js";
 
@@ -77,6 +78,7 @@ function groupByTimestamp(changes: messages.Change[]): WatchBatch[] {
 export async function* watchChanges(router: Router, options: WatchOptions): AsyncGenerator<WatchBatch, void> {
   const { request, groupsTransactions } = encodeRequest(options);
   const failureTimes = new Map<string, number>();
+  const receiveTimeout = new ReceiveTimeout();
   let deadline = router.computeDeadline();
   let delayMs = 0;
   do {
@@ -84,9 +86,11 @@ export async function* watchChanges(router: Router, options: WatchOptions): Asyn
     let unresolved: messages.Change[] = [];
     try {
       if (!gateway) throw createError(createUnavailable("no node is reachable"));
-      for await (const response of gateway.receiveChanges(request)) {
+      for await (const response of gateway.receiveChanges(request, receiveTimeout)) {
+        // While a range is unavailable, a watch from a cursor or a timestamp gets no cursor.
+        if (response.cursor || response.changes.length > 0 || request.cursor) deadline = Infinity;
         if (response.cursor) {
-          [request.cursor, deadline, delayMs] = [response.cursor, Infinity, 0];
+          [request.cursor, delayMs] = [response.cursor, 0];
           failureTimes.clear();
         }
         if (groupsTransactions && !response.isSnapshot) {

@@ -4,6 +4,7 @@ import { once } from "node:events";
 import { connect, createServer, type AddressInfo } from "node:net";
 import { pipeline } from "node:stream";
 import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import * as grpc from "@grpc/grpc-js";
 import { Client, OutcomeUnknownError, type TidemarkError, type Transaction } from "@tidemark-db/client";
 import { addresses, tls } from "./cluster.js";
@@ -327,6 +328,43 @@ await test("a watch delivers a snapshot and whole transactions across failures",
   assert.ok(streams.callCount() > 1);
   await batches.return();
   await assert.rejects(client.watch({ prefix: "other/", cursor: snapshot.cursor }).next(), /other keys/);
+});
+
+await test("a watch receives a message that takes longer than its first timeout", { timeout: 60_000 }, async (t) => {
+  // eslint-disable-next-line @typescript-eslint/unbound-method
+  const original = grpc.Client.prototype.makeServerStreamRequest;
+  function openSlowStream(this: grpc.Client, ...parameters: Parameters<typeof original>) {
+    const stream = original.apply(this, parameters);
+    const responses = stream[Symbol.asyncIterator]() as AsyncIterable<{ changes: unknown[] }>;
+    async function* readSlowly() {
+      for await (const response of responses) {
+        if (response.changes.length > 0) await Promise.race([sleep(4000), once(stream, "status")]);
+        if (!stream.errored) yield response;
+      }
+    }
+    return Object.assign(stream, { [Symbol.asyncIterator]: readSlowly });
+  }
+  const watcher = await connectForTest(t, plaintextAddresses);
+  const timestamp = (await watcher.put("slow/photo", "")) - 1n;
+  t.mock.method(grpc.Client.prototype, "makeServerStreamRequest", openSlowStream);
+  for await (const { changes } of watcher.watch({ prefix: "slow/", timestamp })) if (changes.length > 0) break;
+});
+
+await test("a watch ends once another cluster has its address", { timeout: 60_000 }, async (t) => {
+  const pipelines: grpc.ClientDuplexStream<unknown, unknown>[] = [];
+  interceptStreams(t, (stream) => pipelines.push(stream));
+  const streams = t.mock.method(grpc.Client.prototype, "makeServerStreamRequest").mock;
+  const batches = (await connectForTest(t, plaintextAddresses, { timeoutMs: 10_000 })).watch({ prefix: "replaced/" });
+  await batches.next();
+  const { arguments: parameters, result: stream } = streams.calls.at(-1)!;
+  (parameters[4] as grpc.Metadata).set("tidemark-cluster-id", "former");
+  for (const lost of [...pipelines, stream!]) lost.cancel();
+  await assert.rejects(
+    async () => {
+      while (!(await batches.next()).done);
+    },
+    { code: "history_collected" },
+  );
 });
 
 await test("tokens", async (t) => {

@@ -1,21 +1,27 @@
 """Tests watch."""
 
+import asyncio
+import os
 from collections.abc import AsyncGenerator
 from contextlib import aclosing, closing
 
+import grpc
 import pytest
 from cluster import ADDRESSES, TLS
 
-from tidemark import Client, Put, TidemarkError
+from tidemark import AsyncClient, Client, Put, TidemarkError
 from tidemark._gateway import Gateway
+from tidemark._receive_timeout import ReceiveTimeout
 from tidemark.v1.watch_pb2 import WatchRequest, WatchResponse
 
 
 def test_snapshot_and_transactions_across_failures(monkeypatch: pytest.MonkeyPatch) -> None:
     receive_changes, interrupted = Gateway.receive_changes, set()
 
-    async def fail_after_new_change(gateway: Gateway, request: WatchRequest) -> AsyncGenerator[WatchResponse, None]:
-        async with aclosing(receive_changes(gateway, request)) as responses:
+    async def fail_after_new_change(
+        gateway: Gateway, request: WatchRequest, receive_timeout: ReceiveTimeout
+    ) -> AsyncGenerator[WatchResponse, None]:
+        async with aclosing(receive_changes(gateway, request, receive_timeout)) as responses:
             async for response in responses:
                 if response.changes and not response.is_snapshot and response.changes[0].timestamp not in interrupted:
                     interrupted.add(response.changes[0].timestamp)
@@ -44,3 +50,58 @@ def test_snapshot_and_transactions_across_failures(monkeypatch: pytest.MonkeyPat
         assert next(change for batch in resumed for change in batch.changes).key == b"watch/a"
     with pytest.raises(TidemarkError, match="closed"):
         list(resumed)
+
+
+def test_message_that_takes_longer_than_the_first_timeout_arrives(monkeypatch: pytest.MonkeyPatch) -> None:
+    (call_type,) = grpc.aio.UnaryStreamCall.__subclasses__()[:1]
+    read = call_type.read
+
+    async def read_slowly(call: grpc.aio.UnaryStreamCall[bytes, bytes]) -> object:
+        encoded = await read(call)
+        if isinstance(encoded, bytes) and WatchResponse.FromString(encoded).changes:
+            await asyncio.sleep(4)
+        return encoded
+
+    async def run_test() -> None:
+        async with await AsyncClient.connect(ADDRESSES, tls=TLS, timeout=30) as client, asyncio.timeout(60):
+            timestamp = await client.put("slow/photo", "")
+            async with aclosing(client.watch(prefix="slow/", timestamp=timestamp - 1)) as batches:
+                while not (await anext(batches)).changes:
+                    pass
+
+    monkeypatch.setattr(call_type, "read", read_slowly)
+    asyncio.run(run_test())
+
+
+def test_resumed_watch_outlasts_failures_before_its_next_cursor(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def fail_after_timeout(*_: object) -> AsyncGenerator[WatchResponse, None]:
+        monkeypatch.undo()
+        yield WatchResponse()
+        await asyncio.sleep(0.1)
+        raise TidemarkError("unavailable", "the gateway has failed")
+
+    async def run_test() -> None:
+        async with await AsyncClient.connect(ADDRESSES, tls=TLS, timeout=30) as client:
+            async with aclosing(client.watch(prefix="resumed/")) as batches:
+                cursor = (await anext(batches)).cursor
+            client._router.timeout = 0.05
+            monkeypatch.setattr(Gateway, "receive_changes", fail_after_timeout)
+            async with aclosing(client.watch(prefix="resumed/", cursor=cursor)) as batches:
+                assert (await anext(batches)).cursor
+
+    asyncio.run(run_test())
+
+
+def test_watch_ends_once_another_cluster_has_its_address() -> None:
+    async def run_test() -> None:
+        client = await AsyncClient.connect([os.environ["PLAINTEXT_ADDRESS"]], timeout=30)
+        async with client, asyncio.timeout(60), aclosing(client.watch(prefix="replaced/")) as batches:
+            await anext(batches)
+            router = client._router
+            router.timeout, router.metadata = 0.1, (("tidemark-cluster-id", "former"),)
+            for gateway in router._gateways:
+                gateway.fail_calls(TidemarkError("unavailable", "the node is lost"))
+            with pytest.raises(TidemarkError, match="history_collected"):
+                _ = [batch async for batch in batches]
+
+    asyncio.run(run_test())

@@ -66,7 +66,8 @@ type WatchBatch struct {
 
 // watchState is a client's part in watches.
 type watchState struct {
-	streams streamConnections
+	streams   streamConnections
+	transfers transferTimeout
 	// servedCount counts the calls of ServeWatch in progress.
 	servedCount atomic.Int64
 }
@@ -91,36 +92,39 @@ func (c *Client) Watch(ctx context.Context, request WatchRequest) iter.Seq2[Watc
 type watcher struct {
 	client *Client
 	// request has the last cursor.
-	request                            *tidemarkv1.WatchRequest
-	yield                              func(WatchBatch, error) bool
-	groupsTransactions                 bool
-	hasStarted, hasProgressed, isEnded bool
+	request             *tidemarkv1.WatchRequest
+	yield               func(WatchBatch, error) bool
+	groupsTransactions  bool
+	hasStarted, isEnded bool
+	attempt             watchAttempt
 	// unresolved holds the changes above the last resolved timestamp, if groupsTransactions.
 	unresolved []Change
 }
 
+// watchAttempt describes one stream of a watch. hasProgressed is true once it has sent a new cursor.
+type watchAttempt struct{ hasResponse, hasProgressed bool }
+
 func (w *watcher) runWatch(ctx context.Context) *Error {
 	c := w.client
-	var targets []directoryTarget
+	targets := watchTargets{client: c, key: slices.Concat(w.request.GetPrefix(), w.request.GetStart())}
 	startDeadline := c.time.ReadMonotonic().Add(c.config.Timeout)
-	for delay := minWatchRetryDelay; ; targets, delay = targets[1:], min(2*delay, maxWatchRetryDelay) {
-		if len(targets) == 0 {
-			targets = c.listWatchGateways(slices.Concat(w.request.GetPrefix(), w.request.GetStart()))
-		}
-		w.unresolved, w.hasProgressed = nil, false
-		err := receiveStream(ctx, c, targets[0], w.openStream, w.handleResponse)
+	for delay := minWatchRetryDelay; ; delay = min(2*delay, maxWatchRetryDelay) {
+		target := targets.takeTarget(c.time.ReadMonotonic())
+		w.unresolved, w.attempt = nil, watchAttempt{}
+		err := receiveStream(ctx, c, target, w.openStream, w.handleResponse)
 		if err == nil && !w.isEnded {
-			err = meta.NewError(meta.CodeUnavailable, "the node at %s has ended the watch", targets[0].location.address)
+			err = meta.NewError(meta.CodeUnavailable, "the node at %s has ended the watch", target.location.address)
 		}
 		now := c.time.ReadMonotonic()
 		if err == nil || !isWatchRetryable(err) || !w.hasStarted && now >= startDeadline {
 			return err
 		}
-		if c.directory.refreshTopology(now); w.hasProgressed {
-			// The nearest gateways come first again, and the one that has failed last.
-			failed := targets[0]
-			others := slices.DeleteFunc(c.listWatchGateways(nil), func(t directoryTarget) bool { return t.location.address == failed.location.address })
-			targets, delay = slices.Concat(targets[:1], others, targets[:1]), minWatchRetryDelay
+		targets.recordFailure(target, err, w.attempt, now)
+		if err := targets.checkReplacement(now); err != nil {
+			return err
+		}
+		if c.directory.refreshTopology(now); w.attempt.hasProgressed {
+			delay = minWatchRetryDelay
 		}
 		if retry.SleepFor(ctx, delay/2+rand.N(delay)) != nil {
 			return apiconvert.FromStatus(context.Cause(ctx))
@@ -170,8 +174,11 @@ func (w *watcher) handleResponse(response *tidemarkv1.WatchResponse) (continues 
 	batch := WatchBatch{
 		apiconvert.DecodeChanges(response.GetChanges()), response.GetIsSnapshot(), Timestamp(response.GetResolvedTimestamp()), response.GetCursor(),
 	}
+	// While a range is unavailable, a watch from a cursor or a timestamp gets no cursor.
+	w.attempt.hasResponse = true
+	w.hasStarted = w.hasStarted || batch.Cursor != "" || len(batch.Changes) > 0 || w.request.GetCursor() != ""
 	if batch.Cursor != "" {
-		w.hasStarted, w.hasProgressed = true, w.hasProgressed || batch.Cursor != w.request.GetCursor()
+		w.attempt.hasProgressed = w.attempt.hasProgressed || batch.Cursor != w.request.GetCursor()
 		w.request = &tidemarkv1.WatchRequest{Prefix: w.request.GetPrefix(), Start: w.request.GetStart(), End: w.request.GetEnd(), Cursor: batch.Cursor}
 	}
 	if w.groupsTransactions && !batch.IsSnapshot {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -21,7 +22,7 @@ import (
 const (
 	// watchKeepaliveInterval is the longest time between two messages of a watch or a subscription.
 	watchKeepaliveInterval = time.Second
-	// watchReceiveTimeout ends a stream without messages.
+	// watchReceiveTimeout ends a stream whose connection has no input.
 	watchReceiveTimeout = 3 * watchKeepaliveInterval
 	// maxStreamsPerConnection is below the limit of a node.
 	maxStreamsPerConnection = 512
@@ -43,6 +44,8 @@ type streamConnection struct {
 	address     string
 	streamCount int
 	hasFailed   bool
+	// inputAt is the hlc.Instant at which bytes last arrived.
+	inputAt atomic.Int64
 }
 
 func (c *Client) acquireStreamConnection(target directoryTarget) (*streamConnection, error) {
@@ -59,9 +62,15 @@ func (c *Client) acquireStreamConnection(target directoryTarget) (*streamConnect
 	if c.gateway != nil && target.location.isInRegion {
 		windowBytes = nearWindowBytes
 	}
-	dialed, err := grpc.NewClient("passthrough:///"+resolver.Unpin(target.location.address),
+	conn := &streamConnection{nodeID: target.nodeID, address: target.location.address, streamCount: 1}
+	var err error
+	conn.ClientConn, err = grpc.NewClient("passthrough:///"+resolver.Unpin(target.location.address),
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
-			return c.dialNode(ctx, target.nodeID, target.location, "h2")
+			dialed, err := c.dialNode(ctx, target.nodeID, target.location, "h2")
+			if err != nil {
+				return nil, err
+			}
+			return inputTimingConn{dialed, c.time, &conn.inputAt}, nil
 		}),
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithPerRPCCredentials(apiconvert.Token(c.config.Token)),
@@ -70,7 +79,6 @@ func (c *Client) acquireStreamConnection(target directoryTarget) (*streamConnect
 	if err != nil {
 		return nil, err
 	}
-	conn := &streamConnection{ClientConn: dialed, nodeID: target.nodeID, address: target.location.address, streamCount: 1}
 	pool.connections = append(pool.connections, conn)
 	return conn, nil
 }
@@ -98,17 +106,18 @@ func receiveStream[Message any](
 	}
 	streamCtx, cancel := context.WithCancelCause(apiconvert.WithClusterID(ctx, c.GetTopology().GetClusterId()))
 	timeout := watchReceiveTimeout + 4*target.location.simulatedRoundTrip + c.dials.getTimeoutExtension()
-	timer := time.AfterFunc(timeout, func() { cancel(errReceiveTimeout) })
+	timer := &receiveTimer{client: c, conn: conn, idleTimeout: timeout, cancel: cancel}
+	timer.startWait()
 	defer func() {
-		timer.Stop()
+		timer.endWait()
 		cancel(nil)
 		c.watches.streams.releaseConnection(conn, failure != nil && !failure.IsFinal() && ctx.Err() == nil)
 	}()
 	stream, err := open(streamCtx, tidemarkv1.NewChangesClient(conn))
-	for ; err == nil; timer.Reset(timeout) {
+	for ; err == nil; timer.startWait() {
 		var message *Message
 		message, err = stream.Recv()
-		if timer.Stop(); errors.Is(err, io.EOF) || err == nil && !handle(message) {
+		if timer.endWait(); errors.Is(err, io.EOF) || err == nil && !handle(message) {
 			return nil
 		}
 	}

@@ -13,6 +13,7 @@ from google.protobuf.message import Message
 from ._call import Call
 from ._errors import TidemarkError, convert_rpc_error, create_error
 from ._messages import ReadPlan, encode_duration
+from ._receive_timeout import ReceiveTimeout
 from ._types import TLS
 from .v1 import directory_pb2, kv_pb2, types_pb2, watch_pb2
 
@@ -24,7 +25,6 @@ _PROBE_TIMEOUT_SECONDS = 0.5
 _REPLY_GRACE_SECONDS = 0.1
 _DEADLINE_STEP_SECONDS = 0.01
 # A watch has a response every second.
-_WATCH_RECEIVE_TIMEOUT_SECONDS = 3
 _MAX_BATCH_KEYS = 128
 # A node that refuses a message for its size ends the stream. So a larger call gets a stream of its own.
 _MAX_SHARED_MESSAGE_BYTES = 32 << 10
@@ -81,14 +81,19 @@ class Gateway:
             # Closing a channel cancels its RPCs.
             raise TidemarkError("unavailable", f"the connection to {self.address} is closed") from None
 
-    async def receive_changes(self, request: watch_pb2.WatchRequest) -> AsyncGenerator[watch_pb2.WatchResponse, None]:
+    async def receive_changes(
+        self, request: watch_pb2.WatchRequest, receive_timeout: ReceiveTimeout
+    ) -> AsyncGenerator[watch_pb2.WatchResponse, None]:
         """Ends only by raising TidemarkError."""
         stub = self._channel.unary_stream("/tidemark.v1.Changes/Watch")
         rpc = stub(request.SerializeToString(), metadata=self._owner.metadata)
+        headers = asyncio.ensure_future(rpc.initial_metadata())
         try:
             while not self.closed.done():  # On a closed channel, a read neither ends nor can be cancelled.
-                read = asyncio.ensure_future(rpc.read())
-                await asyncio.wait([read], timeout=_WATCH_RECEIVE_TIMEOUT_SECONDS)
+                read, start_time = asyncio.ensure_future(rpc.read()), time.monotonic()
+                await asyncio.wait([read], timeout=receive_timeout.seconds)
+                if read.done() or headers.done():
+                    receive_timeout.record_wait(time.monotonic() - start_time)
                 if not read.done() or not isinstance(encoded := read.result(), bytes):
                     break
                 yield watch_pb2.WatchResponse.FromString(encoded)
@@ -99,6 +104,7 @@ class Gateway:
                 raise
         finally:
             rpc.cancel()
+            headers.cancel()
         raise TidemarkError("unavailable", f"{self.address} has stopped sending changes")
 
     async def fetch_topology(self) -> types_pb2.Topology:

@@ -24,6 +24,7 @@ _TOPOLOGY_REFRESH_SECONDS = 5
 _RANGE_LOOKUP_INTERVAL_SECONDS = 0.1
 _MAX_BACKOFF_SECONDS = 1
 _REGION_WAIT_SECONDS = 1
+_OTHER_CLUSTER_TEXT = " is in cluster "
 _CLOSED_ERROR = TidemarkError("unavailable", "the client is closed")
 
 
@@ -60,6 +61,8 @@ class Router:
         self._tick: asyncio.TimerHandle | None = None
         self._tasks: set[asyncio.Task[object]] = set()
         self._is_closed = False
+        self._other_cluster: tuple[float, str] | None = None
+        """The time and the message of the first refusal by another cluster at a seed since a node has answered."""
 
     async def connect_nodes(self) -> None:
         deadline = time.monotonic() + self.timeout
@@ -133,6 +136,9 @@ class Router:
         if self._is_closed:
             raise TidemarkError(_CLOSED_ERROR.code, _CLOSED_ERROR.message)
         candidates = random.sample(list(self._preferred.values()), len(self._preferred)) + self._ranked
+        if not candidates and self._other_cluster and time.monotonic() >= self._other_cluster[0] + self.timeout:
+            message = f"another cluster has replaced that of the watch ({self._other_cluster[1]})"
+            raise TidemarkError("history_collected", f"{message}; connect again, and start with a snapshot")
         return min(candidates, key=lambda gateway: failure_times.get(gateway.address, 0), default=None)
 
     def report_forwarding(self, key: bytes, serving_node_id: int) -> None:
@@ -244,6 +250,8 @@ class Router:
                 self._connection_error = await asyncio.shield(gateway.closed)
             except TidemarkError as error:
                 self._connection_error = error
+                if address in self._seeds and not self._ranked and _OTHER_CLUSTER_TEXT in error.message:
+                    self._other_cluster = self._other_cluster or (time.monotonic(), error.message)
             finally:
                 self._gateways.discard(gateway)
                 await gateway.close_channel()
@@ -259,6 +267,7 @@ class Router:
         elif topology.cluster_id != self._topology.cluster_id:
             message = f"{gateway.address} is in cluster {topology.cluster_id}, expected {self._topology.cluster_id}"
             raise TidemarkError("unavailable", message)
+        self._other_cluster = None
         gateway.open_pipeline()
         self._gateways.add(gateway)
         self.rank_gateways()

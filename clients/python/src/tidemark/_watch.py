@@ -11,6 +11,7 @@ from typing import Literal, TypedDict
 
 from ._errors import TidemarkError
 from ._messages import check_boolean, check_integer, create_argument_error, encode_data
+from ._receive_timeout import ReceiveTimeout
 from ._router import Router
 from ._types import Data
 from .v1 import watch_pb2
@@ -98,17 +99,20 @@ async def watch_changes(router: Router, options: WatchOptions) -> AsyncGenerator
     groups_transactions = check_boolean("transactions", options.get("transactions", False))
     deadline: float | None = time.monotonic() + router.timeout
     failure_times: dict[str, float] = {}
-    delay = 0.0
+    delay, receive_timeout = 0.0, ReceiveTimeout()
     while True:
         gateway = router.choose_watch_gateway(failure_times)
         unresolved: list[Change] = []
         try:
             if gateway is None:
                 raise TidemarkError("unavailable", "no node is reachable")
-            async with aclosing(gateway.receive_changes(request)) as responses:
+            async with aclosing(gateway.receive_changes(request, receive_timeout)) as responses:
                 async for response in responses:
+                    # While a range is unavailable, a watch from a cursor or a timestamp gets no cursor.
+                    if response.cursor or response.changes or request.cursor:
+                        deadline = None
                     if response.cursor:
-                        request.cursor, deadline, delay = response.cursor, None, 0
+                        request.cursor, delay = response.cursor, 0
                         failure_times.clear()
                     changes = [_decode_change(change) for change in response.changes]
                     if groups_transactions and not response.is_snapshot:
