@@ -27,7 +27,7 @@ func (h *handler) serveWatch(w http.ResponseWriter, r *http.Request) error {
 	if q.err != nil {
 		return q.err
 	}
-	stream := watchStream{writer: w, encoding: q.encoding}
+	stream := watchStream{writer: w, encoding: q.encoding, isHeaderOnly: r.Method == http.MethodHead}
 	err := h.gateway.ServeWatch(q.newContext(r), request, stream.sendBatch)
 	if !stream.hasStarted {
 		return err
@@ -41,6 +41,8 @@ type watchStream struct {
 	writer     http.ResponseWriter
 	encoding   Encoding
 	hasStarted bool
+	// isHeaderOnly ends the watch at its first batch. The response to HEAD has no body, so no write would ever fail.
+	isHeaderOnly bool
 	// position is the last resolved timestamp, which is repeated as a keepalive.
 	position router.WatchBatch
 }
@@ -58,7 +60,7 @@ func (s *watchStream) sendBatch(batch router.WatchBatch) error {
 	buffer := bufferpool.TakeBuffer(bufferpool.RoundSize(sizeBytes))
 	defer bufferpool.RecycleBuffer(buffer)
 	lines, err := AppendWatchLines(buffer, &batch, s.encoding)
-	if err != nil || len(lines) == 0 {
+	if !s.isHeaderOnly && (err != nil || len(lines) == 0) {
 		return err
 	}
 	if header := s.writer.Header(); !s.hasStarted {
@@ -66,6 +68,9 @@ func (s *watchStream) sendBatch(batch router.WatchBatch) error {
 		header.Set("Content-Type", "application/x-ndjson")
 		header.Set("Cache-Control", "no-store")
 		header.Set("X-Accel-Buffering", "no") // nginx would hold the lines back.
+	}
+	if s.isHeaderOnly {
+		return http.ErrBodyNotAllowed
 	}
 	if _, err := s.writer.Write(lines); err != nil {
 		return err
@@ -76,6 +81,9 @@ func (s *watchStream) sendBatch(batch router.WatchBatch) error {
 // AppendWatchLines appends one JSON line for each change of batch, and one for its cursor.
 func AppendWatchLines(buffer []byte, batch *router.WatchBatch, encoding Encoding) ([]byte, error) {
 	for i := range batch.Changes {
+		if change := &batch.Changes[i]; change.Kind == router.ChangeDeleteRange && len(change.Key) > 0 && encoding.roundBound(change.Key) == nil {
+			continue // The interval has no text key.
+		}
 		var isValid bool
 		if buffer, isValid = appendChange(buffer, &batch.Changes[i], encoding); !isValid {
 			return nil, newArgumentError("key %.64q or its value is not valid UTF-8; use the encoding base64", batch.Changes[i].Key)
@@ -125,7 +133,7 @@ func appendChange(buffer []byte, change *router.Change, encoding Encoding) (_ []
 }
 
 // roundBound returns the lowest text at or above a bound, which selects the same text keys. A range can end within a character.
-// It returns the bound itself in base64, or if no text is above it.
+// It returns the bound itself in base64, and nil, which is the end of the keyspace, if no text is above it.
 func (e Encoding) roundBound(bound []byte) []byte {
 	if e == EncodingBase64 || utf8.Valid(bound) {
 		return bound
@@ -141,7 +149,7 @@ func (e Encoding) roundBound(bound []byte) []byte {
 			return append(bound[:length:length], formatCharacter(index)...)
 		}
 	}
-	return bound
+	return nil
 }
 
 func appendTimestamp(buffer []byte, name string, timestamp router.Timestamp) []byte {
