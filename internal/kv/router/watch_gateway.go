@@ -28,6 +28,9 @@ func (c *Client) ServeWatch(ctx context.Context, request WatchRequest, send func
 	if c.watches.servedCount.Add(1) > int64(c.gateway.MaxWatchCount) {
 		return meta.NewError(meta.CodeOverloaded, "node %d serves its limit of %d watches", c.homeNodeID, c.gateway.MaxWatchCount)
 	}
+	// A source can wait for a disk that does not answer. The keepalives end before that wait, so that the client moves to another node.
+	var sources sync.WaitGroup
+	defer sources.Wait()
 	return sendWithKeepalives(ctx, WatchBatch{}, send, func(ctx context.Context, send func(WatchBatch) error) error {
 		position, requestErr := c.findWatchPosition(ctx, &request)
 		if requestErr != nil {
@@ -39,7 +42,7 @@ func (c *Client) ServeWatch(ctx context.Context, request WatchRequest, send func
 				return err
 			}
 		}
-		return c.runWatchSession(ctx, position, isChecked, send)
+		return c.runWatchSession(ctx, position, isChecked, send, &sources)
 	})
 }
 

@@ -29,7 +29,7 @@ type watchSession struct {
 	// isAnnounced is true once position has been sent.
 	isAnnounced bool
 	events      chan sourceEvent
-	sources     sync.WaitGroup
+	sources     *sync.WaitGroup
 	// retryDue is nil unless pieces wait for retryDelay.
 	retryDue   <-chan time.Time
 	retryDelay time.Duration
@@ -42,12 +42,12 @@ type sourceEvent struct {
 	err    error
 }
 
-func (c *Client) runWatchSession(ctx context.Context, position watchCursor, isAnnounced bool, send func(WatchBatch) error) error {
+// runWatchSession cancels its sources when it returns. The caller waits for them.
+func (c *Client) runWatchSession(ctx context.Context, position watchCursor, isAnnounced bool, send func(WatchBatch) error, sources *sync.WaitGroup) error {
 	s := &watchSession{
 		Session: watch.NewSession(position.span, position.timestamp), client: c,
-		position: position, send: send, isAnnounced: isAnnounced, events: make(chan sourceEvent),
+		position: position, send: send, isAnnounced: isAnnounced, events: make(chan sourceEvent), sources: sources,
 	}
-	defer s.sources.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s.startSources(ctx)
@@ -68,7 +68,8 @@ func (c *Client) runWatchSession(ctx context.Context, position watchCursor, isAn
 				return meta.NewError(meta.CodeUnavailable, "node %d is cut off from the cluster", c.homeNodeID)
 			}
 			if rebalancedAt = s.position.timestamp; !s.HasUnassigned() {
-				s.Rebalance()
+				locator := c.newWatchLocator()
+				s.Rebalance(c.getReading(locator.now).Time, func(key []byte) watch.Location { return locator.locateKey(ctx, key) })
 				s.startSources(ctx)
 			}
 		case <-ctx.Done():
@@ -169,6 +170,10 @@ func (c *Client) newWatchLocator() *watchLocator {
 		}
 		if !record.GetIsLive() || member.outage.Load() != nil {
 			l.ranks[member.id] += penaltyRank
+		}
+		// Only a probe ends an outage, and the gateway may have no other calls.
+		if record.GetIsLive() && member.outage.Load() != nil {
+			member.startProbe(l.now)
 		}
 	}
 	return l

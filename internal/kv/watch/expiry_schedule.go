@@ -35,11 +35,13 @@ type expirySchedule struct {
 	limit               candidate
 	completeThrough     hlc.Timestamp
 	sizeBytes, maxBytes int
+	// hasOverflowed is true if maxBytes has lowered limit since the last load.
+	hasOverflowed bool
 }
 
 // loadCandidates replaces the content by the candidates from first on. Storage has all versions of span through closed.
 func (e *expirySchedule) loadCandidates(versions Storage, span meta.Span, first candidate, closed hlc.Timestamp) error {
-	e.candidates, e.sizeBytes = btree.NewG(scheduleTreeDegree, candidate.isBefore), 0
+	e.candidates, e.sizeBytes, e.hasOverflowed = btree.NewG(scheduleTreeDegree, candidate.isBefore), 0, false
 	e.limit, e.completeThrough = candidate{at: closed.Add(expiryLookahead)}, closed
 	return versions.VisitExpiryCandidates(span, first.at-1, e.limit.at, func(key []byte, expiresAt hlc.Timestamp) hlc.Timestamp {
 		if found := (candidate{expiresAt, key}); !found.isBefore(first) {
@@ -59,6 +61,7 @@ func (e *expirySchedule) addCandidate(added candidate) {
 	}
 	for e.sizeBytes > e.maxBytes && e.candidates.Len() > 1 {
 		e.limit, _ = e.candidates.DeleteMax()
+		e.hasOverflowed = true
 		e.sizeBytes -= candidateBytes + len(e.limit.key)
 	}
 }

@@ -64,8 +64,10 @@ type Feed struct {
 	streams       map[*closedts.Stream]hlc.Timestamp
 	spare         records
 	bufferedBytes int
-	dispatchCount int
-	isTicking     bool
+	// expiryPoolUserCount counts the subscriptions with needsExpiryPool.
+	expiryPoolUserCount int
+	dispatchCount       int
+	isTicking           bool
 }
 
 // NewFeed returns a feed without subscriptions.
@@ -108,6 +110,7 @@ func (f *Feed) removeSubscription(s *Subscription) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.dropBufferLocked(s)
+	s.setNeedsExpiryPoolLocked(false)
 	f.subscriptions, f.index = slices.DeleteFunc(f.subscriptions, func(other *Subscription) bool { return other == s }), nil
 	if len(f.subscriptions) == 0 {
 		f.isActive.Store(false)

@@ -131,17 +131,32 @@ func (s *Session) FailSource(source *Source) {
 	}
 }
 
-// Rebalance unassigns the pieces that may have a nearer replica again, and those of nodes with many sources.
-func (s *Session) Rebalance() {
+// Rebalance unassigns the pieces that have a nearer replica again, and those of nodes with many sources.
+// A new subscription first reads storage, so it leaves a source that is still catching up to now, which might otherwise never finish.
+func (s *Session) Rebalance(now hlc.Timestamp, locate func(key []byte) Location) {
 	counts := map[meta.NodeID]int{}
 	for _, source := range s.sources {
 		counts[source.NodeID]++
 	}
 	for _, source := range slices.Clone(s.sources) {
-		if source.isFallback || counts[source.NodeID] > maxSourcesPerNode {
+		isCatchingUp := !source.hasAnswered || now.Sub(source.Resolved) > maxReplicaLag
+		if !isCatchingUp && (counts[source.NodeID] > maxSourcesPerNode || source.isFallback && source.hasBetterReplica(locate)) {
 			s.unassignSpans(source, []meta.Span{{}}, false)
 		}
 	}
+}
+
+func (source *Source) hasBetterReplica(locate func(key []byte) Location) bool {
+	for _, piece := range source.pieces {
+		for hasRest := true; hasRest; {
+			location := locate(piece.Start)
+			if len(location.NodeIDs) > 0 && location.NodeIDs[0] != source.NodeID {
+				return true
+			}
+			hasRest, piece.Start = len(location.End) > 0 && piece.EndsAfter(location.End), location.End
+		}
+	}
+	return false
 }
 
 func (s *Session) unassignSpans(source *Source, spans []meta.Span, hasFailed bool) {

@@ -37,6 +37,10 @@ type Subscription struct {
 	windowBytes    int
 	// hasReadStorage is true if the batch in progress depends on storage.
 	hasReadStorage bool
+	// hasAdvanced is true once a batch has had progress.
+	hasAdvanced bool
+	// needsExpiryPool is true while expiries needs more than an equal share of the memory. The feed's mutex guards it.
+	needsExpiryPool bool
 }
 
 // Close ends the subscription.
@@ -62,8 +66,28 @@ func (s *Subscription) beginBatch() (hlc.Timestamp, *Batch, *meta.Error) {
 	defer f.mutex.Unlock()
 	release, requestErr := s.checkReplicasLocked()
 	s.tracker.hasReplacedData, s.hasReadStorage = false, false
-	s.expiries.maxBytes = f.config.MemoryBytes / 2 / len(f.subscriptions)
+	s.limitExpiriesLocked()
 	return s.tracker.getClosed(f.streams), release, requestErr
+}
+
+// limitExpiriesLocked divides half of the memory for expirations among all subscriptions, and half among those that need more.
+// Each refill of a schedule reads the subscription's whole span, so idle subscriptions must not make the refills of another small.
+func (s *Subscription) limitExpiriesLocked() {
+	f := s.feed
+	poolBytes := f.config.MemoryBytes / 4
+	s.expiries.maxBytes = poolBytes / len(f.subscriptions)
+	if s.setNeedsExpiryPoolLocked(s.expiries.hasOverflowed || s.expiries.sizeBytes > s.expiries.maxBytes); s.needsExpiryPool {
+		s.expiries.maxBytes += poolBytes / f.expiryPoolUserCount
+	}
+}
+
+func (s *Subscription) setNeedsExpiryPoolLocked(isNeeded bool) {
+	if isNeeded && !s.needsExpiryPool {
+		s.feed.expiryPoolUserCount++
+	} else if !isNeeded && s.needsExpiryPool {
+		s.feed.expiryPoolUserCount--
+	}
+	s.needsExpiryPool = isNeeded
 }
 
 // finishBatch records the progress of batch. Data is deleted only after a view says so, so it discards a batch that may have missed any.
@@ -79,7 +103,7 @@ func (s *Subscription) finishBatch(batch *Batch) (*Batch, *meta.Error) {
 			return release, requestErr
 		}
 	}
-	s.Progress, s.formerExpiries = batch.Progress, nil
+	s.Progress, s.formerExpiries, s.hasAdvanced = batch.Progress, nil, true
 	s.expiries.removeThrough(s.Resolved)
 	f.bufferedBytes -= s.buffer.removeThrough(s.Resolved)
 	f.changeCount.Add(uint64(len(batch.Changes)))

@@ -97,10 +97,10 @@ func (s *Subscription) checkReplicasLocked() (release *Batch, _ *meta.Error) {
 	if len(t.unchecked) == 0 {
 		return nil, nil
 	}
-	var released []meta.Span
+	var released, lagging []meta.Span
 	for _, span := range t.unchecked {
 		for _, piece := range s.listOverlapping(span) {
-			spans, requestErr := s.checkSpanLocked(intersectSpans(piece.Span, span), max(piece.After, s.Resolved), clock)
+			spans, requestErr := s.checkSpanLocked(intersectSpans(piece.Span, span), max(piece.After, s.Resolved), clock, &lagging)
 			if requestErr != nil {
 				return nil, requestErr
 			}
@@ -108,6 +108,11 @@ func (s *Subscription) checkReplicasLocked() (release *Batch, _ *meta.Error) {
 		}
 	}
 	if t.unchecked = nil; len(released) > 0 {
+		// Each lagging replica has its own closed timestamp, and reaching them in turn would take fullCheckInterval for each.
+		// A subscription still reaches the lowest first, so a watch also advances where no replica is current.
+		if s.hasAdvanced {
+			released = append(released, lagging...)
+		}
 		release = &Batch{Progress: s.Progress, Released: joinSpans(released)}
 		s.removeSpans(release.Released)
 		maps.DeleteFunc(t.fixed, func(_ meta.RangeID, r fixedReplica) bool { return len(s.listOverlapping(r.span)) == 0 })
@@ -118,7 +123,8 @@ func (s *Subscription) checkReplicasLocked() (release *Batch, _ *meta.Error) {
 }
 
 // checkSpanLocked tracks the replicas of span, whose changes above after are needed, and returns the parts to release.
-func (s *Subscription) checkSpanLocked(span meta.Span, after, clock hlc.Timestamp) (released []meta.Span, _ *meta.Error) {
+// It adds to lagging the parts whose replica lags, but has closed more than the subscription has delivered.
+func (s *Subscription) checkSpanLocked(span meta.Span, after, clock hlc.Timestamp, lagging *[]meta.Span) (released []meta.Span, _ *meta.Error) {
 	for {
 		replicas := s.feed.config.ListReplicas(span)
 		if len(replicas) == 0 {
@@ -143,6 +149,9 @@ func (s *Subscription) checkSpanLocked(span meta.Span, after, clock hlc.Timestam
 				return nil, requestErr
 			case clock.Sub(r.Closed) > maxReplicaLag && (r.Closed <= after || r.Closed < s.Through):
 				released = append(released, part)
+			case clock.Sub(r.Closed) > maxReplicaLag:
+				*lagging = append(*lagging, part)
+				fallthrough
 			default:
 				s.trackReplicaLocked(r)
 			}

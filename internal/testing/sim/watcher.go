@@ -116,7 +116,7 @@ func (s *simulation) locateWatchedKey(key []byte) (location watch.Location) {
 func (s *simulation) advanceWatcher(w *watcher) bool {
 	r := s.watchers.random
 	if s.isInjectingFaults && r.drawChance(2) {
-		w.session.Rebalance()
+		w.session.Rebalance(w.session.GetResolved(), s.locateWatchedKey)
 	}
 	for _, source := range w.session.AssignPieces(s.locateWatchedKey) {
 		s.startWatchSource(w, source)
