@@ -148,6 +148,8 @@ func (iq *inquirer) retryInquiries() {
 
 // locateParticipants handles the participants that have not answered for long.
 func (iq *inquirer) locateParticipants(q *inquiry, isLookupDue bool) {
+	// The age counts from the commit, because each new leader starts the inquiry again.
+	isVoteOverdue := hlc.ReadTime(iq.deps.Time).Sub(q.commitTimestamp) >= meta.MaxAttemptLifetime+2*replicationTimeout
 	for index := range q.participants {
 		if q.hasAnswered[index] {
 			continue
@@ -155,7 +157,7 @@ func (iq *inquirer) locateParticipants(q *inquiry, isLookupDue bool) {
 		participant := &q.participants[index]
 		if info, isLocated := iq.located[string(participant.Anchor)]; isLocated {
 			*participant = meta.NewParticipant(participant.Anchor, info)
-		} else if isLookupDue && (q.kind == inquiryQuery || iq.now.Sub(q.startedAt) >= 2*replicationTimeout) {
+		} else if isLookupDue && (q.kind == inquiryQuery || isVoteOverdue) {
 			iq.deps.Cluster.LookUpKey(participant.Anchor)
 		}
 		if q.kind == inquiryQuery {
