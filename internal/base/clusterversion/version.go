@@ -27,6 +27,8 @@ const (
 	RelayedInquiries Version = 8
 	// RecordedConflictKeys lets the result of a nonce or request ID keep the key of a conflict, and not only its hash.
 	RecordedConflictKeys Version = 8
+	// StoredIncarnations lets a store log the incarnations of its node's last processes.
+	StoredIncarnations Version = 8
 
 	// Oldest is the lowest version that this binary can write. It is at most the Latest of the previous release.
 	Oldest = First

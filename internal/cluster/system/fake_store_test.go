@@ -54,6 +54,12 @@ func (s *testStore) SaveAcknowledgedCounter(counter meta.DiskCounter) {
 	s.process.node.disk.acknowledgedCounter = counter
 }
 
+func (s *testStore) GetIncarnations() []uint64 { return s.process.node.disk.incarnations }
+
+func (s *testStore) SaveIncarnations(incarnations []uint64) {
+	s.process.node.disk.incarnations = incarnations
+}
+
 func (s *testStore) SyncDisk(done func(meta.DiskCounter)) {
 	s.process.runAfterSync(func() {
 		s.process.node.disk.storeCounter++

@@ -85,6 +85,7 @@ type testDisk struct {
 	storeCounter        meta.DiskCounter
 	view                *View
 	acknowledgedCounter meta.DiskCounter
+	incarnations        []uint64
 }
 
 type testProcess struct {

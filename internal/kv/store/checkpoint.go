@@ -51,6 +51,7 @@ func (cp *checkpointer) startCheckpoint() {
 	cp.watermarks.logWatermarks(true)
 	cp.log.logExclusions()
 	cp.log.logAcknowledgedCounter()
+	cp.log.logIncarnations()
 	cp.isRunning, cp.log.sizeBytes = true, 0
 	cp.log.afterSync(func() { cp.sealCheckpoint(segment) })
 }

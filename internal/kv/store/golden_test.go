@@ -17,7 +17,7 @@ func TestGoldenFormats(t *testing.T) {
 			return e.appendTo(nil)
 		})
 	}
-	for kind := range recordAcknowledgedCounter + 1 {
+	for kind := range recordIncarnations + 1 {
 		golden.AddFormat(f, fmt.Sprintf("log record %d", kind), func(record *logRecord) []byte {
 			record.kind = kind
 			return record.AppendTo(nil)

@@ -30,6 +30,7 @@ type logWriter struct {
 	record         logRecord
 
 	acknowledgedCounter meta.DiskCounter
+	incarnations        []uint64
 }
 
 func (lw *logWriter) markDirty(r *localReplica) {

@@ -28,6 +28,8 @@ const (
 	recordUncovered
 	// recordAcknowledgedCounter has the disk counter of a committed heartbeat. It belongs to no replica.
 	recordAcknowledgedCounter
+	// recordIncarnations replaces the incarnations of the node's last processes. It belongs to no replica.
+	recordIncarnations
 )
 
 // logRecord is one record of the node's shared log. Replaying the records in order, and applying
@@ -37,13 +39,14 @@ type logRecord struct {
 	rangeID   meta.RangeID
 	replicaID meta.ReplicaID
 
-	hardState  raftpb.HardState             // recordAppend
-	entries    []raftpb.Entry               // recordAppend
-	snapshot   []byte                       // recordSnapshot
-	watermarks closedts.Record              // recordWatermarks
-	exclusions restartcheck.Absences        // recordExclusions
-	uncovered  []restartcheck.UncoveredSpan // recordExclusions and recordUncovered
-	counter    meta.DiskCounter             // recordAcknowledgedCounter
+	hardState    raftpb.HardState             // recordAppend
+	entries      []raftpb.Entry               // recordAppend
+	snapshot     []byte                       // recordSnapshot
+	watermarks   closedts.Record              // recordWatermarks
+	exclusions   restartcheck.Absences        // recordExclusions
+	uncovered    []restartcheck.UncoveredSpan // recordExclusions and recordUncovered
+	counter      meta.DiskCounter             // recordAcknowledgedCounter
+	incarnations []uint64                     // recordIncarnations
 	// These are the fields of snapshot.Snapshot. A recordSnapshot of format 1 ends before them.
 	snapshotAfter hlc.Timestamp
 	isStaged      bool
@@ -67,6 +70,11 @@ func (l *logRecord) AppendTo(buffer []byte) []byte {
 		buffer = restartcheck.AppendUncoveredSpans(buffer, l.uncovered)
 	case recordAcknowledgedCounter:
 		buffer = wire.AppendInt(buffer, l.counter)
+	case recordIncarnations:
+		buffer = wire.AppendInt(buffer, len(l.incarnations))
+		for _, incarnation := range l.incarnations {
+			buffer = wire.AppendInt(buffer, incarnation)
+		}
 	case recordDestroy:
 	}
 	return buffer
@@ -95,6 +103,10 @@ func decodeLogRecord(encoded []byte) (logRecord, error) {
 		l.uncovered = restartcheck.DecodeUncoveredSpans(decoder)
 	case recordAcknowledgedCounter:
 		l.counter = wire.ReadInt[meta.DiskCounter](decoder)
+	case recordIncarnations:
+		for range decoder.ReadCount() {
+			l.incarnations = append(l.incarnations, wire.ReadInt[uint64](decoder))
+		}
 	case recordDestroy:
 	default:
 		decoder.Fail()

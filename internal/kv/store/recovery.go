@@ -101,6 +101,10 @@ func (rv *recovery) replayRecord(encoded []byte) error {
 		rv.log.acknowledgedCounter = record.counter
 		return rv.err
 	}
+	if record.kind == recordIncarnations {
+		rv.log.incarnations = record.incarnations
+		return rv.err
+	}
 	if record.kind == recordUncovered {
 		rv.exclusions.AddUncovered(record.uncovered)
 		return rv.err
@@ -131,7 +135,7 @@ func (rv *recovery) replayRecord(encoded []byte) error {
 		rv.recordFatalError(rv.replaySnapshot(r, &record))
 	case recordDestroy:
 		rv.lifecycle.destroyReplica(r)
-	case recordWatermarks, recordExclusions, recordUncovered, recordAcknowledgedCounter:
+	case recordWatermarks, recordExclusions, recordUncovered, recordAcknowledgedCounter, recordIncarnations:
 	}
 	return rv.err
 }

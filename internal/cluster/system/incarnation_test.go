@@ -1,0 +1,43 @@
+package system
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
+)
+
+func activateStoredIncarnations(config *Config) {
+	_ = config.Versions.Activate(clusterversion.StoredIncarnations)
+}
+
+func TestDiskThatLacksTheLastProcessIsRefusedDespiteItsCounter(t *testing.T) {
+	c := startTestCluster(t, 4, 10, activateStoredIncarnations)
+	node := c.listNonMembers()[0]
+	abandoned := node.copyDisk()
+	node.restartProcess()
+	c.waitUntilHealthy()
+	abandoned.storeCounter = node.disk.storeCounter + 100 // It has gone on syncing without a leader.
+	node.restartOn(abandoned)
+	c.runFor(2 * time.Second)
+	requireErrorIs(t, node.exitError, ErrStaleDisk)
+}
+
+func TestDiskIsAcceptedAfterManyProcessesWithoutAHeartbeat(t *testing.T) {
+	c := startTestCluster(t, 4, 10, activateStoredIncarnations)
+	node := c.listNonMembers()[0]
+	for range 2 * maxStoredIncarnationCount {
+		node.restartProcess()
+		for node.process.agent.firstEpoch == 0 {
+			c.runFor(100 * time.Microsecond)
+			requireEqual(t, "the node's exit error", node.exitError, nil)
+		}
+	}
+	c.waitUntilHealthy()
+}
+
+func TestDiskStoresNoIncarnationThatThePreviousReleaseCannotRead(t *testing.T) {
+	for _, node := range startTestCluster(t, 3, 10, nil).nodes {
+		requireEqual(t, "the number of stored incarnations", len(node.disk.incarnations), 0)
+	}
+}
