@@ -180,8 +180,7 @@ func (m *Model) observeVersion(nodeID meta.NodeID, key KeyIndex, v version) {
 
 // commitCall finds the call of a version that appears for the first time, and adds all its versions to the history.
 func (m *Model) commitCall(nodeID meta.NodeID, key KeyIndex, v version) {
-	history := &m.keys[key]
-	call := cmp.Or(m.callsByValue[string(v.value)], history.valuelessCall)
+	call := cmp.Or(m.callsByValue[string(v.value)], m.findRestoredCall(key, v), m.keys[key].valuelessCall)
 	Require(call != nil && call.key == key && call.write.IsDelete == v.isDelete && (call.write.IsIncrement || bytes.Equal(call.write.Value, v.value)),
 		"node %d commits %q to key %s, which no client wrote", nodeID, v.value, key)
 	if call.rangeDeletes != nil {

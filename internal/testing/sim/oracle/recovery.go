@@ -3,6 +3,7 @@ package oracle
 import (
 	"cmp"
 	"slices"
+	"strconv"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -76,4 +77,27 @@ func (m *Model) EmptySpan(span meta.Span, threshold hlc.Timestamp) {
 func (m *Model) WasEmptiedAt(span meta.Span, threshold hlc.Timestamp) bool {
 	key, end := m.ListKeys(span)
 	return key == end || m.keys[key].emptiedAt == threshold
+}
+
+// findRestoredCall returns the last call without a value that explains v and is not in the history, if v is from a restored log.
+// The original cluster may have decided that call, and begun later ones.
+func (m *Model) findRestoredCall(key KeyIndex, v version) *WriteCall {
+	if !m.isFromRestoredLog(v.timestamp) {
+		return nil
+	}
+	history := &m.keys[key]
+	var base int64
+	if previous := history.versions[history.findVersion(v.timestamp)]; previous.getVisibleTimestampAt(v.timestamp) != 0 {
+		base, _ = strconv.ParseInt(string(previous.value), 10, 64) // checkIncrement refuses any other value.
+	}
+	for call := history.valuelessCall; call != nil; call = call.previousValueless {
+		expected := ""
+		if call.write.IsIncrement {
+			expected = strconv.FormatInt(base+call.write.Delta, 10)
+		}
+		if call.write.IsDelete == v.isDelete && string(v.value) == expected && !call.IsInHistory() {
+			return call
+		}
+	}
+	return nil
 }

@@ -10,6 +10,9 @@ import (
 
 // WriteCall is one write of a client, with all its attempts.
 type WriteCall struct {
+	// previousValueless is the key's last call without a value before this one, if this one has none either.
+	previousValueless *WriteCall
+
 	model *Model
 	key   KeyIndex
 	write meta.Write
@@ -48,7 +51,7 @@ func (m *Model) BeginWrite(write meta.Write) *WriteCall {
 	key := getKeyIndex(write.Key)
 	call := &WriteCall{model: m, key: key, write: write, startIndex: len(m.keys[key].versions) - 1}
 	if len(write.Value) == 0 {
-		m.keys[key].valuelessCall = call
+		m.keys[key].valuelessCall, call.previousValueless = call, m.keys[key].valuelessCall
 	} else {
 		m.callsByValue[string(write.Value)] = call
 	}
