@@ -13,13 +13,23 @@ import (
 // verifierOutage outlasts every election timeout.
 const verifierOutage = 20 * time.Second
 
-// restoreUndetectably raises the copy's disk counter, as if it were a very recent one, so that the system group accepts it.
+// restoreUndetectably raises the copy's disk counter, and gives it the incarnations of the running process,
+// as if it were a very recent one, so that the system group accepts it.
 func (m *machine) restoreUndetectably(backup *disk) {
 	for backup.storeLog.GetCounter() < m.disk.storeLog.GetCounter() {
 		backup.storeLog.Sync(func(meta.DiskCounter, error) {})
 		backup.storeLog.CompleteSync()
 	}
+	var incarnations []uint64
+	if m.process != nil {
+		incarnations = m.process.node.Store.GetIncarnations()
+	}
 	m.restoreDisk(backup, 0)
+	m.simulation.scheduleEvent(0, func() {
+		if m.process != nil && incarnations != nil {
+			m.process.node.Store.SaveIncarnations(incarnations)
+		}
+	})
 	clear(m.links[:]) // Faults on what the previous process sent do not affect the new one.
 }
 
