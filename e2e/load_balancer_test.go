@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -15,6 +16,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/retry"
 	"github.com/tidemark-db/tidemark/internal/net/security"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
@@ -56,7 +58,7 @@ func (c balancedCluster) writeConfiguration(directory, name string) {
 	testkit.RequireNoError(c.t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
 }
 
-// newRequests returns two reads and a write for each protocol. A write fails if its key exists, as after a repetition.
+// newRequests returns two reads and a write for each protocol, and a conflict. A write fails if its key exists, as after a repetition.
 func (c balancedCluster) newRequests() map[string]func(key string) error {
 	t, certs := c.t, c.GetManifest().CertsDirectory
 	token := strings.TrimSpace(newProgram(t, clustertest.BuildBinary(t)).requireSuccess("certs", "create-token", "shop", "--role", "writer", "--certs-dir", certs))
@@ -97,6 +99,17 @@ func (c balancedCluster) newRequests() map[string]func(key string) error {
 			options := &tidemarkv1.ReadOptions{Time: &tidemarkv1.ReadOptions_Staleness{Staleness: durationpb.New(localcluster.FollowerReadStaleness)}}
 			_, err := node.Get(t.Context(), &tidemarkv1.GetRequest{Keys: [][]byte{[]byte(key)}, Options: options})
 			return err
+		},
+		// The error has the key in its headers.
+		"grpc-conflict": func(key string) error {
+			longKey := []byte(key + strings.Repeat("~", meta.MaxKeyBytes-len(key)))
+			_, err := node.Commit(t.Context(), &tidemarkv1.KVCommitRequest{
+				Writes: []*tidemarkv1.CommitWrite{{Key: longKey}}, Checks: []*tidemarkv1.Check{{Key: longKey, IfTimestamp: 1}},
+			})
+			if errors.Is(err, &meta.Error{Code: meta.CodeConditionFailed}) {
+				return nil
+			}
+			return errors.Join(errors.New("expected condition_failed"), err)
 		},
 		"grpc-put": func(key string) error {
 			_, err := node.Put(t.Context(), &tidemarkv1.PutRequest{Key: []byte(key), Options: &tidemarkv1.WriteOptions{IfTimestamp: new(int64(0))}})

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/collection"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 	"github.com/tidemark-db/tidemark/internal/net/commandticket"
@@ -24,6 +25,12 @@ const publicServicePrefix = "/tidemark.v1."
 func applyScope(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 	if strings.HasPrefix(info.FullMethod, kvService) || strings.HasPrefix(info.FullMethod, "/grpc.") {
 		return handler(ctx, request)
+	}
+	// Unlike apiconvert.Codec, the library refuses a string that is not UTF-8. Once stored, it would fail every reply that lists it.
+	if strings.HasPrefix(info.FullMethod, publicServicePrefix) {
+		if _, err := proto.Marshal(request.(proto.Message)); err != nil {
+			return nil, apiconvert.ToStatus(meta.NewError(meta.CodeInvalidArgument, "request: %v", err))
+		}
 	}
 	return admin.CallInScope(ctx, request.(proto.Message), func(ctx context.Context, request proto.Message) (proto.Message, error) {
 		response, err := handler(ctx, request)

@@ -266,8 +266,8 @@ func (f *frontend) newInlineGetHandler(origin security.Origin, client *admission
 		if running == nil || client.ClaimSlot() != nil {
 			return nil, nil
 		}
-		caller, requestErr := f.guard.AuthorizeCall(origin, authorization, grpcPolicy, tidemarkv1.KV_Get_FullMethodName)
-		if requestErr != nil {
+		caller, isAuthorized := f.guard.TryAuthorizeCall(origin, authorization, grpcPolicy, tidemarkv1.KV_Get_FullMethodName)
+		if !isAuthorized {
 			return nil, nil
 		}
 		if getter == nil {

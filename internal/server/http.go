@@ -25,6 +25,8 @@ import (
 const (
 	httpHeaderTimeout = 10 * time.Second
 	httpIdleTimeout   = 2 * time.Minute
+	// maxPageQueryBytes applies outside the API, where a redirect repeats the query in a header whose size proxies limit.
+	maxPageQueryBytes = 1024
 )
 
 var httpPolicy = httpapi.AddRoles(security.Policy{
@@ -61,9 +63,12 @@ func (f *frontend) createHTTPServer(logger *slog.Logger) {
 	console.Register(mux)
 	// The API has a ServeMux of its own, and a second lookup would be a twentieth of the cost of a get.
 	route := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if strings.HasPrefix(request.URL.Path, "/v1/") {
+		switch {
+		case strings.HasPrefix(request.URL.Path, "/v1/"):
 			f.serveAPI(writer, request)
-		} else {
+		case len(request.URL.RawQuery) > maxPageQueryBytes:
+			httpapi.WriteError(writer, meta.NewError(meta.CodeInvalidArgument, "the query has %d bytes, expected at most %d", len(request.URL.RawQuery), maxPageQueryBytes))
+		default:
 			mux.ServeHTTP(writer, request)
 		}
 	})

@@ -3,6 +3,7 @@ package router
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -70,10 +71,18 @@ func (c *commitCall) waitForProbes(probes []*rangeProbe) (isAvailable bool, _ *E
 		case probe.hasTimedOut:
 			return false, nil
 		default:
-			return false, probe.err
+			return false, probe.describeFailure()
 		}
 	}
 	return true, nil
+}
+
+// describeFailure drops the message of a probe, which may quote a key of another caller's commit.
+func (p *rangeProbe) describeFailure() *Error {
+	if p.err.Code == meta.CodeUnauthenticated || p.err.Code == meta.CodePermissionDenied { // A gateway's probe has no identity.
+		return p.err
+	}
+	return &Error{Code: p.err.Code, Timestamp: p.err.Timestamp, Message: fmt.Sprintf("range %d of the commit does not serve requests", p.rangeID)}
 }
 
 func newRangeTimeoutError(rangeID RangeID) *Error {

@@ -75,7 +75,7 @@ func (c *Caller) CheckKeys(keys ...[]byte) *meta.Error {
 	if scope := c.GetScope(); scope != nil {
 		for _, key := range keys {
 			if !scope.ContainsKey(key) {
-				return c.DenyRequest("key %.64q is outside the prefixes of %s, %.64q", key, c.Name, c.identity.limits.Prefixes)
+				return c.DenyRequest("key %.64q is outside the prefixes of %s, %s", key, c.Name, c.describePrefixes())
 			}
 		}
 	}
@@ -88,12 +88,22 @@ func (c *Caller) CheckSpans(spans ...meta.Span) *meta.Error {
 	if scope := c.GetScope(); scope != nil {
 		for _, span := range spans {
 			if !scope.ContainsSpan(span) {
-				return c.DenyRequest("interval [%.64q, %.64q) is not within the prefixes of %s, %.64q",
-					span.Start, span.End, c.Name, c.identity.limits.Prefixes)
+				return c.DenyRequest("interval [%.64q, %.64q) is not within the prefixes of %s, %s",
+					span.Start, span.End, c.Name, c.describePrefixes())
 			}
 		}
 	}
 	return nil
+}
+
+// describePrefixes is short, because gRPC sends an error in headers, whose size proxies and clients limit.
+func (c *Caller) describePrefixes() string {
+	const maxListedCount = 4
+	prefixes := c.identity.limits.Prefixes
+	if len(prefixes) <= maxListedCount {
+		return fmt.Sprintf("%.64q", prefixes)
+	}
+	return fmt.Sprintf("%.64q and %d more", prefixes[:maxListedCount], len(prefixes)-maxListedCount)
 }
 
 // CheckRole denies a request that needs a higher role than the caller's.

@@ -55,9 +55,17 @@ func (p Policy) FindMethodRole(method string) (required Role, isListed bool) {
 func (g *Guard) AuthorizeCall(origin Origin, authorization string, policy Policy, method string) (Caller, *meta.Error) {
 	required, isListed := policy.FindMethodRole(method)
 	if !isListed {
-		return Caller{}, newUnlistedError(method)
+		caller, _ := g.identifyCaller(origin, parseBearerToken(authorization))
+		return Caller{}, caller.recordDenial(newUnlistedError(method), "operation", method)
 	}
 	return g.authorizeCaller(origin, parseBearerToken(authorization), required, method)
+}
+
+// TryAuthorizeCall is AuthorizeCall for a shortcut that leaves a denial, and its record, to the interceptors.
+func (g *Guard) TryAuthorizeCall(origin Origin, authorization string, policy Policy, method string) (_ Caller, isAuthorized bool) {
+	required, isListed := policy.FindMethodRole(method)
+	caller, requestErr := g.identifyCaller(origin, parseBearerToken(authorization))
+	return caller, isListed && requestErr == nil && checkRole(caller.Role, required) == nil
 }
 
 // AuthorizeContext enforces the role of method on the caller of a gRPC handler.

@@ -11,7 +11,6 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -39,8 +38,7 @@ type Guard struct {
 	advertisedHost string
 	audit          auditLog
 	clientLoad     LoadSampler
-	// identities caches the result of parseIdentity for certificates and relayed requests, so that each has one rate limiter.
-	identities sync.Map
+	identities     identityCache
 }
 
 // NewGuard loads the node's credentials, and refuses to expose a node without them by accident.
@@ -59,7 +57,7 @@ func NewGuard(config Config) (*Guard, error) {
 		return nil, errors.New("--certs-dir and --insecure exclude each other")
 	}
 	var err error
-	if guard.credentials, err = newReloader(config.CertsDirectory, config.Logger); err != nil {
+	if guard.credentials, err = newReloader(config.CertsDirectory, &guard.identities, config.Logger); err != nil {
 		return nil, err
 	}
 	return guard, nil
@@ -150,8 +148,17 @@ func (g *Guard) AuthorizeClient(origin Origin, token string) (Caller, *meta.Erro
 	return g.authorizeCaller(origin, token, RoleReader, "data protocol")
 }
 
-// authorizeCaller fails unless the caller's role is at least required. A token overrides a certificate.
+// authorizeCaller fails unless the caller's role is at least required.
 func (g *Guard) authorizeCaller(origin Origin, token string, required Role, operation string) (Caller, *meta.Error) {
+	caller, requestErr := g.identifyCaller(origin, token)
+	if requestErr != nil {
+		return caller, caller.recordDenial(requestErr, "operation", operation)
+	}
+	return caller, caller.CheckRole(required, operation)
+}
+
+// identifyCaller records no denial. A token overrides a certificate.
+func (g *Guard) identifyCaller(origin Origin, token string) (Caller, *meta.Error) {
 	var caller Caller
 	switch {
 	case g.credentials == nil:
@@ -164,33 +171,19 @@ func (g *Guard) authorizeCaller(origin Origin, token string, required Role, oper
 		caller = g.identifyCertificate(origin.TLS.VerifiedChains[0][0])
 	}
 	if caller.guard, caller.address = g, origin.Address; token != "" && caller.Role == RoleAnonymous {
-		return caller, caller.recordDenial(meta.NewError(meta.CodeUnauthenticated, "the token is unknown or revoked"), "operation", operation)
+		return caller, meta.NewError(meta.CodeUnauthenticated, "the token is unknown or revoked")
 	}
 	if g.clientLoad != nil {
 		caller.sampleWeight = g.clientLoad.DrawWeight()
 	}
-	return caller, caller.CheckRole(required, operation)
+	return caller, nil
 }
 
 func (g *Guard) identifyCertificate(certificate *x509.Certificate) Caller {
 	if role := getCertificateRole(certificate); role > RoleMonitor {
 		return Caller{Name: certificate.Subject.CommonName, Role: role}
 	}
-	return g.findIdentity(certificate.Subject.CommonName, certificate.Subject.OrganizationalUnit).newCaller()
-}
-
-// findIdentity takes authenticated arguments of parseIdentity. If they are invalid, the result has RoleAnonymous.
-func (g *Guard) findIdentity(name string, fields []string) *identity {
-	key := [2]string{name, strings.Join(fields, "\x00")}
-	found, isKnown := g.identities.Load(key)
-	if !isKnown {
-		parsed, err := parseIdentity(name, fields)
-		if err != nil {
-			parsed = &identity{name: name}
-		}
-		found, _ = g.identities.LoadOrStore(key, parsed)
-	}
-	return found.(*identity)
+	return g.identities.findIdentity(certificate.Subject.CommonName, certificate.Subject.OrganizationalUnit).newCaller()
 }
 
 // getCertificateRole returns the role of a certificate with one organizational unit. RoleNode also needs
@@ -227,5 +220,5 @@ func verifyNodeChain(chain []*x509.Certificate, authorities *x509.CertPool) (exp
 }
 
 func newUnlistedError(endpoint string) *meta.Error {
-	return meta.NewError(meta.CodePermissionDenied, "no role may call %q", endpoint)
+	return meta.NewError(meta.CodePermissionDenied, "no role may call %.96q", endpoint)
 }

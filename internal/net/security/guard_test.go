@@ -183,7 +183,7 @@ func TestHTTPPolicy(t *testing.T) {
 	}{
 		{"", "", "/open/health", http.StatusOK},
 		{"", "", "/get", http.StatusUnauthorized},
-		{"", "", "/open/../admin/split", http.StatusTemporaryRedirect},
+		{"", "", "/open/../admin/split", http.StatusUnauthorized},
 		{"reader", "", "/get", http.StatusOK},
 		{"reader", "", "/put", http.StatusForbidden},
 		{"writer", "", "/admin/split", http.StatusForbidden},

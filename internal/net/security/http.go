@@ -2,9 +2,11 @@ package security
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/netip"
 	"net/url"
+	"path"
 	"strings"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -20,9 +22,14 @@ func (g *Guard) WrapHandler(policy Policy, next http.Handler) http.Handler {
 		mux := http.NewServeMux()
 		for pattern, required := range policy {
 			mux.Handle(pattern, g.requireRole(required, next))
+			// The ServeMux would redirect any caller from the root of a subtree, and repeat its whole query.
+			root, isSubtree := strings.CutSuffix(pattern, "/")
+			if _, isListed := policy[root]; isSubtree && !isListed && root != "" {
+				mux.Handle(root, g.requireRole(required, next))
+			}
 		}
 		mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
-			writeRequestError(writer, newUnlistedError(request.Method+" "+request.URL.Path))
+			g.denyRequest(writer, request, newUnlistedError(fmt.Sprintf("%.16s %.64s", request.Method, request.URL.Path)))
 		})
 		authorized = mux
 	}
@@ -31,11 +38,39 @@ func (g *Guard) WrapHandler(policy Policy, next http.Handler) http.Handler {
 		header := writer.Header()
 		header["X-Content-Type-Options"], header["X-Frame-Options"] = noSniffing, noFraming
 		if requestErr := g.checkOrigin(request); requestErr != nil {
-			writeRequestError(writer, requestErr)
+			g.denyRequest(writer, request, requestErr)
 			return
+		}
+		// A ServeMux would redirect, with the whole query in a header that a proxy may take for a failure of the node.
+		if cleaned := cleanPath(request.URL.Path); cleaned != request.URL.Path {
+			request.URL.Path, request.URL.RawPath = cleaned, ""
 		}
 		authorized.ServeHTTP(writer, request)
 	})
+}
+
+// cleanPath is path.Clean, but keeps the slash that ends a subtree.
+func cleanPath(text string) string {
+	cleaned := path.Clean(text)
+	if cleaned != "/" && strings.HasSuffix(text, "/") {
+		return cleaned + "/"
+	}
+	return cleaned
+}
+
+// denyRequest refuses a request that no role may send.
+func (g *Guard) denyRequest(writer http.ResponseWriter, request *http.Request, requestErr *meta.Error) {
+	caller, _ := g.identifyCaller(Origin{request.TLS, (*requestAddress)(request)}, findToken(request))
+	writeRequestError(writer, caller.recordDenial(requestErr, "operation", request.URL.Path))
+}
+
+func findToken(request *http.Request) (token string) {
+	if headers := request.Header["Authorization"]; len(headers) > 0 {
+		if token = parseBearerToken(headers[0]); token == "" {
+			_, token, _ = request.BasicAuth()
+		}
+	}
+	return token
 }
 
 func (g *Guard) requireRole(required Role, next http.Handler) http.Handler {
@@ -54,18 +89,12 @@ func (g *Guard) requireRole(required Role, next http.Handler) http.Handler {
 
 // AuthorizeRequest returns the caller of an HTTP request, and fails unless its role is at least required.
 func (g *Guard) AuthorizeRequest(request *http.Request, required Role) (Caller, *meta.Error) {
-	var token string
-	if headers := request.Header["Authorization"]; len(headers) > 0 {
-		if token = parseBearerToken(headers[0]); token == "" {
-			_, token, _ = request.BasicAuth()
-		}
-	}
-	caller, requestErr := g.authorizeCaller(Origin{request.TLS, (*requestAddress)(request)}, token, required, request.URL.Path)
+	caller, requestErr := g.authorizeCaller(Origin{request.TLS, (*requestAddress)(request)}, findToken(request), required, request.URL.Path)
 	if caller.Role != RoleNode || g.credentials == nil {
 		return caller, requestErr
 	}
 	if fields := request.Header[relayedIdentityHeader]; len(fields) > 0 {
-		caller.identity = g.findIdentity(fields[0], fields[1:])
+		caller.identity = g.identities.findIdentity(fields[0], fields[1:])
 		caller.Name, caller.Role = caller.identity.name, caller.identity.role
 	}
 	return caller, caller.CheckRole(required, request.URL.Path)
@@ -91,17 +120,17 @@ func (a *requestAddress) String() string { return a.RemoteAddr }
 func (g *Guard) checkOrigin(request *http.Request) *meta.Error {
 	if g.credentials == nil && !g.isOwnHost(stripPort(request.Host)) && isLoopbackAddress(request.RemoteAddr) {
 		return meta.NewError(meta.CodePermissionDenied,
-			"the Host header %q does not name this node; use localhost, an IP address or the --advertise host", request.Host)
+			"the Host header %.64q does not name this node; use localhost, an IP address or the --advertise host", request.Host)
 	}
 	if origin := request.Header.Get("Origin"); origin != "" {
 		if parsed, err := url.Parse(origin); err != nil || !strings.EqualFold(parsed.Host, request.Host) {
-			return meta.NewError(meta.CodePermissionDenied, "requests from the origin %q are not allowed", origin)
+			return meta.NewError(meta.CodePermissionDenied, "requests from the origin %.64q are not allowed", origin)
 		}
 	}
 	site := request.Header.Get("Sec-Fetch-Site")
 	isConsoleLink := request.Method == http.MethodGet && request.URL.Path == "/" && request.Header.Get("Sec-Fetch-Dest") == "document"
 	if site != "" && site != "same-origin" && site != "none" && !isConsoleLink {
-		return meta.NewError(meta.CodePermissionDenied, "requests with Sec-Fetch-Site %q are not allowed", site)
+		return meta.NewError(meta.CodePermissionDenied, "requests with Sec-Fetch-Site %.64q are not allowed", site)
 	}
 	return nil
 }

@@ -27,9 +27,10 @@ type nodeCredentials struct {
 
 // reloader rereads a certificates directory on use, so an idle node does no work for it.
 type reloader struct {
-	directory string
-	logger    *slog.Logger
-	current   atomic.Pointer[nodeCredentials]
+	directory  string
+	identities *identityCache
+	logger     *slog.Logger
+	current    atomic.Pointer[nodeCredentials]
 
 	mutex sync.Mutex
 	// fileVersions identifies the files at the last load, successful or not.
@@ -38,14 +39,14 @@ type reloader struct {
 	loggedExpiration time.Time
 }
 
-func newReloader(directory string, logger *slog.Logger) (*reloader, error) {
-	r := &reloader{directory: directory, logger: logger}
+func newReloader(directory string, identities *identityCache, logger *slog.Logger) (*reloader, error) {
+	r := &reloader{directory: directory, identities: identities, logger: logger}
 	r.fileVersions = r.readFileVersions()
 	loaded := &nodeCredentials{reloadAt: time.Now().Add(reloadInterval)}
 	if err := loaded.loadCertificates(directory); err != nil {
 		return nil, err
 	}
-	if err := loaded.loadTokens(directory); err != nil {
+	if err := loaded.loadTokens(directory, identities); err != nil {
 		return nil, err
 	}
 	r.current.Store(loaded)
@@ -66,7 +67,7 @@ func (r *reloader) getCurrent() *nodeCredentials {
 	// A load can fail only for a while, as for a certificate that is not yet valid.
 	if versions := r.readFileVersions(); versions != r.fileVersions || r.hasLoadFailed {
 		// The two loads are independent, so a half-copied certificate does not delay a revocation.
-		certificateErr, tokenErr := next.loadCertificates(r.directory), next.loadTokens(r.directory)
+		certificateErr, tokenErr := next.loadCertificates(r.directory), next.loadTokens(r.directory, r.identities)
 		if certificateErr != nil && versions != r.fileVersions {
 			r.logger.Warn("keeping the previous certificates", "error", certificateErr)
 		}
@@ -119,14 +120,14 @@ func (c *nodeCredentials) loadCertificates(directory string) error {
 }
 
 // loadTokens changes nothing if it fails.
-func (c *nodeCredentials) loadTokens(directory string) error {
+func (c *nodeCredentials) loadTokens(directory string, identities *identityCache) error {
 	records, err := readTokenRecords(directory)
 	if err != nil {
 		return err
 	}
 	c.tokens = make(map[tokenHash]*identity, len(records))
 	for _, record := range records {
-		c.tokens[record.hash] = record.identity
+		c.tokens[record.hash] = identities.findIdentity(record.name, record.encodeFields())
 	}
 	return nil
 }

@@ -110,6 +110,10 @@ func readTokenRecords(directory string) ([]tokenRecord, error) {
 
 // parseTokenRecords never quotes a line in its error, because a token may have been pasted there.
 func parseTokenRecords(content string) ([]tokenRecord, error) {
+	// The limits end a line, so a copy that has stopped early would widen them.
+	if lastLine := content[strings.LastIndexByte(content, '\n')+1:]; strings.TrimSpace(lastLine) != "" {
+		return nil, errors.New("the last line has no line break, so the file may be truncated; copy it again, or add the line break")
+	}
 	var records []tokenRecord
 	for index, line := range strings.Split(content, "\n") {
 		fields := strings.Fields(line)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"strconv"
+	"strings"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
@@ -60,7 +61,9 @@ func (s *Service) ListHolds(ctx context.Context, request *tidemarkv1.ListHoldsRe
 	return newCall(s, tidemarkv1.Admin_ListHolds_FullMethodName, request, listLocally).RunOnLeader(ctx)
 }
 
+// encodeHold repairs a label that is not UTF-8, which an earlier release may have stored.
 func encodeHold(hold collection.HoldStatus) *tidemarkv1.Hold {
+	hold.Label = strings.ToValidUTF8(hold.Label, "?")
 	return &tidemarkv1.Hold{
 		Id: uint64(hold.ID), Timestamp: int64(hold.Timestamp), Ttl: durationpb.New(hold.TTL), Label: hold.Label, IsPartial: hold.IsPartial,
 	}
