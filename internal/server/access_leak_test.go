@@ -25,9 +25,12 @@ func TestHoldLabelThatIsNotUTF8IsRefused(t *testing.T) {
 
 func TestDeniedUnaryGetIsCountedOnce(t *testing.T) {
 	c := startSharedCluster(t, 1)
-	_, err := tidemarkv1.NewKVClient(c.dialGRPC("monitor")).Get(newContext(t), &tidemarkv1.GetRequest{Keys: [][]byte{{'a'}}})
-	expectCode(t, err, meta.CodePermissionDenied, "role")
-	c.expectLogLines(1, "request denied.*identity=monitor")
+	const requestCount = 3
+	for range requestCount {
+		_, err := tidemarkv1.NewKVClient(c.dialGRPC("monitor")).Get(newContext(t), &tidemarkv1.GetRequest{Keys: [][]byte{{'a'}}})
+		expectCode(t, err, meta.CodePermissionDenied, "role")
+	}
+	c.expectLogLines(requestCount, "request denied.*identity=monitor")
 }
 
 func TestLongQueryIsNeverRedirected(t *testing.T) {
