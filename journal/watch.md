@@ -27,6 +27,7 @@ Expirations have no log entry. A subscription keeps the rows that expire within 
 and looks each up when it is due. If more rows expire at one timestamp than fit, it pages them by key.
 
 A watch from "now" starts with a strong read. The gateway's clock could be ahead of a leaseholder's, and the watch would miss a later write.
+For the same reason, [every range closes that timestamp](bugs/watch-start-lost-changes.md) before the watch starts.
 
 The first version imported the storage package for a type, which linked Pebble into the Go client. It is an interface now.
 

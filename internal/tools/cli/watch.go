@@ -110,7 +110,7 @@ func runWatch(command *cobra.Command, flags *watchFlags) error {
 	if err != nil {
 		return err
 	}
-	if request.Cursor != "" {
+	if request.Cursor != "" || flags.cursorPath != "" {
 		if err := removePartialLine(command.OutOrStdout(), flags.isJSON); err != nil {
 			return err
 		}
