@@ -74,7 +74,7 @@ func RunCall(ctx context.Context, attempt func(tickets []string) error) error {
 		switch {
 		case len(tickets) > 1 && err != nil && !hasCode:
 			return newUnknownOutcomeError(err.Error())
-		case len(tickets) > 1 && err != nil && !failure.IsFinal():
+		case len(tickets) > 1 && err != nil && (failure.Code == meta.CodeUnavailable || failure.Code == meta.CodeOverloaded):
 			return newUnknownOutcomeError(failure.Message)
 		case isRefused:
 			return meta.NewError(meta.CodeUnavailable, "the command was canceled or timed out before it began")

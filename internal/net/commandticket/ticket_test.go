@@ -39,16 +39,24 @@ func TestTicketIsValidUntilALaterCommandCanHaveRun(t *testing.T) {
 }
 
 func TestOutcomeIsUnknownOnceATicketHasBeenSent(t *testing.T) {
-	for failingIndex, expectedCode := range []meta.Code{meta.CodeUnavailable, meta.CodeOutcomeUnknown} {
+	for _, testCase := range []struct {
+		failingIndex       int
+		code, expectedCode meta.Code
+	}{
+		{0, meta.CodeUnavailable, meta.CodeUnavailable},
+		{1, meta.CodeUnavailable, meta.CodeOutcomeUnknown},
+		{1, meta.CodeOverloaded, meta.CodeOutcomeUnknown}, // An earlier attempt of the gateway may have run.
+		{1, meta.CodeInvalidArgument, meta.CodeInvalidArgument},
+	} {
 		sequencer, index := &Sequencer{}, -1
 		err := RunCall(t.Context(), func(tickets []string) error {
-			if index++; index == failingIndex {
-				return meta.NewError(meta.CodeUnavailable, "no answer")
+			if index++; index == testCase.failingIndex {
+				return meta.NewError(testCase.code, "the attempt fails")
 			}
 			return runCommand(t.Context(), sequencer, Command{}, tickets...)
 		})
-		if !errors.Is(err, &meta.Error{Code: expectedCode}) {
-			t.Errorf("after a failure of attempt %d the error is %v, expected %s", failingIndex, err, expectedCode)
+		if !errors.Is(err, &meta.Error{Code: testCase.expectedCode}) {
+			t.Errorf("after a failure of attempt %d the error is %v, expected %s", testCase.failingIndex, err, testCase.expectedCode)
 		}
 	}
 }
