@@ -86,7 +86,7 @@ func (c *commitCall) waitForEarlierWrites() *Error {
 		}
 	}
 	if startAt := c.getEarliestStart(&c.header, c.startedAt); startAt > c.startedAt && !c.waitUntil(startAt, nil) {
-		return errCanceled
+		return errMinTimestampNotReached
 	}
 	return nil
 }

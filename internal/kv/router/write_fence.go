@@ -16,6 +16,8 @@ import (
 
 const fenceSweepInterval = time.Second
 
+var errMinTimestampNotReached = meta.NewError(meta.CodeUnavailable, "the call ended before the cluster time reached min_timestamp")
+
 // spanFenceKey is no valid key. It holds the fences of all deletions of intervals.
 const spanFenceKey = ""
 
@@ -144,7 +146,7 @@ func (w *writeCall) dispatchFirstAttempt(now hlc.Instant) {
 		if err := w.waitForFences(&w.request.Write, fences); err != nil {
 			w.failCall(err)
 		} else if !w.waitUntil(startAt, nil) {
-			w.failCall(errCanceled)
+			w.failCall(errMinTimestampNotReached)
 		} else {
 			w.retryAttempt()
 		}
@@ -153,11 +155,15 @@ func (w *writeCall) dispatchFirstAttempt(now hlc.Instant) {
 
 // getEarliestStart returns when the cluster time reaches the MinTimestamp of write, or now if the call is not to wait.
 func (c *call) getEarliestStart(write *meta.Write, now hlc.Instant) hlc.Instant {
-	if write.MinTimestamp != 0 {
-		// The leaseholder refuses a MinTimestamp that is beyond both the deadline and its clock bound.
-		if delay := write.MinTimestamp.Sub(c.client.getReading(now).Time); delay > 0 && delay < c.getLifetime(write, now) {
-			return now.Add(delay)
-		}
+	if write.MinTimestamp == 0 {
+		return now
+	}
+	// The cluster time need not count a downtime, whereas the expiration of a write during it does.
+	reading := c.client.getReading(now)
+	latestPresent := max(reading.Time, reading.MinStalenessTimestamp.Add(maxUnconfirmedDuration+hlc.MaxSampleError))
+	// The leaseholder refuses a MinTimestamp that is beyond both the deadline and its clock bound.
+	if write.MinTimestamp > reading.Time && write.MinTimestamp.Sub(latestPresent) < c.deadline.Sub(now) {
+		return now.Add(write.MinTimestamp.Sub(reading.Time))
 	}
 	return now
 }
