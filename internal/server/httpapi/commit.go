@@ -8,6 +8,7 @@ import (
 	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
 )
@@ -72,7 +73,7 @@ func (l *boundedList[Element]) UnmarshalJSONFrom(decoder *jsontext.Decoder) erro
 func (h *handler) serveCommit(w http.ResponseWriter, r *http.Request) error {
 	var body commitBody
 	var request router.CommitRequest
-	q, err := receiveWrite(w, r, &body, func(q *query) { request = q.getCommit(&body) })
+	q, err := h.receiveWrite(w, r, &body, func(q *query) { request = q.getCommit(&body) })
 	if err != nil {
 		return err
 	}
@@ -85,10 +86,10 @@ func (h *handler) serveCommit(w http.ResponseWriter, r *http.Request) error {
 }
 
 // ParseCommit decodes the body of POST /v1/commit. encoding is the parameter of that name, or empty.
-func ParseCommit(text []byte, encoding Encoding) (router.CommitRequest, error) {
+func ParseCommit(text []byte, encoding Encoding) (router.CommitRequest, WriteTimesOfDay, error) {
 	var body commitBody
 	if err := decodeJSON(text, &body, nil); err != nil {
-		return router.CommitRequest{}, err
+		return router.CommitRequest{}, WriteTimesOfDay{}, err
 	}
 	q := &query{}
 	if encoding != "" {
@@ -98,7 +99,7 @@ func ParseCommit(text []byte, encoding Encoding) (router.CommitRequest, error) {
 		q.recordError(newArgumentError(`field "timeout" applies only to an HTTP request`))
 	}
 	request := q.getCommit(&body)
-	return request, q.err
+	return request, q.timesOfDay, q.err
 }
 
 func (q *query) getCommit(body *commitBody) router.CommitRequest {
@@ -108,6 +109,9 @@ func (q *query) getCommit(body *commitBody) router.CommitRequest {
 		ReadTimestamp:      q.parseOptionalTimestamp("read_timestamp", body.ReadTimestamp),
 		ConflictCount:      int(body.ConflictCount),
 		FirstReadTimestamp: q.parseOptionalTimestamp("first_read_timestamp", body.FirstReadTimestamp),
+	}
+	if body.ReadTimestamp != nil && hlc.IsTimeOfDay(*body.ReadTimestamp) {
+		q.timesOfDay.ReadTimestamp = request.ReadTimestamp
 	}
 	for _, check := range body.Checks {
 		request.Checks = append(request.Checks, router.Check{
@@ -148,7 +152,7 @@ func (h *handler) serveIncrement(w http.ResponseWriter, r *http.Request) error {
 		key     []byte
 		delta   int64
 	)
-	q, err := receiveWrite(w, r, &body, func(q *query) {
+	q, err := h.receiveWrite(w, r, &body, func(q *query) {
 		options = q.getWriteOptions(&body.optionFields, body.IfTimestamp)
 		key = q.decodeData("key", q.requireField("key", body.Key))
 		delta = q.parseDelta(body.Delta)

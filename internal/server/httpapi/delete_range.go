@@ -17,7 +17,7 @@ type deleteRangeBody struct {
 func (h *handler) serveDeleteRange(w http.ResponseWriter, r *http.Request) error {
 	var body deleteRangeBody
 	var request router.DeleteRangeRequest
-	q, err := receiveWrite(w, r, &body, func(q *query) { request = q.getDeleteRange(&body) })
+	q, err := h.receiveWrite(w, r, &body, func(q *query) { request = q.getDeleteRange(&body) })
 	if err != nil {
 		return err
 	}

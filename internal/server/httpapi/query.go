@@ -45,6 +45,8 @@ type query struct {
 	keyTexts   []string
 	encoding   Encoding
 	timeout    time.Duration
+	// timesOfDay describes the fields of a write.
+	timesOfDay WriteTimesOfDay
 	err        error
 
 	// These arrays hold the slices of a get of one key, which saves it three allocations.

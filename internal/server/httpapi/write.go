@@ -48,7 +48,7 @@ type writeResponse struct {
 func (h *handler) serveWrite(w http.ResponseWriter, r *http.Request, isDelete bool) error {
 	var body writeBody
 	var write router.Write
-	q, err := receiveWrite(w, r, &body, func(q *query) { write = q.getWrite(&body, isDelete) })
+	q, err := h.receiveWrite(w, r, &body, func(q *query) { write = q.getWrite(&body, isDelete) })
 	if err != nil {
 		return err
 	}
@@ -72,7 +72,7 @@ func CheckClientConnected(r *http.Request) error {
 }
 
 // receiveWrite decodes body, and then calls parseFields. The result has the rest of the request's timeout.
-func receiveWrite(w http.ResponseWriter, r *http.Request, body any, parseFields func(*query)) (*query, error) {
+func (h *handler) receiveWrite(w http.ResponseWriter, r *http.Request, body any, parseFields func(*query)) (*query, error) {
 	q := parseQuery(r, writeParameters)
 	if q.err != nil {
 		return nil, q.err
@@ -84,6 +84,9 @@ func receiveWrite(w http.ResponseWriter, r *http.Request, body any, parseFields 
 	}
 	if parseFields(q); q.err != nil {
 		return nil, q.err
+	}
+	if err := h.checkWriteTimesOfDay(q, r); err != nil {
+		return nil, err
 	}
 	if err := CheckClientConnected(r); err != nil {
 		return nil, err
@@ -103,7 +106,7 @@ func (q *query) getWrite(body *writeBody, isDelete bool) router.Write {
 	}
 	if write.TTL = q.parseTTL(body.TTL); body.ExpiresAt != nil {
 		// The Go client would take zero for no expiry.
-		write.ExpiresAt = cmp.Or(q.parseTimestamp("expires_at", *body.ExpiresAt), 1)
+		write.ExpiresAt = cmp.Or(q.parseWriteTime("expires_at", *body.ExpiresAt), 1)
 	}
 	return write
 }
@@ -131,6 +134,7 @@ func (q *query) getWriteOptions(fields *optionFields, ifTimestamp *string) (opti
 		if options.RequestID = *fields.RequestID; options.RequestID == "" {
 			q.recordError(newEmptyOptionError("request_id"))
 		}
+		q.timesOfDay.HasRequestID = true
 	}
 	if ifTimestamp != nil {
 		options.IfTimestamp = new(q.parseTimestamp("if_timestamp", *ifTimestamp))
@@ -138,7 +142,7 @@ func (q *query) getWriteOptions(fields *optionFields, ifTimestamp *string) (opti
 	options.MinTimestamp = q.parseOptionalTimestamp("min_timestamp", fields.MinTimestamp)
 	if fields.MaxTimestamp != nil {
 		// The Go client would take zero for no bound.
-		options.MaxTimestamp = cmp.Or(q.parseTimestamp("max_timestamp", *fields.MaxTimestamp), 1)
+		options.MaxTimestamp = cmp.Or(q.parseWriteTime("max_timestamp", *fields.MaxTimestamp), 1)
 	}
 	return options
 }
@@ -147,7 +151,7 @@ func (q *query) parseOptionalTimestamp(name string, text *string) router.Timesta
 	if text == nil {
 		return 0
 	}
-	return q.parseTimestamp(name, *text)
+	return q.parseWriteTime(name, *text)
 }
 
 func (q *query) requireField(name string, text *string) string {

@@ -37,7 +37,7 @@ Put -- before the operations if a key or value starts with a dash.
 	path := command.Flags().String("file", "", "`file` with the JSON body of POST /v1/commit, in place of operations; - is standard input")
 	markReplacedByArgument(command.Flags(), "file", 1)
 	runWithNode(command, dataTimeout, func(node *rpcclient.Client, arguments []string) error {
-		request, requestErr := readCommit(command, arguments, *path, flags.encoding)
+		request, requestErr := flags.readCommit(command, arguments, *path)
 		options, optionsErr := flags.buildOptions()
 		if err := errors.Join(requestErr, optionsErr); err != nil {
 			return err
@@ -55,7 +55,9 @@ Put -- before the operations if a key or value starts with a dash.
 		); err != nil {
 			return err
 		}
-		ignoreOutputSignals()
+		if err := flags.beginWrite(command, node); err != nil {
+			return err
+		}
 		response, err := node.Commit(command.Context(), encoded)
 		if err != nil {
 			return err
@@ -74,21 +76,23 @@ func mergeOption[Value comparable](flagName string, field *Value, flagValue Valu
 	return nil
 }
 
-func readCommit(command *cobra.Command, arguments []string, path string, encoding byteEncoding) (router.CommitRequest, error) {
+func (f *writeFlags) readCommit(command *cobra.Command, arguments []string, path string) (request router.CommitRequest, err error) {
 	if (len(arguments) == 0) == (path == "") {
 		return router.CommitRequest{}, newUsageError("commit needs either operations or --file")
 	}
 	if path == "" {
-		return parseOperations(arguments, encoding)
+		return parseOperations(arguments, f.encoding)
 	}
 	text, err := readInput(command, path, httpapi.MaxCommitBodyBytes)
 	if err != nil {
 		return router.CommitRequest{}, newUsageError("--file %s: %w", path, err)
 	}
-	if encoding == encodingText {
-		return httpapi.ParseCommit(text, "")
+	var encoding httpapi.Encoding
+	if f.encoding != encodingText {
+		encoding = httpapi.EncodingBase64
 	}
-	return httpapi.ParseCommit(text, httpapi.EncodingBase64)
+	request, f.fileTimesOfDay, err = httpapi.ParseCommit(text, encoding)
+	return request, err
 }
 
 func parseOperations(arguments []string, encoding byteEncoding) (request router.CommitRequest, err error) {
@@ -149,7 +153,9 @@ Exit code 5 means that the outcome is unknown. With --request-id, the command ca
 		if err := errors.Join(keyErr, deltaErr, optionsErr); err != nil {
 			return err
 		}
-		ignoreOutputSignals()
+		if err := flags.beginWrite(command, node); err != nil {
+			return err
+		}
 		response, err := node.Increment(command.Context(), &tidemarkv1.IncrementRequest{Key: key, Delta: delta, Options: options})
 		if err != nil {
 			return err

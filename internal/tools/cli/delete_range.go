@@ -51,7 +51,9 @@ After exit code 5 some ranges may be deleted, and the command can be repeated. A
 		if err := errors.Join(optionsErr, prefixErr, startErr, endErr); err != nil {
 			return err
 		}
-		ignoreOutputSignals()
+		if err := flags.beginWrite(command, node); err != nil {
+			return err
+		}
 		response, err := runBoundedDeletion(command, node, request)
 		if err != nil {
 			return err

@@ -3,6 +3,8 @@ package cli
 import (
 	"context"
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -118,6 +120,24 @@ func TestWaitForTheClusterTimeCountsTowardsTheCommandsTimeout(t *testing.T) {
 		_, stderr, _ := runCommandLine(t, commandLine+" --timeout 1m --timestamp 2020-01-01T00:00:00Z --host "+address)
 		if !node.hasClusterTime.Load() {
 			t.Errorf("%q sent no read: %s", commandLine, stderr)
+		}
+	}
+}
+
+func TestWriteCommandsRefuseATimeOfDayWhileTheWallClockIsOff(t *testing.T) {
+	const timeOfDay = "2020-01-01T00:00:00Z"
+	path := filepath.Join(t.TempDir(), "commit.json")
+	testkit.RequireNoError(t, os.WriteFile(path, []byte(`{"writes": [{"key": "a", "value": "1"}], "read_timestamp": "`+timeOfDay+`"}`), 0o600))
+	commandLines := []string{"commit --file " + path}
+	for _, write := range []string{"put a 1", "delete a", "increment a", "commit put a 1", "delete-range a"} {
+		commandLines = append(commandLines, write+" --min-timestamp "+timeOfDay, write+" --max-timestamp "+timeOfDay)
+	}
+	node := &restartedNode{}
+	node.hasClusterTime.Store(true)
+	address := startMockNode(t, node)
+	for _, commandLine := range commandLines {
+		if _, stderr, _ := runCommandLine(t, commandLine+" --timeout 1m --host "+address); !strings.Contains(stderr, "differs from the cluster time") {
+			t.Errorf("%q prints %q, expected a refusal for the clock offset", commandLine, stderr)
 		}
 	}
 }

@@ -7,7 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/server/httpapi"
 	"github.com/tidemark-db/tidemark/internal/tools/rpcclient"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -22,6 +24,8 @@ type writeFlags struct {
 	outputFlags
 	ifTimestamp, minTimestamp, maxTimestamp timestampValue
 	requestID                               string
+	// fileTimesOfDay describes the --file of a commit.
+	fileTimesOfDay httpapi.WriteTimesOfDay
 }
 
 func (f *writeFlags) registerFlags(command *cobra.Command) {
@@ -53,6 +57,19 @@ func (f *writeFlags) buildOptions() (*tidemarkv1.WriteOptions, error) {
 		options.IfTimestamp = new(int64(f.ifTimestamp.timestamp))
 	}
 	return options, nil
+}
+
+// beginWrite precedes the request of every write command.
+func (f *writeFlags) beginWrite(command *cobra.Command, node *rpcclient.Client) error {
+	times := f.fileTimesOfDay
+	times.IsUsed = times.IsUsed || f.minTimestamp.isTimeOfDay || f.maxTimestamp.isTimeOfDay
+	times.HasRequestID = times.HasRequestID || f.requestID != ""
+	ignoreOutputSignals()
+	return times.CheckTimes(func(timestamp hlc.Timestamp) error {
+		ctx, cancel := newReadContext(command)
+		defer cancel()
+		return (&timestampValue{timestamp: timestamp, isTimeOfDay: true}).checkTimeOfDay(ctx, node, false, true)
+	})
 }
 
 // ignoreOutputSignals precedes a write. The exit code of a process that a closed pipe or terminal has killed would say that the write had no effect.
@@ -98,7 +115,9 @@ func newPutCommand() *cobra.Command {
 		if err := errors.Join(keyErr, valueErr, optionsErr); err != nil {
 			return err
 		}
-		ignoreOutputSignals()
+		if err := flags.beginWrite(command, node); err != nil {
+			return err
+		}
 		response, err := node.Put(command.Context(), &tidemarkv1.PutRequest{Key: key, Value: value, Options: options, Ttl: ttl.encodeTTL()})
 		if err != nil {
 			return err
@@ -138,7 +157,9 @@ func newDeleteCommand() *cobra.Command {
 		if err := errors.Join(keyErr, optionsErr); err != nil {
 			return err
 		}
-		ignoreOutputSignals()
+		if err := flags.beginWrite(command, node); err != nil {
+			return err
+		}
 		response, err := node.Delete(command.Context(), &tidemarkv1.DeleteRequest{Key: key, Options: options})
 		if err != nil {
 			return err
