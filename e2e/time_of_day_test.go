@@ -27,4 +27,5 @@ func TestCommandsRefuseATimeOfDayWhileTheClusterTimeIsOff(t *testing.T) {
 		requireContains(t, cli.requireSuccess(command[0], command[1], "--timestamp", committed), "packed")
 	}
 	cli.requireFailure(exitFailure, "differs from the cluster time", "get", "order/1", "--min-timestamp", present)
+	cli.requireFailure(exitFailure, "differs from the cluster time", "watch", "--timestamp", committed, "--until", present)
 }

@@ -99,8 +99,10 @@ func (f *watchFlags) dialCluster(command *cobra.Command) (*client.Client, error)
 	defer node.Close()
 	ctx, cancel := newReadContext(command)
 	defer cancel()
-	if err := f.timestamp.checkTimeOfDay(ctx, node, false, true); err != nil {
-		return nil, err
+	for _, bound := range []*timestampValue{&f.timestamp, &f.until} {
+		if err := bound.checkTimeOfDay(ctx, node, false, true); err != nil {
+			return nil, err
+		}
 	}
 	return client.Dial(ctx, client.Config{Addresses: []string{config.Address}, TLS: config.TLS, Token: config.Token, Timeout: config.Timeout})
 }
