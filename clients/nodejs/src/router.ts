@@ -21,7 +21,7 @@ const topologyRefreshMs = 5000;
 const rangeLookupIntervalMs = 100;
 const maxBackoffMs = 1000;
 const regionWaitMs = 1000;
-const otherClusterText = " is in cluster ";
+const maxRegionAttempts = 3;
 const closedFailure = createUnavailable("the client is closed");
 
 export class Router implements GatewayOwner {
@@ -34,8 +34,8 @@ export class Router implements GatewayOwner {
   #addresses: Set<string>;
   readonly #maintainedAddresses = new Set<string>();
   #connectionFailure: Failure;
-  /** The first refusal by another cluster at a seed since a node has answered. */
-  #otherCluster?: { time: number; message: string };
+  /** The first result of #findLastingRefusal since a node has answered. */
+  #refusal?: Failure & { time: number };
   // #connections includes those that are opening. #gateways have answered.
   readonly #connections = new Set<Gateway>();
   readonly #gateways = new Set<Gateway>();
@@ -140,13 +140,14 @@ export class Router implements GatewayOwner {
 
   /** Returns the best gateway that has not failed, or else the one that failed longest ago. */
   chooseWatchGateway(failureTimes: ReadonlyMap<string, number>): Gateway | undefined {
-    if (this.#ranked.length === 0 && this.#otherCluster && performance.now() >= this.#otherCluster.time + this.#timeoutMs) {
-      const message = `another cluster has replaced that of the watch (${this.#otherCluster.message})`;
-      throw new TidemarkError("history_collected", `${message}; connect again, and start with a snapshot`);
+    if (this.#ranked.length === 0 && this.#refusal && performance.now() >= this.#refusal.time + this.#timeoutMs) {
+      throw createError(this.#refusal);
     }
     if (failureTimes.size === 0 && this.#preferred.size > 0) return chooseRandomly([...this.#preferred.values()]);
     const getFailureTime = ({ address }: Gateway) => failureTimes.get(address) ?? 0;
-    return [...this.#ranked].sort((first, second) => getFailureTime(first) - getFailureTime(second))[0];
+    // The whole region may be cut off.
+    const getPenalty = (gateway: Gateway) => Number(failureTimes.size === maxRegionAttempts && this.#isInRegion(gateway));
+    return [...this.#ranked].sort((a, b) => getFailureTime(a) - getFailureTime(b) || getPenalty(a) - getPenalty(b))[0];
   }
 
   reportForwarding(key: Buffer, servingNodeId: number): void {
@@ -269,10 +270,7 @@ export class Router implements GatewayOwner {
         // grpc-js throws for a malformed address or certificate.
         this.#connectionFailure =
           error instanceof TidemarkError ? error : { code: "invalid_argument", message: `${address}: ${String(error)}` };
-        const { message } = this.#connectionFailure;
-        if (this.#seeds.includes(address) && this.#ranked.length === 0 && message.includes(otherClusterText)) {
-          this.#otherCluster ??= { time: performance.now(), message };
-        }
+        if (this.#ranked.length === 0) this.#refusal ??= this.#findLastingRefusal(address, this.#connectionFailure.message);
       }
       if (gateway) {
         gateway.closeConnection(this.#connectionFailure);
@@ -285,6 +283,17 @@ export class Router implements GatewayOwner {
     this.#maintainedAddresses.delete(address);
   }
 
+  /** Returns the final error of a watch for a failure that only a new client can overcome. gRPC keeps only its text. */
+  #findLastingRefusal(address: string, cause: string): (Failure & { time: number }) | undefined {
+    const time = performance.now();
+    if (this.#seeds.includes(address) && cause.includes(" is in cluster ")) {
+      const message = `another cluster has replaced that of the watch (${cause}); connect again, and start with a snapshot`;
+      return { code: "history_collected", message, time };
+    }
+    const message = `the TLS handshake fails for a certificate (${cause}); connect again with the current CA and certificates`;
+    return /certificate/i.test(cause) ? { code: "unauthenticated", message, time } : undefined;
+  }
+
   #addGateway(gateway: Gateway, topology: Topology): void {
     if (!this.#topology) {
       this.#region ??= gateway.node?.region;
@@ -294,7 +303,7 @@ export class Router implements GatewayOwner {
       const message = `${gateway.address} is in cluster ${topology.clusterId}, expected ${this.#topology.clusterId}`;
       throw new TidemarkError("unavailable", message);
     }
-    this.#otherCluster = undefined;
+    this.#refusal = undefined;
     gateway.openPipeline();
     this.#gateways.add(gateway);
     this.rankGateways();

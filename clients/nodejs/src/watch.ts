@@ -89,7 +89,7 @@ export async function* watchChanges(router: Router, options: WatchOptions): Asyn
       for await (const response of gateway.receiveChanges(request, receiveTimeout)) {
         // While a range is unavailable, a watch from a cursor or a timestamp gets no cursor.
         if (response.cursor || response.changes.length > 0 || request.cursor) deadline = Infinity;
-        if (response.cursor) {
+        if (response.cursor && response.cursor !== request.cursor) {
           [request.cursor, delayMs] = [response.cursor, 0];
           failureTimes.clear();
         }

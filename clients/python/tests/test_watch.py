@@ -4,6 +4,7 @@ import asyncio
 import os
 from collections.abc import AsyncGenerator
 from contextlib import aclosing, closing
+from dataclasses import replace
 
 import grpc
 import pytest
@@ -102,6 +103,21 @@ def test_watch_ends_once_another_cluster_has_its_address() -> None:
             for gateway in router._gateways:
                 gateway.fail_calls(TidemarkError("unavailable", "the node is lost"))
             with pytest.raises(TidemarkError, match="history_collected"):
+                _ = [batch async for batch in batches]
+
+    asyncio.run(run_test())
+
+
+def test_watch_ends_once_no_certificate_is_accepted() -> None:
+    async def run_test() -> None:
+        client = await AsyncClient.connect(ADDRESSES, tls=TLS, timeout=30)
+        async with client, asyncio.timeout(60), aclosing(client.watch(prefix="rotated/")) as batches:
+            await anext(batches)
+            router = client._router
+            router.timeout, router._tls = 0.1, replace(TLS, ca=TLS.certificate or b"")
+            for gateway in router._gateways:
+                gateway.fail_calls(TidemarkError("unavailable", "the node restarts"))
+            with pytest.raises(TidemarkError, match=r"unauthenticated.*certificate"):
                 _ = [batch async for batch in batches]
 
     asyncio.run(run_test())

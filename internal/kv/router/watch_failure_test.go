@@ -2,7 +2,11 @@ package router_test
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
+	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -127,5 +131,43 @@ func TestWatchReturnsToTheOnlyReachableNode(t *testing.T) {
 		})
 		testkit.RequireNoError(t, watchUntilLastCursor(t, db, router.WatchRequest{}, 2*testTimeout))
 		expectAtMost(t, "time to resume", time.Since(*failedAt.Load()), 5*time.Second)
+	})
+}
+
+func TestWatchEndsOnceNoCertificateIsAccepted(t *testing.T) {
+	var isRotated atomic.Bool
+	config := fakecluster.Config{WrapDialed: func(conn net.Conn) net.Conn {
+		if isRotated.Load() {
+			return unverifiedConn{conn}
+		}
+		return conn
+	}}
+	runInVirtualTime(t, config, func(t *testing.T, cluster *fakecluster.Cluster) {
+		handleAllWatches(cluster, 3, func(_ int64, stream tidemarkv1.Changes_WatchServer) error {
+			isRotated.Store(true)
+			return sendCursor(stream, "first")
+		})
+		expectError(t, watchUntilLastCursor(t, dialNode(t, cluster, 3), router.WatchRequest{}, testTimeout), router.ErrUnauthenticated)
+	})
+}
+
+type unverifiedConn struct{ net.Conn }
+
+func (unverifiedConn) Write([]byte) (int, error) {
+	return 0, &tls.CertificateVerificationError{Err: x509.UnknownAuthorityError{}}
+}
+
+func TestWatchLeavesALargeRegionThatIsCutOff(t *testing.T) {
+	const nodeCount = 20
+	regions := slices.Concat(fakecluster.ThreeRegions, slices.Repeat(fakecluster.ThreeRegions[2:], nodeCount-3))
+	runInVirtualTime(t, fakecluster.Config{Regions: regions}, func(t *testing.T, cluster *fakecluster.Cluster) {
+		var refusalCount atomic.Int64
+		handleAllWatches(cluster, nodeCount, func(int64, tidemarkv1.Changes_WatchServer) error {
+			refusalCount.Add(1)
+			return errNodeStops
+		})
+		handleAllWatches(cluster, 2, func(_ int64, stream tidemarkv1.Changes_WatchServer) error { return sendCursor(stream, lastWatchCursor) })
+		testkit.RequireNoError(t, watchUntilLastCursor(t, dialNode(t, cluster, 3), router.WatchRequest{}, testTimeout))
+		expectAtMost(t, "refusals", refusalCount.Load(), 3)
 	})
 }

@@ -2,12 +2,15 @@ package router
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 	"github.com/tidemark-db/tidemark/internal/net/resolver"
 )
+
+const maxRegionAttempts = 3
 
 // watchTargets chooses the gateway of each attempt of a watch.
 type watchTargets struct {
@@ -19,9 +22,9 @@ type watchTargets struct {
 	// lastWorking has last delivered progress, and has last failed at lastWorkingFailedAt.
 	lastWorking         *directoryTarget
 	lastWorkingFailedAt hlc.Instant
-	// otherCluster is the first refusal by another cluster at a configured address since the last response, received at otherClusterAt.
-	otherCluster   *Error
-	otherClusterAt hlc.Instant
+	// refusal is the first result of findLastingRefusal since the last response, from refusedAt.
+	refusal   *Error
+	refusedAt hlc.Instant
 }
 
 // takeTarget returns to the last working gateway after each attempt that has timed out, because it may be the only reachable one.
@@ -30,7 +33,7 @@ func (t *watchTargets) takeTarget(now hlc.Instant) directoryTarget {
 		return *t.lastWorking
 	}
 	if len(t.untried) == 0 {
-		t.untried = t.client.listWatchGateways(t.key)
+		t.untried = promoteDistantTarget(t.client.listWatchGateways(t.key))
 	}
 	target := t.untried[0]
 	t.untried = t.untried[1:]
@@ -43,24 +46,44 @@ func (t *watchTargets) recordFailure(target directoryTarget, err *Error, attempt
 	if attempt.hasProgressed {
 		// The nearest gateways come first again, and the one that has failed last.
 		others := slices.DeleteFunc(t.client.listWatchGateways(nil), func(other directoryTarget) bool { return other.location.address == address })
-		t.untried, t.lastWorking = slices.Concat(others, []directoryTarget{target}), &target
+		t.untried, t.lastWorking = slices.Concat(promoteDistantTarget(others), []directoryTarget{target}), &target
 	}
 	if t.lastWorking != nil && t.lastWorking.location.address == address {
 		t.lastWorkingFailedAt = now
 	}
 	if attempt.hasResponse {
-		t.otherCluster = nil
-	} else if t.otherCluster == nil && apiconvert.IsFromOtherCluster(err) && slices.Contains(resolver.Expand(t.client.config.Addresses), address) {
-		t.otherCluster, t.otherClusterAt = err, now
+		t.refusal = nil
+	} else if t.refusal == nil {
+		t.refusal, t.refusedAt = t.findLastingRefusal(address, err), now
 	}
 }
 
-// checkReplacement fails once another cluster has had a configured address for the client's timeout,
-// and a round has ended without a response of the watch's own. Only a new client can use the other cluster.
+// findLastingRefusal returns nil, or the final error for a failure that only a new client can overcome.
+func (t *watchTargets) findLastingRefusal(address string, err *Error) *Error {
+	switch {
+	case apiconvert.IsFromOtherCluster(err) && slices.Contains(resolver.Expand(t.client.config.Addresses), address):
+		return meta.NewError(meta.CodeHistoryCollected,
+			"another cluster has replaced that of the watch (%s); connect again, and start with a snapshot", err.Message)
+	case strings.Contains(err.Message, "tls: ") && strings.Contains(err.Message, "certificate"): // gRPC keeps only the text of a dial's error.
+		return meta.NewError(meta.CodeUnauthenticated,
+			"the TLS handshake with %s fails for a certificate (%s); connect again with the current ca.crt and certificates", address, err.Message)
+	}
+	return nil
+}
+
+// checkReplacement returns a refusal that is as old as the client's timeout, once a round has ended without a response of any node.
 func (t *watchTargets) checkReplacement(now hlc.Instant) *Error {
-	if t.otherCluster == nil || len(t.untried) > 0 || now.Sub(t.otherClusterAt) < t.client.config.Timeout {
+	if len(t.untried) > 0 || now.Sub(t.refusedAt) < t.client.config.Timeout {
 		return nil
 	}
-	return meta.NewError(meta.CodeHistoryCollected,
-		"another cluster has replaced that of the watch (%s); connect again, and start with a snapshot", t.otherCluster.Message)
+	return t.refusal
+}
+
+// promoteDistantTarget puts a node of another region after maxRegionAttempts of the client's own, which may all be cut off.
+func promoteDistantTarget(targets []directoryTarget) []directoryTarget {
+	index := slices.IndexFunc(targets, func(target directoryTarget) bool { return target.nodeID != 0 && !target.location.isInRegion })
+	if index <= maxRegionAttempts {
+		return targets
+	}
+	return slices.Concat(targets[:maxRegionAttempts], targets[index:index+1], targets[maxRegionAttempts:index], targets[index+1:])
 }

@@ -24,7 +24,7 @@ _TOPOLOGY_REFRESH_SECONDS = 5
 _RANGE_LOOKUP_INTERVAL_SECONDS = 0.1
 _MAX_BACKOFF_SECONDS = 1
 _REGION_WAIT_SECONDS = 1
-_OTHER_CLUSTER_TEXT = " is in cluster "
+_MAX_REGION_ATTEMPTS = 3
 _CLOSED_ERROR = TidemarkError("unavailable", "the client is closed")
 
 
@@ -61,8 +61,8 @@ class Router:
         self._tick: asyncio.TimerHandle | None = None
         self._tasks: set[asyncio.Task[object]] = set()
         self._is_closed = False
-        self._other_cluster: tuple[float, str] | None = None
-        """The time and the message of the first refusal by another cluster at a seed since a node has answered."""
+        self._refusal: tuple[float, TidemarkError] | None = None
+        """The first failure of a connection that only a new client can overcome, since a node has answered."""
 
     async def connect_nodes(self) -> None:
         deadline = time.monotonic() + self.timeout
@@ -135,10 +135,11 @@ class Router:
         """Returns the best gateway that has not failed, or else the one that failed longest ago."""
         if self._is_closed:
             raise TidemarkError(_CLOSED_ERROR.code, _CLOSED_ERROR.message)
+        if not self._ranked and self._refusal and time.monotonic() >= self._refusal[0] + self.timeout:
+            raise TidemarkError(self._refusal[1].code, self._refusal[1].message)
         candidates = random.sample(list(self._preferred.values()), len(self._preferred)) + self._ranked
-        if not candidates and self._other_cluster and time.monotonic() >= self._other_cluster[0] + self.timeout:
-            message = f"another cluster has replaced that of the watch ({self._other_cluster[1]})"
-            raise TidemarkError("history_collected", f"{message}; connect again, and start with a snapshot")
+        if len(failure_times) == _MAX_REGION_ATTEMPTS:  # The whole region may be cut off.
+            candidates.sort(key=lambda gateway: gateway.node.region == self._region)
         return min(candidates, key=lambda gateway: failure_times.get(gateway.address, 0), default=None)
 
     def report_forwarding(self, key: bytes, serving_node_id: int) -> None:
@@ -250,14 +251,25 @@ class Router:
                 self._connection_error = await asyncio.shield(gateway.closed)
             except TidemarkError as error:
                 self._connection_error = error
-                if address in self._seeds and not self._ranked and _OTHER_CLUSTER_TEXT in error.message:
-                    self._other_cluster = self._other_cluster or (time.monotonic(), error.message)
+                if not self._ranked and not self._refusal:
+                    self._record_refusal(address, error.message)
             finally:
                 self._gateways.discard(gateway)
                 await gateway.close_channel()
             await asyncio.sleep(delay * random.uniform(0.5, 1))
             delay = min(2 * delay, _MAX_RECONNECT_SECONDS)
         del self._connectors[address]
+
+    def _record_refusal(self, address: str, cause: str) -> None:
+        if address in self._seeds and " is in cluster " in cause:
+            message = f"another cluster has replaced that of the watch ({cause})"
+            error = TidemarkError("history_collected", f"{message}; connect again, and start with a snapshot")
+        elif "certificate" in cause.lower():  # gRPC keeps only the text of a handshake's error.
+            message = f"the TLS handshake fails for a certificate ({cause})"
+            error = TidemarkError("unauthenticated", f"{message}; connect again with the current CA and certificates")
+        else:
+            return
+        self._refusal = (time.monotonic(), error)
 
     def _add_gateway(self, gateway: Gateway, topology: types_pb2.Topology) -> None:
         if self._topology is None:
@@ -267,7 +279,7 @@ class Router:
         elif topology.cluster_id != self._topology.cluster_id:
             message = f"{gateway.address} is in cluster {topology.cluster_id}, expected {self._topology.cluster_id}"
             raise TidemarkError("unavailable", message)
-        self._other_cluster = None
+        self._refusal = None
         gateway.open_pipeline()
         self._gateways.add(gateway)
         self.rank_gateways()

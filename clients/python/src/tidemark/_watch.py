@@ -111,7 +111,7 @@ async def watch_changes(router: Router, options: WatchOptions) -> AsyncGenerator
                     # While a range is unavailable, a watch from a cursor or a timestamp gets no cursor.
                     if response.cursor or response.changes or request.cursor:
                         deadline = None
-                    if response.cursor:
+                    if response.cursor not in ("", request.cursor):
                         request.cursor, delay = response.cursor, 0
                         failure_times.clear()
                     changes = [_decode_change(change) for change in response.changes]
