@@ -87,7 +87,12 @@ func TestDecommissionOfALostRegionEndsTheWaitAfterAReboot(t *testing.T) {
 		}
 		return nil
 	})
-	requireContains(t, cli.requireSuccess("decommission", "--region", string(first.Region)), "Node 1 is removed", "Node 4 is removed")
+	result := cli.awaitResult("decommission", "--region", string(first.Region))
+	if result.exitCode != 0 {
+		t.Fatalf("decommission has ended with %+v, expected success", result)
+	}
+	requireContains(t, result.stdout, "Node 1 is removed", "Node 4 is removed")
+	requireContains(t, result.stderr, "keep the data directory of node 1")
 	cli.requireSuccess("put", "shipment/0000000001", "delivered")
 }
 

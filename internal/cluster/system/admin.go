@@ -18,6 +18,8 @@ type NodeSummary struct {
 	// IsDead is true while the node's replicas are being, or have been, replaced.
 	IsDead        bool
 	IsSystemVoter bool
+	// IsWrittenOff means that restarted nodes have stopped waiting for the node.
+	IsWrittenOff bool
 	// Counts comes from the directory, and is the progress of a drain or a decommission.
 	Counts directory.NodeCounts
 	// Load is the node's last report, without HotRanges.
@@ -171,6 +173,7 @@ func (s *state) summarizeNode(node *nodeState) NodeSummary {
 		Record:        node.getRecord(),
 		IsDead:        node.isDead,
 		IsSystemVoter: node.isVoter(),
+		IsWrittenOff:  node.revocation == revocationLost,
 		Counts:        s.counts.GetNodeCounts(node.id),
 		Load:          node.report.load,
 	}

@@ -145,7 +145,7 @@ func (l *leader) setMembership(nodeID meta.NodeID, membership meta.Membership, g
 // summarizeMembership shows a decommission that this member has accepted and not yet applied.
 func (h *host) summarizeMembership(summary NodeSummary) NodeSummary {
 	if slices.Contains(h.overrides.nodeIDs, summary.Record.ID) {
-		summary.Record.Membership = max(summary.Record.Membership, meta.MembershipDecommissioning)
+		summary.Record.Membership, summary.IsWrittenOff = max(summary.Record.Membership, meta.MembershipDecommissioning), true
 	}
 	return summary
 }

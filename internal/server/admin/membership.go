@@ -69,6 +69,7 @@ func (s *Service) runHandover(ctx context.Context, request handoverRequest, memb
 		Node:         apiconvert.EncodeNode(summary.Record),
 		LeaseCount:   uint64(summary.Counts.LeaseCount),
 		ReplicaCount: uint64(summary.Counts.ReplicaCount),
+		IsWrittenOff: summary.IsWrittenOff,
 		IsComplete: membership == meta.MembershipActive || summary.Record.Membership == meta.MembershipRemoved ||
 			membership == meta.MembershipDraining && summary.Counts.LeaseCount == 0,
 	}

@@ -23,6 +23,10 @@ const (
 	maxFailedPolls = 40
 )
 
+const writeOffNotice = `Restarted nodes were waiting for node %[1]d to confirm that their disks are current. They now go on without that.
+If they are on their own disks, nothing is lost. If one was restored from a snapshot, this gives up the acknowledged writes
+since then that only it and node %[1]d held, and the join of any node that is stopped. In that case keep the data directory of node %[1]d.`
+
 type handoverOutput struct {
 	Node           nodeOutput `json:"node"`
 	LeaseCount     uint64     `json:"lease_count"`
@@ -31,6 +35,8 @@ type handoverOutput struct {
 	AwaitedNodeIDs []uint32   `json:"awaited_node_ids,omitempty"`
 	// IsNeededForMajority means that a drained node must keep running.
 	IsNeededForMajority bool `json:"is_needed_for_majority,omitempty"`
+	// IsWrittenOff means that the decommission has ended the wait of restarted nodes.
+	IsWrittenOff bool `json:"is_written_off,omitempty"`
 }
 
 // handover is a drain or a decommission, as the command follows it.
@@ -69,7 +75,8 @@ func newDecommissionCommand() *cobra.Command {
 		Short: "Move all replicas off a node and remove it from the cluster",
 		Long: `Move all replicas off a node, live or dead, and remove it for good. The command is refused if too few
 nodes would remain. Interrupting it does not stop the decommission; run it again to follow the progress.
-If the node is down and a restarted node waits for it, its ID is revoked: it cannot return, and --cancel is refused.`,
+If the node is down and a restarted node waits for it, its ID is revoked: it cannot return, and --cancel is refused.
+If that restarted node is on an old disk, the writes that only the two held are lost.`,
 		Example: "  tidemark decommission 4\n  tidemark decommission 4 --cancel\n  tidemark decommission --region eu-west",
 		Args:    requireArguments("[NODE_ID]"),
 	}, &handover{
@@ -171,7 +178,10 @@ func (h *handover) printResult(command *cobra.Command, progress *tidemarkv1.Prog
 	document := handoverOutput{
 		Node: newNodeOutput(progress.GetNode()), LeaseCount: progress.GetLeaseCount(),
 		ReplicaCount: progress.GetReplicaCount(), IsComplete: progress.GetIsComplete(), AwaitedNodeIDs: progress.GetAwaitedNodeIds(),
-		IsNeededForMajority: progress.GetIsNeededForMajority(),
+		IsNeededForMajority: progress.GetIsNeededForMajority(), IsWrittenOff: progress.GetIsWrittenOff(),
+	}
+	if document.IsWrittenOff {
+		_ = printLine(command.ErrOrStderr(), writeOffNotice, document.Node.ID) // The result follows, also if this fails.
 	}
 	switch output := command.OutOrStdout(); {
 	case h.isJSON:
@@ -182,6 +192,8 @@ func (h *handover) printResult(command *cobra.Command, progress *tidemarkv1.Prog
 		return printLine(output, "Node %d is revoked. The cluster also waits for nodes %v: start or decommission them.", document.Node.ID, document.AwaitedNodeIDs)
 	case document.IsNeededForMajority:
 		return printLine(output, "Node %d holds no leases, but ranges or the system group may have no majority without it. See 'tidemark status' before you stop it.", document.Node.ID)
+	case document.IsComplete && document.IsWrittenOff:
+		return printLine(output, "Node %d is removed.", document.Node.ID)
 	case document.IsComplete:
 		return printLine(output, "Node %d %s.", document.Node.ID, h.conclusion)
 	default:

@@ -2447,8 +2447,10 @@ type Progress struct {
 	AwaitedNodeIds []uint32 `protobuf:"varint,5,rep,packed,name=awaited_node_ids,json=awaitedNodeIds,proto3" json:"awaited_node_ids,omitempty"`
 	// True if a range or the system group may have no majority once the node stops. Only a complete drain sets it.
 	IsNeededForMajority bool `protobuf:"varint,6,opt,name=is_needed_for_majority,json=isNeededForMajority,proto3" json:"is_needed_for_majority,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// True once restarted nodes have stopped waiting for the node. If one of them is on an old disk, the writes that only the two held are lost.
+	IsWrittenOff  bool `protobuf:"varint,7,opt,name=is_written_off,json=isWrittenOff,proto3" json:"is_written_off,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -2519,6 +2521,13 @@ func (x *Progress) GetAwaitedNodeIds() []uint32 {
 func (x *Progress) GetIsNeededForMajority() bool {
 	if x != nil {
 		return x.IsNeededForMajority
+	}
+	return false
+}
+
+func (x *Progress) GetIsWrittenOff() bool {
+	if x != nil {
+		return x.IsWrittenOff
 	}
 	return false
 }
@@ -2947,7 +2956,7 @@ const file_tidemark_v1_admin_proto_rawDesc = "" +
 	"\ris_check_only\x18\x03 \x01(\bR\visCheckOnly\x12$\n" +
 	"\x0egroup_node_ids\x18\x04 \x03(\rR\fgroupNodeIds\"I\n" +
 	"\x14DecommissionResponse\x121\n" +
-	"\bprogress\x18\x01 \x01(\v2\x15.tidemark.v1.ProgressR\bprogress\"\xf7\x01\n" +
+	"\bprogress\x18\x01 \x01(\v2\x15.tidemark.v1.ProgressR\bprogress\"\x9d\x02\n" +
 	"\bProgress\x12%\n" +
 	"\x04node\x18\x01 \x01(\v2\x11.tidemark.v1.NodeR\x04node\x12\x1f\n" +
 	"\vlease_count\x18\x02 \x01(\x04R\n" +
@@ -2956,7 +2965,8 @@ const file_tidemark_v1_admin_proto_rawDesc = "" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
 	"isComplete\x12(\n" +
 	"\x10awaited_node_ids\x18\x05 \x03(\rR\x0eawaitedNodeIds\x123\n" +
-	"\x16is_needed_for_majority\x18\x06 \x01(\bR\x13isNeededForMajority\"K\n" +
+	"\x16is_needed_for_majority\x18\x06 \x01(\bR\x13isNeededForMajority\x12$\n" +
+	"\x0eis_written_off\x18\a \x01(\bR\fisWrittenOff\"K\n" +
 	"\x19SetLeasePreferenceRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\"\x1c\n" +
