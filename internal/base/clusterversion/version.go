@@ -29,6 +29,8 @@ const (
 	RecordedConflictKeys Version = 8
 	// StoredIncarnations lets a store log the incarnations of its node's last processes.
 	StoredIncarnations Version = 8
+	// CursorTimeMarks lets a node end the cursors of scans and watches with an hlc.TimeMark.
+	CursorTimeMarks Version = 8
 
 	// Oldest is the lowest version that this binary can write. It is at most the Latest of the previous release.
 	Oldest = First

@@ -13,7 +13,7 @@ type Reading struct {
 	StepID StepID
 	// Expiration is the liveness expiration of the last sample. No write follows a later step before Time has reached it.
 	Expiration Timestamp
-	// MinStalenessTimestamp is above every write from before the last pause or downtime of unknown length, or zero.
+	// MinStalenessTimestamp is above every write from before the last pause or downtime of unknown length. Without one, it is near zero.
 	MinStalenessTimestamp Timestamp
 	// MinTimeOfDay is the end of the last large correction of the cluster time, or zero.
 	// A lower timestamp does not tell the time of day.

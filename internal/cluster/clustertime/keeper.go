@@ -238,6 +238,8 @@ func (k *Keeper) tryStep(now hlc.Instant, nodeCount int, voters []meta.NodeID) {
 		if k.reading.IsSynchronized() || isNewCluster && !hasQuorum {
 			start = max(start, k.reading.Time)
 		}
+		k.reading.MinStalenessTimestamp += hlc.ChooseFloorOffset(now)
+		start = max(start, k.reading.MinStalenessTimestamp+1)
 	}
 	if !isNewCluster {
 		if k.mayHaveMissedStep || k.isCorrection(start.Sub(k.reading.Time)) {

@@ -91,7 +91,7 @@ func TestResumedLeaderWaitsATTLAndStepsAboveEveryExpiration(t *testing.T) {
 		t.Fatal("the keeper runs before a TTL has elapsed")
 	}
 	reading := l.runFor(testTick)
-	if !l.keeper.IsRunning() || reading.StepID <= hlc.StepID(expiration) || reading.MinStalenessTimestamp != expiration {
+	if !l.keeper.IsRunning() || reading.StepID <= hlc.StepID(expiration) || reading.MinStalenessTimestamp != expiration+hlc.ChooseFloorOffset(l.keeper.startedAt) {
 		t.Errorf("the reading is %+v, expected a step above the MinStalenessTimestamp %d", reading, expiration)
 	}
 }

@@ -189,7 +189,7 @@ func isClosed(signal <-chan struct{}) bool {
 func (c *call) retryAttempt() {
 	switch now := c.client.time.ReadMonotonic(); {
 	case c.client.lifetime.Err() != nil:
-		c.operation.failCall(errClientClosed)
+		c.operation.failCall(c.client.getStopError())
 	case now < c.deadline && !c.isAbandoned():
 		c.dispatchAttempt(now)
 	default:

@@ -80,9 +80,10 @@ type Client struct {
 	lastCommit highestTimestamp
 	fences     fenceTable
 
-	// lifetime ends at Close.
+	// lifetime ends at Close, or at a rollback of the cluster. Its cause is an *Error.
 	lifetime    context.Context
-	endLifetime context.CancelFunc
+	endLifetime context.CancelCauseFunc
+	rollback    rollbackDetector
 	readCalls   sync.Pool
 	getBatches  sync.Pool
 	writeCalls  sync.Pool
@@ -141,7 +142,7 @@ func newClient(config Config, source hlc.Source) *Client {
 		ranges:      rangecache.New(),
 		memory:      budget.New(cmp.Or(config.MaxPendingBytes, DefaultMaxPendingBytes)),
 	}
-	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
+	c.lifetime, c.endLifetime = context.WithCancelCause(context.Background())
 	c.nodes.initializeTable(c)
 	c.directory.initializeDirectory(c)
 	c.monitor.client, c.waiting.client = c, c
@@ -154,7 +155,7 @@ func newClient(config Config, source hlc.Source) *Client {
 // Close implements client.Client.Close.
 func (c *Client) Close() {
 	c.commits.waitForDecisions()
-	c.endLifetime()
+	c.endLifetime(errClientClosed)
 	c.directory.closeEndpoints()
 }
 

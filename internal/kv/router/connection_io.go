@@ -40,7 +40,7 @@ func (c *connection) runConnection() {
 	if requestErr, isRequestError := err.(*Error); isRequestError { //nolint:errorlint // Request errors are returned unwrapped.
 		c.closeWithCause(requestErr)
 	} else if c.node.client.lifetime.Err() != nil {
-		c.closeWithCause(errClientClosed)
+		c.closeWithCause(c.node.client.getStopError())
 	} else {
 		c.closeWithCause(meta.NewError(meta.CodeUnavailable, "node %d at %s: %v", c.node.id, c.node.location.Load().address, err))
 	}

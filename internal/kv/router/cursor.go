@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
@@ -22,11 +23,12 @@ type scanCursor struct {
 	generation meta.ClusterGeneration
 	clusterID  string
 	isReverse  bool
+	timeMark   hlc.TimeMark
 }
 
 // NewCursor returns a cursor for all of span. Only the cluster and the generation of topology continue it.
 func NewCursor(topology *tidemarkv1.Topology, timestamp Timestamp, span meta.Span) string {
-	return scanCursor{timestamp, span, meta.ClusterGeneration(topology.GetGeneration()), topology.GetClusterId(), false}.encodeCursor()
+	return scanCursor{timestamp, span, meta.ClusterGeneration(topology.GetGeneration()), topology.GetClusterId(), false, hlc.TimeMark{}}.encodeCursor()
 }
 
 func (c scanCursor) encodeCursor() string {
@@ -37,7 +39,7 @@ func (c scanCursor) encodeCursor() string {
 	encoded := wire.AppendInt(wire.AppendInt(nil, version), c.timestamp)
 	encoded = wire.AppendBytes(wire.AppendBytes(encoded, c.span.Start), c.span.End)
 	encoded = wire.AppendBytes(wire.AppendInt(encoded, c.generation), c.clusterID)
-	return formatCursor(encoded)
+	return formatCursor(appendTimeMark(encoded, c.timeMark))
 }
 
 func decodeCursor(text string) (scanCursor, *Error) {
@@ -46,7 +48,7 @@ func decodeCursor(text string) (scanCursor, *Error) {
 		version := wire.ReadInt[int64](decoder)
 		cursor := scanCursor{timestamp: wire.ReadInt[Timestamp](decoder), span: meta.Span{Start: decoder.ReadBytes(), End: decoder.ReadBytes()}}
 		cursor.generation, cursor.clusterID = wire.ReadInt[meta.ClusterGeneration](decoder), decoder.ReadString()
-		cursor.isReverse = version == reverseCursorVersion
+		cursor.isReverse, cursor.timeMark = version == reverseCursorVersion, decodeTimeMark(decoder)
 		if decoder.Finish() == nil && (version == cursorVersion || cursor.isReverse) && cursor.timestamp > 0 && cursor.span.Validate() == nil {
 			return cursor, nil
 		}

@@ -232,7 +232,7 @@ func (d *directory) getConn(target directoryTarget) (*grpc.ClientConn, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.client.lifetime.Err() != nil {
-		return nil, errClientClosed
+		return nil, d.client.getStopError()
 	}
 	address := target.location.address
 	if d.endpoints[address] == nil {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/watch"
@@ -36,6 +37,8 @@ type GatewayConfig struct {
 	Time   hlc.Source
 	// Clock is the node's cluster time, on the monotonic clock of Time.
 	Clock hlc.ClusterSource
+	// Versions may be nil, which activates no cluster version.
+	Versions *clusterversion.Tracker
 	// GetExcessClockOffset returns the argument of meta.CheckTimeOfDay. If it is nil, that is zero.
 	GetExcessClockOffset func() time.Duration
 	// EarlierCommitsEnd is when Clock has passed every commit that an earlier process of the node has acknowledged, or zero if there was none.

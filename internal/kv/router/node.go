@@ -116,6 +116,7 @@ func (n *node) recordPong(pong dataprotocol.Pong, sentAt, now hlc.Instant) {
 		roundTrip = shortest
 	}
 	n.roundTrip.Store(int64(roundTrip))
+	n.client.detectRollback(pong.Reading)
 	n.client.clock.Synchronize(hlc.Sample{Reading: pong.Reading, SentAt: sentAt}, now)
 }
 

@@ -138,7 +138,7 @@ func (c *Client) loadRange(ctx context.Context, key []byte, route Route) (*range
 			return nil, meta.NewError(meta.CodeUnavailable, "the range of key %.64q is not known: %s", key, err.Message)
 		}
 	}
-	return nil, errClientClosed
+	return nil, c.getStopError()
 }
 
 // replaceEntry fetches the descriptor of key, and the topology if it names a new node. cached is the empty or doubtful entry.

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
@@ -97,6 +98,9 @@ func (r *ScanRequest) getSpan() (meta.Span, *Error) {
 
 // pageRead is the state of one ScanPage.
 type pageRead struct {
+	// timeMark is that of the request's cursor, and then that of the next.
+	timeMark hlc.TimeMark
+
 	*multiRead
 	// span is what has not been read.
 	span      meta.Span
@@ -161,6 +165,7 @@ func (c *Client) beginPage(ctx context.Context, request *ScanRequest, options *R
 			return nil, meta.NewError(meta.CodeInvalidArgument, "timestamp %s differs from the cursor's, %s", options.Timestamp, cursor.timestamp)
 		}
 		page.span, page.generation, page.hasGeneration = cursor.span, cursor.generation, true
+		page.timeMark = cursor.timeMark
 		multi.plan.mode, multi.plan.timestamp, multi.plan.isFresh = meta.ReadExact, cursor.timestamp, false
 		multi.plan.measurement = stalenessMeasurement{}
 		page.isReverse = cursor.isReverse
@@ -306,7 +311,7 @@ func (p *pageRead) collectParts(parts []readPart) *Error {
 			p.isRetried, p.splitKey = true, part.request.Span.End
 			break
 		}
-		if err := p.checkGeneration(part.reply.Generation); err != nil {
+		if err := cmp.Or(p.checkGeneration(part.reply.Generation), p.client.advanceTimeMark(&p.timeMark)); err != nil {
 			return err
 		}
 		p.addServedBy(&p.result, part)
@@ -386,5 +391,5 @@ func (p *pageRead) endBefore(key []byte) {
 	if p.isComplete = true; !p.isReverse {
 		p.span.Start = key
 	}
-	p.result.Cursor = scanCursor{p.plan.timestamp, p.span, p.generation, p.client.GetTopology().GetClusterId(), p.isReverse}.encodeCursor()
+	p.result.Cursor = scanCursor{p.plan.timestamp, p.span, p.generation, p.client.GetTopology().GetClusterId(), p.isReverse, p.timeMark}.encodeCursor()
 }

@@ -77,7 +77,7 @@ func (c *Client) Watch(ctx context.Context, request WatchRequest) iter.Seq2[Watc
 	return func(yield func(WatchBatch, error) bool) {
 		watchCtx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
-		defer context.AfterFunc(c.lifetime, func() { cancel(errClientClosed) })()
+		defer context.AfterFunc(c.lifetime, func() { cancel(c.getStopError()) })()
 		w := watcher{client: c, yield: yield, groupsTransactions: request.Transactions, request: &tidemarkv1.WatchRequest{
 			Prefix: request.Prefix, Start: request.Start, End: request.End,
 			Timestamp: int64(request.Timestamp), Cursor: request.Cursor, Snapshot: request.Snapshot,

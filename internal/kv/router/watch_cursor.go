@@ -1,6 +1,7 @@
 package router
 
 import (
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 )
@@ -16,12 +17,14 @@ type watchCursor struct {
 	clusterID  string
 	// snapshotCursor is empty, or continues the scan of the rows at timestamp.
 	snapshotCursor string
+	timeMark       hlc.TimeMark
 }
 
 func (c *watchCursor) encodeCursor() string {
 	encoded := wire.AppendInt(wire.AppendInt(nil, watchCursorVersion), c.timestamp)
 	encoded = wire.AppendBytes(wire.AppendBytes(encoded, c.span.Start), c.span.End)
-	return formatCursor(wire.AppendBytes(wire.AppendBytes(wire.AppendInt(encoded, c.generation), c.clusterID), c.snapshotCursor))
+	encoded = wire.AppendBytes(wire.AppendBytes(wire.AppendInt(encoded, c.generation), c.clusterID), c.snapshotCursor)
+	return formatCursor(appendTimeMark(encoded, c.timeMark))
 }
 
 func decodeWatchCursor(text string) (watchCursor, *Error) {
@@ -29,7 +32,7 @@ func decodeWatchCursor(text string) (watchCursor, *Error) {
 	version := wire.ReadInt[int64](decoder)
 	cursor := watchCursor{timestamp: wire.ReadInt[Timestamp](decoder), span: meta.Span{Start: decoder.ReadBytes(), End: decoder.ReadBytes()}}
 	cursor.generation, cursor.clusterID, cursor.snapshotCursor = wire.ReadInt[meta.ClusterGeneration](decoder), decoder.ReadString(), decoder.ReadString()
-	if decoder.Finish() != nil || version != watchCursorVersion || cursor.timestamp <= 0 || cursor.span.Validate() != nil {
+	if cursor.timeMark = decodeTimeMark(decoder); decoder.Finish() != nil || version != watchCursorVersion || cursor.timestamp <= 0 || cursor.span.Validate() != nil {
 		return watchCursor{}, meta.NewError(meta.CodeInvalidArgument, "cursor %.64q was not returned by a watch", text)
 	}
 	return cursor, nil

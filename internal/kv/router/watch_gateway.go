@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/retry"
 )
@@ -85,7 +86,7 @@ func (c *Client) findWatchPosition(ctx context.Context, request *WatchRequest) (
 	if requestErr != nil {
 		return watchCursor{}, requestErr
 	}
-	own := watchCursor{request.Timestamp, span, meta.ClusterGeneration(c.GetTopology().GetGeneration()), c.GetTopology().GetClusterId(), ""}
+	own := watchCursor{request.Timestamp, span, meta.ClusterGeneration(c.GetTopology().GetGeneration()), c.GetTopology().GetClusterId(), "", hlc.TimeMark{}}
 	if request.Cursor == "" {
 		if reading := c.getReading(c.time.ReadMonotonic()); own.timestamp < 0 {
 			requestErr = meta.NewError(meta.CodeInvalidArgument, "timestamp %s must not be negative", own.timestamp)
@@ -128,12 +129,15 @@ func (c *Client) sendSnapshot(ctx context.Context, position *watchCursor, hasRow
 		if err != nil {
 			return err
 		}
+		if err := c.advanceTimeMark(&position.timeMark); err != nil {
+			return err
+		}
 		if !hasRows {
 			break
 		}
 		if position.snapshotCursor == "" {
 			// A consumer that stops within the first page must resume at the same timestamp, so a cursor precedes the rows.
-			position.snapshotCursor = scanCursor{position.timestamp, position.span, position.generation, position.clusterID, false}.encodeCursor()
+			position.snapshotCursor = scanCursor{position.timestamp, position.span, position.generation, position.clusterID, false, position.timeMark}.encodeCursor()
 			if err := send(WatchBatch{IsSnapshot: true, Cursor: position.encodeCursor()}); err != nil {
 				return err
 			}

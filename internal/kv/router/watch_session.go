@@ -94,6 +94,9 @@ func (s *watchSession) handleEvent(event sourceEvent) error {
 	if released := event.batch.Released; len(released) > 0 {
 		s.refreshLocations(meta.Span{Start: released[0].Start, End: released[len(released)-1].End})
 	}
+	if err := s.client.advanceTimeMark(&s.position.timeMark); err != nil {
+		return err
+	}
 	batch := WatchBatch{Changes: event.batch.Changes}
 	if resolved := s.GetResolved(); resolved > s.position.timestamp || !s.isAnnounced && s.IsEstablished() {
 		s.position.timestamp, s.isAnnounced, s.retryDelay = resolved, true, 0

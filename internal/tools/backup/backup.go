@@ -115,6 +115,9 @@ func (c *Cluster) planManifest(ctx context.Context, archive backupformat.Archive
 	var previous *controlv1.BackupManifest
 	if runs.count > 0 {
 		previous, err = repeatCall(ctx, func() (*controlv1.BackupManifest, error) { return archive.ReadManifest(ctx, chainID, runs.count) })
+		if err == nil {
+			err = c.checkRunIsRecorded(ctx, previous)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -1,0 +1,96 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+)
+
+// Nodes that are all restored from disk snapshots with their seals cannot tell that from a power loss. Cursors and clients have seen the later time.
+
+func newRollbackError(advice string) *Error {
+	return meta.NewError(meta.CodeHistoryCollected, "the cluster has restarted on old or empty disks, and has lost its later writes; %s", advice)
+}
+
+// advanceTimeMark fails if the cluster has been rolled back since mark, which belongs to a cursor. Otherwise a gateway renews mark.
+// It follows each read, because the node may learn the cluster time only while the read waits.
+func (c *Client) advanceTimeMark(mark *hlc.TimeMark) *Error {
+	reading := c.getReading(c.time.ReadMonotonic())
+	if reading.IsRolledBackFrom(*mark) {
+		return newRollbackError("start the scan again, or the watch with a snapshot")
+	}
+	if present := reading.GetTimeMark(); present.Expiration > mark.Expiration &&
+		c.gateway != nil && c.gateway.Versions != nil && c.gateway.Versions.IsActive(clusterversion.CursorTimeMarks) {
+		*mark = present
+	}
+	return nil
+}
+
+// appendTimeMark omits a zero mark, which gives the encoding that earlier releases accept.
+func appendTimeMark(buffer []byte, mark hlc.TimeMark) []byte {
+	if mark == (hlc.TimeMark{}) {
+		return buffer
+	}
+	return wire.AppendInt(wire.AppendInt(buffer, mark.MinStalenessTimestamp), mark.Expiration)
+}
+
+func decodeTimeMark(decoder *wire.Decoder) hlc.TimeMark {
+	if !decoder.HasMore() {
+		return hlc.TimeMark{}
+	}
+	return hlc.TimeMark{MinStalenessTimestamp: wire.ReadInt[Timestamp](decoder), Expiration: wire.ReadInt[Timestamp](decoder)}
+}
+
+// rollbackDetector holds the latest mark that a client has seen in a pong.
+type rollbackDetector struct {
+	mutex sync.Mutex
+	mark  hlc.TimeMark
+	// generation is the client's at the time of mark.
+	generation uint32
+	// isConfirming is true while confirmRollback runs.
+	isConfirming bool
+}
+
+// detectRollback takes the reading of a pong. A gateway needs no check, because the disk of its node exposes the rollback.
+func (c *Client) detectRollback(reading hlc.Reading) {
+	if c.gateway != nil {
+		return
+	}
+	d := &c.rollback
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	switch mark := reading.GetTimeMark(); {
+	case d.isConfirming:
+	case reading.IsRolledBackFrom(d.mark):
+		d.isConfirming = true
+		go c.confirmRollback(reading)
+	case mark.Expiration > d.mark.Expiration:
+		d.mark, d.generation = mark, c.GetTopology().GetGeneration()
+	}
+}
+
+// confirmRollback stops the client, unless a recovery has reported the loss. After an error, the next pong repeats it.
+func (c *Client) confirmRollback(reading hlc.Reading) {
+	topology, err := c.FetchTopology(c.lifetime)
+	d := &c.rollback
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	switch d.isConfirming = false; {
+	case err != nil:
+	case topology.GetGeneration() == d.generation:
+		c.endLifetime(newRollbackError("this client may have used them, and has stopped; dial again to accept the loss"))
+	default:
+		d.mark, d.generation = reading.GetTimeMark(), topology.GetGeneration()
+	}
+}
+
+// getStopError returns the error of the calls of a client whose lifetime has ended.
+func (c *Client) getStopError() *Error {
+	cause, _ := errors.AsType[*Error](context.Cause(c.lifetime))
+	return cause
+}

@@ -1,0 +1,40 @@
+package backup
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/backupstate"
+	controlv1 "github.com/tidemark-db/tidemark/proto/tidemark/control/v1"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+// checkRunIsRecorded refuses a cluster whose disks are from before the run of last. The chain would keep rows that the cluster has lost.
+//
+// A run has a hold before it has a manifest. It then raises the cluster's last backup, and releases the chain's earlier holds.
+func (c *Cluster) checkRunIsRecorded(ctx context.Context, last *controlv1.BackupManifest) error {
+	holds, err := c.listHolds(ctx, Run{ChainID: last.GetChainId()}.getHoldLabel())
+	// The hold of an earlier attempt at the same run can stand in for its own; see releaseRedundantHold.
+	isOfLastRun := func(hold *tidemarkv1.Hold) bool {
+		return hold.GetTimestamp() >= min(last.GetThrough(), last.GetAfter()+1)
+	}
+	if err != nil || slices.ContainsFunc(holds, isOfLastRun) {
+		return err
+	}
+	state, err := c.updateState(ctx, backupstate.Command{})
+	if err != nil {
+		return err
+	}
+	holdDuration, err := c.fetchHoldDuration(ctx)
+	through := hlc.Timestamp(last.GetThrough())
+	// A long retention lets a chain continue without its hold. A later backup of another chain hides the record of the run.
+	isRecorded := state.LastBackup == through || state.LastBackup > through && c.client.ReadClock().Sub(through) >= holdDuration
+	if err != nil || len(holds) == 0 && isRecorded {
+		return err
+	}
+	return meta.NewError(meta.CodeConditionFailed, "the cluster has no record of run %d, at timestamp %s, so it has restarted on old or empty disks, "+
+		"or the chain's hold was released; start a new chain in an empty destination, and keep this one for any writes that the cluster has lost",
+		last.GetSequence(), through)
+}
