@@ -26,8 +26,10 @@ type writeLifetime struct {
 	expiration Timestamp
 	// expiresAt is when the cluster time is expected to reach expiration.
 	expiresAt hlc.Instant
-	requestID meta.RequestID
-	nonce     meta.Nonce
+	// maxTimestamp is that of the write. It bounds its commit, but not the retries that ask for its result.
+	maxTimestamp Timestamp
+	requestID    meta.RequestID
+	nonce        meta.Nonce
 	// deletedSpan is nil unless the write deletes an interval.
 	deletedSpan *meta.Span
 }
@@ -45,7 +47,9 @@ func (c *call) chooseLifetime(write *meta.Write) (writeLifetime, Timestamp) {
 		present = last.Timestamp // The leaseholder's time decides.
 	}
 	present = max(present, c.client.lastCommit.Load())
-	lifetime := writeLifetime{expiration: present.Add(duration), expiresAt: now.Add(duration), requestID: write.RequestID, nonce: write.Nonce}
+	lifetime := writeLifetime{
+		expiration: present.Add(duration), expiresAt: now.Add(duration), maxTimestamp: write.MaxTimestamp, requestID: write.RequestID, nonce: write.Nonce,
+	}
 	if write.IsRangeDelete {
 		lifetime.deletedSpan = &meta.Span{Start: bytes.Clone(write.Key), End: write.EndKey}
 	}

@@ -38,7 +38,11 @@ type fenceTable struct {
 	nextSweepAt hlc.Instant
 }
 
+// addFence ends the fence at the write's MaxTimestamp, if that precedes its expiration.
 func (t *fenceTable) addFence(key []byte, lifetime writeLifetime) *writeFence {
+	if bound := lifetime.maxTimestamp; bound != 0 && bound < lifetime.expiration {
+		lifetime.expiration, lifetime.expiresAt = bound, lifetime.expiresAt.Add(bound.Sub(lifetime.expiration))
+	}
 	fence := &writeFence{key: string(key), writeLifetime: lifetime, settled: make(chan struct{})}
 	if lifetime.deletedSpan != nil {
 		fence.key = spanFenceKey

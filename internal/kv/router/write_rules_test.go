@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
 	"github.com/tidemark-db/tidemark/internal/testing/fakecluster"
@@ -107,18 +108,9 @@ func TestNextWriteCommitsAboveTheExpirationOfAnUnknownOutcome(t *testing.T) {
 	for kindName, write := range writeKinds {
 		t.Run(kindName, func(t *testing.T) {
 			runCommitTest(t, func(t *testing.T, test *commitTest) {
-				var isDelaying atomic.Bool
-				isDelaying.Store(true)
-				released := make(chan struct{})
-				defer close(released)
-				test.interceptAttempts(func(bool) *meta.Error {
-					if isDelaying.Load() {
-						<-released
-					}
-					return nil
-				})
+				endDelay := test.delayAttempts(t)
 				expiration := getErrorTimestamp(t, write(newCanceledContext(t), test.db), router.ErrOutcomeUnknown)
-				isDelaying.Store(false)
+				endDelay()
 				expectEqual(t, "the next write commits above a nonzero expiration", 0 < expiration && expiration < putKey(t, test.db, "a", "next"), true)
 			})
 		})
@@ -159,4 +151,43 @@ func TestInterruptedDeletionIsRevoked(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFenceEndsAtTheMaxTimestamp(t *testing.T) {
+	key := []byte("a")
+	for kindName, write := range map[string]func(context.Context, *router.Client, router.Timestamp) (router.Timestamp, error){
+		"put": func(ctx context.Context, db *router.Client, bound router.Timestamp) (router.Timestamp, error) {
+			return db.Put(ctx, key, nil, router.WriteOptions{MaxTimestamp: bound})
+		},
+		"commit": func(ctx context.Context, db *router.Client, bound router.Timestamp) (router.Timestamp, error) {
+			return db.Commit(ctx, router.CommitRequest{Writes: []router.CommitWrite{{Key: key}, {Key: []byte("z")}}, MaxTimestamp: bound})
+		},
+		"delete range": func(ctx context.Context, db *router.Client, bound router.Timestamp) (router.Timestamp, error) {
+			return db.DeleteRange(ctx, router.DeleteRangeRequest{Prefix: key, MaxTimestamp: bound})
+		},
+	} {
+		t.Run(kindName, func(t *testing.T) {
+			runCommitTest(t, func(t *testing.T, test *commitTest) {
+				bound, endDelay := hlc.FromTime(time.Now()).Add(time.Second), test.delayAttempts(t)
+				_, err := write(newCanceledContext(t), test.db, bound)
+				expiration := getErrorTimestamp(t, err, router.ErrOutcomeUnknown)
+				endDelay()
+				next := putKey(t, test.db, "a", "next")
+				expectEqual(t, "the next write commits between MaxTimestamp and the expiration", bound < next && next < expiration, true)
+			})
+		})
+	}
+}
+
+// delayAttempts delays the writes and steps that arrive before the call of endDelay, until the end of the test.
+func (c *commitTest) delayAttempts(t *testing.T) (endDelay func()) {
+	t.Helper()
+	var hasEnded atomic.Bool
+	c.interceptAttempts(func(bool) *meta.Error {
+		if !hasEnded.Load() {
+			<-t.Context().Done()
+		}
+		return nil
+	})
+	return func() { hasEnded.Store(true) }
 }
