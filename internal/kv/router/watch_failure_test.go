@@ -118,17 +118,19 @@ func TestWatchReturnsToTheOnlyReachableNode(t *testing.T) {
 	}
 	runInVirtualTime(t, fakecluster.Config{Regions: regions}, func(t *testing.T, cluster *fakecluster.Cluster) {
 		db := dialNode(t, cluster, 1)
-		for nodeID := range router.NodeID(nodeCount - 1) {
-			cluster.GetNode(nodeID + 2).SetPaused(true)
-		}
 		var failedAt atomic.Pointer[time.Time]
-		handleAllWatches(cluster, 1, func(attempt int64, stream tidemarkv1.Changes_WatchServer) error {
-			if attempt > 1 {
-				return sendCursor(stream, lastWatchCursor)
-			}
-			failedAt.Store(new(time.Now()))
-			return sendCursor(stream, "first")
-		})
+		// All nodes but that of the first stream stop answering.
+		for nodeID := range router.NodeID(nodeCount) {
+			cluster.GetNode(nodeID + 1).HandleWatches(func(_ *tidemarkv1.WatchRequest, stream tidemarkv1.Changes_WatchServer) error {
+				if !failedAt.CompareAndSwap(nil, new(time.Now())) {
+					return sendCursor(stream, lastWatchCursor)
+				}
+				for otherID := range router.NodeID(nodeCount) {
+					cluster.GetNode(otherID + 1).SetPaused(otherID != nodeID)
+				}
+				return sendCursor(stream, "first")
+			})
+		}
 		testkit.RequireNoError(t, watchUntilLastCursor(t, db, router.WatchRequest{}, 2*testTimeout))
 		expectAtMost(t, "time to resume", time.Since(*failedAt.Load()), 5*time.Second)
 	})
