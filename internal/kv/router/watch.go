@@ -120,7 +120,7 @@ func (w *watcher) runWatch(ctx context.Context) *Error {
 			return err
 		}
 		targets.recordFailure(target, err, w.attempt, now)
-		if err := targets.checkReplacement(now); err != nil {
+		if err := targets.checkRefusal(now); err != nil {
 			return err
 		}
 		if c.directory.refreshTopology(now); w.attempt.hasProgressed {

@@ -51,8 +51,14 @@ func (c *Client) runWatchSession(ctx context.Context, position watchCursor, isAn
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s.startSources(ctx)
+	// While a range is unavailable no batch announces the position, and HTTP has no other keepalive.
+	announcementDue := time.After(watchKeepaliveInterval)
 	for rebalances, rebalancedAt := time.Tick(watchRebalanceInterval), position.timestamp; ; {
 		if s.HasUnassigned() && s.retryDue == nil {
+			// The node may still serve what was closed before the cut, but another must serve the rest.
+			if !c.waitsWhenCutOff() && !c.gateway.IsLive() {
+				return c.newWatchCutOffError()
+			}
 			s.retryDelay = min(max(2*s.retryDelay, minWatchRetryDelay), maxWatchRetryDelay)
 			s.retryDue = time.After(s.retryDelay)
 		}
@@ -63,9 +69,13 @@ func (c *Client) runWatchSession(ctx context.Context, position watchCursor, isAn
 			}
 		case <-s.retryDue:
 			s.startSources(ctx)
+		case <-announcementDue:
+			if err := s.announcePosition(); err != nil {
+				return err
+			}
 		case <-rebalances:
 			if s.position.timestamp == rebalancedAt && !c.gateway.IsLive() {
-				return meta.NewError(meta.CodeUnavailable, "node %d is cut off from the cluster", c.homeNodeID)
+				return c.newWatchCutOffError()
 			}
 			if rebalancedAt = s.position.timestamp; !s.HasUnassigned() {
 				locator := c.newWatchLocator()
@@ -76,6 +86,18 @@ func (c *Client) runWatchSession(ctx context.Context, position watchCursor, isAn
 			return ctx.Err()
 		}
 	}
+}
+
+func (c *Client) newWatchCutOffError() error {
+	return meta.NewError(meta.CodeUnavailable, "node %d is cut off from the cluster", c.homeNodeID)
+}
+
+func (s *watchSession) announcePosition() error {
+	if s.isAnnounced {
+		return nil
+	}
+	s.isAnnounced = true
+	return s.send(WatchBatch{ResolvedTimestamp: s.position.timestamp, Cursor: s.position.encodeCursor()})
 }
 
 func (s *watchSession) handleEvent(event sourceEvent) error {

@@ -71,8 +71,8 @@ func (t *watchTargets) findLastingRefusal(address string, err *Error) *Error {
 	return nil
 }
 
-// checkReplacement returns a refusal that is as old as the client's timeout, once a round has ended without a response of any node.
-func (t *watchTargets) checkReplacement(now hlc.Instant) *Error {
+// checkRefusal returns a refusal that is as old as the client's timeout, once a round has ended without a response of any node.
+func (t *watchTargets) checkRefusal(now hlc.Instant) *Error {
 	if len(t.untried) > 0 || now.Sub(t.refusedAt) < t.client.config.Timeout {
 		return nil
 	}
