@@ -14,7 +14,7 @@ const (
 	slewDivisor = 50
 	// slewTimeConstant damps the correction of a small offset, because reports show a correction only after two heartbeats.
 	slewTimeConstant = 2 * time.Second
-	// maxStartNodeCount lets two reports choose the time after a stop, since most nodes of a cluster may still be booting.
+	// maxStartNodeCount lets two reports choose the time of a new cluster, which has no row to expire.
 	maxStartNodeCount = 3
 	// stalenessTolerance is the documented error of a staleness: that of the reader's sample, and that of the writer's.
 	stalenessTolerance = 2 * hlc.MaxSampleError
@@ -52,8 +52,11 @@ type Keeper struct {
 	highestExpiration hlc.Timestamp
 	// mayHaveMissedStep is true if reading may lack the MinTimeOfDay of an earlier leader.
 	mayHaveMissedStep bool
-	stopReason        stopReason
-	stoppedAt         hlc.Instant
+	// awaitsMajority is true from a step without a majority of reports until one exists. The step that it then asks for
+	// has no delay, because it shortens the TTL of each row that is written meanwhile.
+	awaitsMajority bool
+	stopReason     stopReason
+	stoppedAt      hlc.Instant
 	// lastGrantAt is no earlier than the last expiration that any leader has granted. It is valid while the keeper is stopped.
 	lastGrantAt hlc.Instant
 	// wallLead is the smallest lead of most wall clocks since wallLeadSince, or zero while they are within the clock bound.
@@ -185,7 +188,9 @@ func (k *Keeper) isCorrection(offset time.Duration) bool {
 }
 
 func (k *Keeper) followWallClocks(now hlc.Instant, elapsed time.Duration, nodeCount int) {
-	lead := k.measureWallLead(now, nodeCount)
+	lead, hasQuorum := k.measureWallLead(now, nodeCount)
+	completesStep := k.awaitsMajority && lead > 0
+	k.awaitsMajority = k.awaitsMajority && !hasQuorum
 	switch {
 	case !k.isCorrection(lead):
 		k.wallLead = 0
@@ -197,7 +202,7 @@ func (k *Keeper) followWallClocks(now hlc.Instant, elapsed time.Duration, nodeCo
 	// An offset that a slew removes within the step delay is not worth a step.
 	switch isLarge := lead.Abs() > k.config.StepDelay/slewDivisor; {
 	case k.wallLead == 0:
-	case isLarge && now.Sub(k.wallLeadSince) < k.config.StepDelay:
+	case isLarge && !completesStep && now.Sub(k.wallLeadSince) < k.config.StepDelay:
 		return
 	case isLarge && lead > 0:
 		k.stopTime(stoppedForWallClocks, now)
@@ -220,7 +225,12 @@ func (k *Keeper) tryStep(now hlc.Instant, nodeCount int, voters []meta.NodeID) {
 	getLead := func(r receivedReport) (time.Duration, bool) {
 		return r.Time.Add(now.Sub(r.receivedAt)).Sub(start), true
 	}
-	lead, hasQuorum := k.findMajorityLead(now, min(nodeCount, maxStartNodeCount), getLead)
+	// A time that is behind loses nothing, so only a majority of all nodes can move it above the last expiration.
+	electorateCount := nodeCount
+	if isNewCluster {
+		electorateCount = min(nodeCount, maxStartNodeCount)
+	}
+	lead, hasQuorum := k.findMajorityLead(now, electorateCount, getLead)
 	// The keeper waits for further reports while they could avoid the step, or change its size.
 	if now < k.stoppedAt.Add(k.config.LivenessTTL) && (!isNewCluster || !hasQuorum) {
 		_, isConfirmed := k.findMajorityLead(now, nodeCount, func(r receivedReport) (time.Duration, bool) {
@@ -232,7 +242,8 @@ func (k *Keeper) tryStep(now hlc.Instant, nodeCount int, voters []meta.NodeID) {
 		}
 	}
 	if k.stopReason == stoppedForWallClocks {
-		start = max(start, k.reading.Time.Add(max(min(k.measureWallLead(now, nodeCount), k.wallLead), 0)))
+		wallLead, _ := k.measureWallLead(now, nodeCount)
+		start = max(start, k.reading.Time.Add(max(min(wallLead, k.wallLead), 0)))
 	} else {
 		start, k.reading.MinStalenessTimestamp = start.Add(max(lead, 0)), k.highestExpiration
 		if k.reading.IsSynchronized() || isNewCluster && !hasQuorum {
@@ -247,7 +258,7 @@ func (k *Keeper) tryStep(now hlc.Instant, nodeCount int, voters []meta.NodeID) {
 		}
 		k.logger.Warn("stepped the cluster time", "cluster_time", start.Time(), "reason", stopMessages[k.stopReason])
 	}
-	k.reading.Time, k.reading.StepID = start, hlc.StepID(start)
+	k.reading.Time, k.reading.StepID, k.awaitsMajority = start, hlc.StepID(start), !hasQuorum && !isNewCluster
 	k.startedAt, k.stopReason, k.wallLead, k.mayHaveMissedStep = now, notStopped, 0, false
 }
 
@@ -257,11 +268,10 @@ func (k *Keeper) mayHaveTrustedClock(nodeID meta.NodeID) bool {
 }
 
 // measureWallLead compares the two times of each report, so that its delay does not count.
-func (k *Keeper) measureWallLead(now hlc.Instant, nodeCount int) time.Duration {
-	lead, _ := k.findMajorityLead(now, nodeCount, func(r receivedReport) (time.Duration, bool) {
+func (k *Keeper) measureWallLead(now hlc.Instant, nodeCount int) (lead time.Duration, hasQuorum bool) {
+	return k.findMajorityLead(now, nodeCount, func(r receivedReport) (time.Duration, bool) {
 		return r.Wall.Sub(r.Time), r.StepID == k.reading.StepID && r.Expiration != 0
 	})
-	return lead
 }
 
 // findMajorityLead returns the lead furthest from zero that a majority of nodeCount nodes all reach, by the reports of the last TTL.
