@@ -31,6 +31,8 @@ const (
 	StoredIncarnations Version = 8
 	// CursorTimeMarks lets a node end the cursors of scans and watches with an hlc.TimeMark.
 	CursorTimeMarks Version = 8
+	// LastingStepHolds lets the hold of a step of the cluster time last for the rows that outlive the step.
+	LastingStepHolds Version = 8
 
 	// Oldest is the lowest version that this binary can write. It is at most the Latest of the previous release.
 	Oldest = First

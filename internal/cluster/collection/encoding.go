@@ -19,7 +19,7 @@ func (c Command) ToProto() *controlv1.CollectionCommand {
 		}}
 	case ObserveTime:
 		m.Operation = &controlv1.CollectionCommand_ObserveTime_{ObserveTime: &controlv1.CollectionCommand_ObserveTime{
-			Time: int64(o.Time), StepStart: int64(o.StepStart), LastExpiry: int64(o.LastExpiry),
+			Time: int64(o.Time), StepStart: int64(o.StepStart), LastExpiry: int64(o.LastExpiry), RetentionNanos: int64(o.Retention),
 		}}
 	case CreateHold:
 		m.Operation = &controlv1.CollectionCommand_CreateHold_{CreateHold: &controlv1.CollectionCommand_CreateHold{
@@ -48,7 +48,7 @@ func ParseCommand(v *wire.Validator, m *controlv1.CollectionCommand) Command {
 		c.Operation = RaiseBound{hlc.Timestamp(o.GetHighestThreshold()), hlc.Timestamp(o.GetRequestedThreshold())}
 	case *controlv1.CollectionCommand_ObserveTime_:
 		o := m.GetObserveTime()
-		c.Operation = ObserveTime{hlc.Timestamp(o.GetTime()), hlc.Timestamp(o.GetStepStart()), hlc.Timestamp(o.GetLastExpiry())}
+		c.Operation = ObserveTime{hlc.Timestamp(o.GetTime()), hlc.Timestamp(o.GetStepStart()), hlc.Timestamp(o.GetLastExpiry()), time.Duration(o.GetRetentionNanos())}
 	case *controlv1.CollectionCommand_CreateHold_:
 		o := m.GetCreateHold()
 		c.Operation = CreateHold{HoldID(o.GetId()), hlc.Timestamp(o.GetTimestamp()), o.GetLabel(), o.GetAllowsPartial()}
@@ -66,13 +66,14 @@ func ParseCommand(v *wire.Validator, m *controlv1.CollectionCommand) Command {
 // ToProto returns the message for s.
 func (s *State) ToProto() *controlv1.CollectionState {
 	return &controlv1.CollectionState{
-		Bound:       int64(s.bound),
-		BoundOrigin: uint32(s.boundOrigin),
-		Holds:       wire.ConvertList(s.holds, Hold.ToProto),
-		Present:     int64(s.time.present),
-		LastExpiry:  int64(s.time.lastExpiry),
-		StepFrom:    int64(s.time.stepFrom),
-		StepTo:      int64(s.time.stepTo),
+		Bound:        int64(s.bound),
+		BoundOrigin:  uint32(s.boundOrigin),
+		Holds:        wire.ConvertList(s.holds, Hold.ToProto),
+		Present:      int64(s.time.present),
+		LastExpiry:   int64(s.time.lastExpiry),
+		StepFrom:     int64(s.time.stepFrom),
+		StepTo:       int64(s.time.stepTo),
+		LastStepFrom: int64(s.time.lastStepFrom),
 	}
 }
 
@@ -83,20 +84,27 @@ func ParseState(v *wire.Validator, m *controlv1.CollectionState) State {
 		boundOrigin: wire.ParseEnum(v, m.GetBoundOrigin(), boundUnknown),
 		holds:       wire.ConvertList(m.GetHolds(), ParseHold),
 		time: timeRecord{
-			present:    hlc.Timestamp(m.GetPresent()),
-			lastExpiry: hlc.Timestamp(m.GetLastExpiry()),
-			stepFrom:   hlc.Timestamp(m.GetStepFrom()),
-			stepTo:     hlc.Timestamp(m.GetStepTo()),
+			present:      hlc.Timestamp(m.GetPresent()),
+			lastExpiry:   hlc.Timestamp(m.GetLastExpiry()),
+			stepFrom:     hlc.Timestamp(m.GetStepFrom()),
+			stepTo:       hlc.Timestamp(m.GetStepTo()),
+			lastStepFrom: hlc.Timestamp(m.GetLastStepFrom()),
 		},
 	}
 }
 
 // ToProto returns the message for h.
 func (h Hold) ToProto() *controlv1.Hold {
-	return &controlv1.Hold{Id: uint64(h.ID), Timestamp: int64(h.Timestamp), TtlNanos: int64(h.TTL), Label: h.Label}
+	return &controlv1.Hold{
+		Id: uint64(h.ID), Timestamp: int64(h.Timestamp), TtlNanos: int64(h.TTL), Label: h.Label,
+		PeriodNanos: int64(h.Period), LastExpiry: int64(h.LastExpiry),
+	}
 }
 
 // ParseHold is the inverse of Hold.ToProto.
 func ParseHold(m *controlv1.Hold) Hold {
-	return Hold{ID: HoldID(m.GetId()), Timestamp: hlc.Timestamp(m.GetTimestamp()), TTL: time.Duration(m.GetTtlNanos()), Label: m.GetLabel()}
+	return Hold{
+		ID: HoldID(m.GetId()), Timestamp: hlc.Timestamp(m.GetTimestamp()), TTL: time.Duration(m.GetTtlNanos()), Label: m.GetLabel(),
+		Period: time.Duration(m.GetPeriodNanos()), LastExpiry: hlc.Timestamp(m.GetLastExpiry()),
+	}
 }

@@ -13,6 +13,9 @@ const viewHoldTTL = time.Minute
 // viewHoldID is the ID of that hold.
 const viewHoldID HoldID = 0
 
+// unknownOwnerLabel replaces that hold's label while it may keep expired rows.
+const unknownOwnerLabel = "history that was held before a recovery"
+
 // ListPossibleHolds returns each hold that exists after any prefix of unapplied, which a lost leader may have committed.
 func (s *State) ListPossibleHolds(unapplied []Command) []Hold {
 	possible, replayed := State{holds: slices.Clone(s.holds)}, State{bound: s.bound, holds: slices.Clone(s.holds)}
@@ -49,6 +52,7 @@ func (s *State) mergeHolds(holds ...Hold) {
 		if index := s.findHoldIndex(hold.ID); index >= 0 {
 			known := &s.holds[index]
 			known.Timestamp, known.TTL = min(known.Timestamp, hold.Timestamp), max(known.TTL, hold.TTL)
+			known.Period, known.LastExpiry = max(known.Period, hold.Period), max(known.LastExpiry, hold.LastExpiry)
 		} else {
 			s.holds = append(s.holds, hold)
 		}
@@ -66,8 +70,19 @@ type RecoveryStep struct {
 // NeedsHold reports whether the step shortens the TTL of any row.
 func (r RecoveryStep) NeedsHold() bool { return min(r.To, r.LastExpiry) > r.From }
 
-// ObserveRecoveryStep follows RecoverState. A hold that has survived only in a view may be that of an earlier step,
-// so the step counts from its timestamp.
+// AddViewHold completes the holds of a recovery plan. A hold that has survived only in a view may be that of an earlier step,
+// so it lasts as long as the hold of a step from its timestamp. It may also be a backup's, so it is not labeled as a step's.
+func (r RecoveryStep) AddViewHold(holds []Hold, viewHold hlc.Timestamp) []Hold {
+	known := State{holds: slices.Clone(holds)}
+	known.removeHold(viewHoldID)
+	ttl := min(r.To, r.LastExpiry).Sub(viewHold)
+	if ttl <= 0 || viewHold >= min(r.From, known.GetLowestHold()) {
+		return holds
+	}
+	return append(known.holds, Hold{ID: deriveHoldID(viewHold), Timestamp: viewHold, TTL: max(ttl, viewHoldTTL), Label: unknownOwnerLabel})
+}
+
+// ObserveRecoveryStep follows RecoverState. Only a plan from before AddViewHold can make the step count from a view's hold.
 func (s *State) ObserveRecoveryStep(step RecoveryStep) error {
 	s.time.present = step.From
 	if index := s.findHoldIndex(viewHoldID); index >= 0 {

@@ -43,6 +43,10 @@ type Hold struct {
 	TTL time.Duration
 	// Label tells an operator who owns the hold.
 	Label string
+	// Period and LastExpiry are zero, except in the hold of a long step of the cluster time. That hold ends when the time
+	// would have reached LastExpiry without the step. Until then, Timestamp advances to that time once per Period.
+	Period     time.Duration
+	LastExpiry hlc.Timestamp
 }
 
 // State is replicated. Its zero value is that of a new cluster. It is not safe for concurrent use.

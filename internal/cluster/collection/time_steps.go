@@ -3,19 +3,21 @@ package collection
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 )
 
 // A forward step of the cluster time expires rows whose TTL has not elapsed, if the wall clocks that caused it are wrong.
 // So a step adds a hold of the time before it, which lasts until each row that it has skipped over would have expired anyway.
+// Every other row ends early by the size of the step. If the retention does not cover that, the hold lasts for those rows too.
 
 // timeStepLabel is the label of such a hold.
 const timeStepLabel = "rows that a step of the cluster time has expired"
 
-// ListTimeStepHolds returns the holds that steps have added.
+// ListTimeStepHolds returns the holds that steps or recoveries have added for expired rows.
 func (s *State) ListTimeStepHolds() []Hold {
-	return slices.DeleteFunc(slices.Clone(s.holds), func(hold Hold) bool { return hold.Label != timeStepLabel })
+	return slices.DeleteFunc(slices.Clone(s.holds), func(hold Hold) bool { return hold.Label != timeStepLabel && hold.Label != unknownOwnerLabel })
 }
 
 // timeRecord is what a State knows of the cluster time.
@@ -27,27 +29,60 @@ type timeRecord struct {
 	// The interval from stepFrom to stepTo covers the steps that have no hold yet, or is zero.
 	// A node's report of a row from before a step can arrive after it.
 	stepFrom, stepTo hlc.Timestamp
+	// lastStepFrom is the start of the last of several such steps, or zero. A read at stepFrom lacks the rows from between them.
+	lastStepFrom hlc.Timestamp
 }
 
-// ObserveTime precedes each RaiseBound.
+// ObserveTime precedes each RaiseBound. One with only a Time, which is above all earlier writes, precedes each step.
 type ObserveTime struct {
 	// Time is the cluster time, which has been continuous since StepStart. LastExpiry is the highest of the meta.CollectionReport so far.
 	Time, StepStart, LastExpiry hlc.Timestamp
+	// Retention is the cluster's setting, or zero before clusterversion.LastingStepHolds.
+	Retention time.Duration
 }
 
 func (o ObserveTime) applyTo(s *State) error {
 	t := &s.time
 	if t.stepFrom < s.bound {
+		t.stepFrom, t.lastStepFrom = t.lastStepFrom, 0
+	}
+	if t.stepFrom < s.bound {
 		t.stepFrom, t.stepTo = 0, 0
 	}
 	if t.present != 0 && o.StepStart > t.present {
+		if t.stepFrom != 0 && o.Retention != 0 {
+			t.lastStepFrom = t.present
+		}
 		t.stepFrom, t.stepTo = cmp.Or(t.stepFrom, t.present), o.StepStart
 	}
 	t.present, t.lastExpiry = o.Time, max(t.lastExpiry, o.LastExpiry)
 	if ttl := min(t.stepTo, t.lastExpiry).Sub(t.stepFrom); ttl > 0 {
 		// MaxHoldCount does not apply, because nobody could repeat the request.
-		s.holds = append(s.holds, Hold{ID: HoldID(1 + t.stepTo%(MinClientHoldID-1)), Timestamp: t.stepFrom, TTL: ttl, Label: timeStepLabel})
-		t.stepFrom, t.stepTo = 0, 0
+		s.holds = append(s.holds, Hold{ID: deriveHoldID(t.stepTo), Timestamp: t.stepFrom, TTL: ttl, Label: timeStepLabel})
+		if ttl = min(t.stepTo, t.lastExpiry).Sub(t.lastStepFrom); t.lastStepFrom != 0 && ttl > 0 {
+			s.holds = append(s.holds, Hold{ID: deriveHoldID(t.lastStepFrom), Timestamp: t.lastStepFrom, TTL: ttl, Label: timeStepLabel})
+		}
+		t.stepFrom, t.stepTo, t.lastStepFrom = 0, 0, 0
+	}
+	if o.Retention != 0 {
+		s.advanceStepHolds(o.Retention)
 	}
 	return nil
+}
+
+// deriveHoldID returns the ID of a hold that the cluster creates for the event at timestamp.
+func deriveHoldID(timestamp hlc.Timestamp) HoldID { return HoldID(1 + timestamp%(MinClientHoldID-1)) }
+
+// advanceStepHolds keeps each row from before a long step until its TTL has elapsed, with at most twice the step of history.
+func (s *State) advanceStepHolds(retention time.Duration) {
+	for i := range s.holds {
+		hold := &s.holds[i]
+		if hold.Period == 0 && hold.Label == timeStepLabel && hold.ID < MinClientHoldID && hold.TTL > retention {
+			hold.Period, hold.LastExpiry = hold.TTL, max(hold.Timestamp.Add(hold.TTL), s.time.lastExpiry)
+			hold.TTL = hold.LastExpiry.Sub(hold.Timestamp)
+		}
+		if timeWithoutStep := hold.LastExpiry.Add(-hold.TTL); hold.Period != 0 && timeWithoutStep.Sub(hold.Timestamp) >= hold.Period {
+			hold.Timestamp = timeWithoutStep
+		}
+	}
 }

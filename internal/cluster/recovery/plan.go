@@ -261,6 +261,7 @@ func (p *planner) planSystemGroup(view *system.View) *system.Rebuild {
 		rebuild.Holds = append(rebuild.Holds, report.Member.Holds...)
 		rebuild.MaxThreshold = max(rebuild.MaxThreshold, report.Store.HighestThreshold)
 	}
+	rebuild.Holds = rebuild.TimeStep.AddViewHold(rebuild.Holds, view.HistoryHold)
 	// All voters must build the same state, and an earlier release neither reports its flags nor takes them from a plan.
 	if !slices.ContainsFunc(p.reports, func(report *Report) bool { return report.FlagSettings == settings.Values{} }) {
 		rebuild.FlagSettings = map[meta.NodeID]settings.Values{}

@@ -3,6 +3,7 @@ package system
 import (
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/collection"
@@ -98,6 +99,9 @@ func (l *leader) enqueueCollectionBound() {
 	if l.pendingRaise != nil {
 		reading := l.timekeeper.GetReading(0, l.Time.ReadMonotonic())
 		observation := collection.ObserveTime{Time: reading.Time, StepStart: hlc.Timestamp(reading.StepID), LastExpiry: l.lastExpiry}
+		if l.config.Versions.IsActive(clusterversion.LastingStepHolds) {
+			observation.Retention = l.state.getSettings()[settings.Retention]
+		}
 		l.proposals.enqueueCommand(l.createCollectionCommand(observation), func(error) {})
 		l.proposals.enqueueCommand(l.createCollectionCommand(*l.pendingRaise), func(error) {})
 		l.pendingRaise = nil

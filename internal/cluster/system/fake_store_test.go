@@ -9,14 +9,15 @@ import (
 
 // testStore implements LocalStore. If its cluster has ranges, it executes assignments and takeovers at once.
 type testStore struct {
-	process        *testProcess
-	bootCounter    meta.DiskCounter
-	load           meta.NodeLoad
-	degradation    *peerhealth.Degradation
-	changedNodes   []meta.NodeID
-	assignments    []meta.Assignment
-	entries        []meta.RangeInfo
-	unchangedCount int
+	process          *testProcess
+	bootCounter      meta.DiskCounter
+	load             meta.NodeLoad
+	degradation      *peerhealth.Degradation
+	changedNodes     []meta.NodeID
+	assignments      []meta.Assignment
+	entries          []meta.RangeInfo
+	unchangedCount   int
+	collectionReport meta.CollectionReport
 }
 
 // enableRanges makes the stores act on the ranges that the directory holds now.
@@ -122,5 +123,5 @@ func (s *testStore) executeAssignment(assignment meta.Assignment) {
 func (s *testStore) GetDegradation() *peerhealth.Degradation { return s.degradation }
 
 func (s *testStore) GetCollectionReport() meta.CollectionReport {
-	return meta.CollectionReport{}
+	return s.collectionReport
 }

@@ -48,7 +48,7 @@ func listHealthWarnings(health system.Health) (warnings []string) {
 	}
 	// Every role sees these warnings, and a reader can release any hold whose ID it knows.
 	for _, hold := range health.TimeStepHolds {
-		warnings = append(warnings, fmt.Sprintf("A step of the cluster time may have expired rows early, so all history is kept for %v more. "+
+		warnings = append(warnings, fmt.Sprintf("A step of the cluster time may have expired rows early, so history is kept for %v more. "+
 			"If the clocks are right, release that hold; 'tidemark hold list' has its ID.", hold.TTL.Round(time.Second)))
 	}
 	return warnings

@@ -947,6 +947,7 @@ type CollectionState struct {
 	LastExpiry    int64                  `protobuf:"fixed64,5,opt,name=last_expiry,json=lastExpiry,proto3" json:"last_expiry,omitempty"`
 	StepFrom      int64                  `protobuf:"fixed64,6,opt,name=step_from,json=stepFrom,proto3" json:"step_from,omitempty"`
 	StepTo        int64                  `protobuf:"fixed64,7,opt,name=step_to,json=stepTo,proto3" json:"step_to,omitempty"`
+	LastStepFrom  int64                  `protobuf:"fixed64,8,opt,name=last_step_from,json=lastStepFrom,proto3" json:"last_step_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1030,12 +1031,21 @@ func (x *CollectionState) GetStepTo() int64 {
 	return 0
 }
 
+func (x *CollectionState) GetLastStepFrom() int64 {
+	if x != nil {
+		return x.LastStepFrom
+	}
+	return 0
+}
+
 type Hold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Timestamp     int64                  `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	TtlNanos      int64                  `protobuf:"varint,3,opt,name=ttl_nanos,json=ttlNanos,proto3" json:"ttl_nanos,omitempty"`
 	Label         string                 `protobuf:"bytes,4,opt,name=label,proto3" json:"label,omitempty"`
+	PeriodNanos   int64                  `protobuf:"varint,5,opt,name=period_nanos,json=periodNanos,proto3" json:"period_nanos,omitempty"`
+	LastExpiry    int64                  `protobuf:"fixed64,6,opt,name=last_expiry,json=lastExpiry,proto3" json:"last_expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1096,6 +1106,20 @@ func (x *Hold) GetLabel() string {
 		return x.Label
 	}
 	return ""
+}
+
+func (x *Hold) GetPeriodNanos() int64 {
+	if x != nil {
+		return x.PeriodNanos
+	}
+	return 0
+}
+
+func (x *Hold) GetLastExpiry() int64 {
+	if x != nil {
+		return x.LastExpiry
+	}
+	return 0
 }
 
 type Command_EndEpoch struct {
@@ -1523,12 +1547,14 @@ func (x *CollectionCommand_RaiseBound) GetRequestedThreshold() int64 {
 }
 
 type CollectionCommand_ObserveTime struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Time          int64                  `protobuf:"fixed64,1,opt,name=time,proto3" json:"time,omitempty"`
-	StepStart     int64                  `protobuf:"fixed64,2,opt,name=step_start,json=stepStart,proto3" json:"step_start,omitempty"`
-	LastExpiry    int64                  `protobuf:"fixed64,3,opt,name=last_expiry,json=lastExpiry,proto3" json:"last_expiry,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Time       int64                  `protobuf:"fixed64,1,opt,name=time,proto3" json:"time,omitempty"`
+	StepStart  int64                  `protobuf:"fixed64,2,opt,name=step_start,json=stepStart,proto3" json:"step_start,omitempty"`
+	LastExpiry int64                  `protobuf:"fixed64,3,opt,name=last_expiry,json=lastExpiry,proto3" json:"last_expiry,omitempty"`
+	// From cluster version 8 on, as are the fields of CollectionState and Hold that follow from it.
+	RetentionNanos int64 `protobuf:"varint,4,opt,name=retention_nanos,json=retentionNanos,proto3" json:"retention_nanos,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CollectionCommand_ObserveTime) Reset() {
@@ -1578,6 +1604,13 @@ func (x *CollectionCommand_ObserveTime) GetStepStart() int64 {
 func (x *CollectionCommand_ObserveTime) GetLastExpiry() int64 {
 	if x != nil {
 		return x.LastExpiry
+	}
+	return 0
+}
+
+func (x *CollectionCommand_ObserveTime) GetRetentionNanos() int64 {
+	if x != nil {
+		return x.RetentionNanos
 	}
 	return 0
 }
@@ -1769,7 +1802,7 @@ const file_tidemark_control_v1_system_log_proto_rawDesc = "" +
 	"\x04zone\x18\x05 \x01(\tR\x04zone\"A\n" +
 	"\x0fLeasePreference\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
-	"\x06region\x18\x02 \x01(\tR\x06region\"\xec\x06\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\"\x96\a\n" +
 	"\x11CollectionCommand\x12#\n" +
 	"\relapsed_nanos\x18\x01 \x01(\x03R\felapsedNanos\x12T\n" +
 	"\vraise_bound\x18\x02 \x01(\v21.tidemark.control.v1.CollectionCommand.RaiseBoundH\x00R\n" +
@@ -1785,13 +1818,14 @@ const file_tidemark_control_v1_system_log_proto_rawDesc = "" +
 	"\n" +
 	"RaiseBound\x12+\n" +
 	"\x11highest_threshold\x18\x01 \x01(\x10R\x10highestThreshold\x12/\n" +
-	"\x13requested_threshold\x18\x02 \x01(\x10R\x12requestedThreshold\x1aa\n" +
+	"\x13requested_threshold\x18\x02 \x01(\x10R\x12requestedThreshold\x1a\x8a\x01\n" +
 	"\vObserveTime\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x10R\x04time\x12\x1d\n" +
 	"\n" +
 	"step_start\x18\x02 \x01(\x10R\tstepStart\x12\x1f\n" +
 	"\vlast_expiry\x18\x03 \x01(\x10R\n" +
-	"lastExpiry\x1aw\n" +
+	"lastExpiry\x12'\n" +
+	"\x0fretention_nanos\x18\x04 \x01(\x03R\x0eretentionNanos\x1aw\n" +
 	"\n" +
 	"CreateHold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
@@ -1837,7 +1871,7 @@ const file_tidemark_control_v1_system_log_proto_rawDesc = "" +
 	"\fview_version\x18\n" +
 	" \x01(\x04R\vviewVersion\x12#\n" +
 	"\rflag_settings\x18\v \x03(\x03R\fflagSettings\x125\n" +
-	"\bversions\x18\f \x01(\v2\x19.tidemark.v1.VersionRangeR\bversions\"\xec\x01\n" +
+	"\bversions\x18\f \x01(\v2\x19.tidemark.v1.VersionRangeR\bversions\"\x92\x02\n" +
 	"\x0fCollectionState\x12\x14\n" +
 	"\x05bound\x18\x01 \x01(\x10R\x05bound\x12!\n" +
 	"\fbound_origin\x18\x02 \x01(\rR\vboundOrigin\x12/\n" +
@@ -1846,12 +1880,16 @@ const file_tidemark_control_v1_system_log_proto_rawDesc = "" +
 	"\vlast_expiry\x18\x05 \x01(\x10R\n" +
 	"lastExpiry\x12\x1b\n" +
 	"\tstep_from\x18\x06 \x01(\x10R\bstepFrom\x12\x17\n" +
-	"\astep_to\x18\a \x01(\x10R\x06stepTo\"g\n" +
+	"\astep_to\x18\a \x01(\x10R\x06stepTo\x12$\n" +
+	"\x0elast_step_from\x18\b \x01(\x10R\flastStepFrom\"\xab\x01\n" +
 	"\x04Hold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x10R\ttimestamp\x12\x1b\n" +
 	"\tttl_nanos\x18\x03 \x01(\x03R\bttlNanos\x12\x14\n" +
-	"\x05label\x18\x04 \x01(\tR\x05labelBEZCgithub.com/tidemark-db/tidemark/proto/tidemark/control/v1;controlv1b\x06proto3"
+	"\x05label\x18\x04 \x01(\tR\x05label\x12!\n" +
+	"\fperiod_nanos\x18\x05 \x01(\x03R\vperiodNanos\x12\x1f\n" +
+	"\vlast_expiry\x18\x06 \x01(\x10R\n" +
+	"lastExpiryBEZCgithub.com/tidemark-db/tidemark/proto/tidemark/control/v1;controlv1b\x06proto3"
 
 var (
 	file_tidemark_control_v1_system_log_proto_rawDescOnce sync.Once

@@ -931,6 +931,11 @@ func (m *CollectionCommand_ObserveTime) MarshalToSizedBufferVT(dAtA []byte) (int
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RetentionNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionNanos))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.LastExpiry != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastExpiry))
@@ -1523,6 +1528,12 @@ func (m *CollectionState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastStepFrom != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastStepFrom))
+		i--
+		dAtA[i] = 0x41
+	}
 	if m.StepTo != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StepTo))
@@ -1602,6 +1613,17 @@ func (m *Hold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastExpiry != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastExpiry))
+		i--
+		dAtA[i] = 0x31
+	}
+	if m.PeriodNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeriodNanos))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Label) > 0 {
 		i -= len(m.Label)
@@ -2049,6 +2071,9 @@ func (m *CollectionCommand_ObserveTime) SizeVT() (n int) {
 	if m.LastExpiry != 0 {
 		n += 9
 	}
+	if m.RetentionNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetentionNanos))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2325,6 +2350,9 @@ func (m *CollectionState) SizeVT() (n int) {
 	if m.StepTo != 0 {
 		n += 9
 	}
+	if m.LastStepFrom != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2347,6 +2375,12 @@ func (m *Hold) SizeVT() (n int) {
 	l = len(m.Label)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PeriodNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PeriodNanos))
+	}
+	if m.LastExpiry != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4275,6 +4309,25 @@ func (m *CollectionCommand_ObserveTime) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LastExpiry = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionNanos", wireType)
+			}
+			m.RetentionNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5738,6 +5791,16 @@ func (m *CollectionState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StepTo = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastStepFrom", wireType)
+			}
+			m.LastStepFrom = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastStepFrom = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5869,6 +5932,35 @@ func (m *Hold) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Label = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeriodNanos", wireType)
+			}
+			m.PeriodNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeriodNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastExpiry", wireType)
+			}
+			m.LastExpiry = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastExpiry = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

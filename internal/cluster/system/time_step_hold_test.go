@@ -1,0 +1,58 @@
+package system
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/collection"
+)
+
+// rebootWithClocksAhead steps the cluster time by an hour, beside a row that has rowTTL left. It returns the step's hold and the highest earlier expiration.
+func rebootWithClocksAhead(t *testing.T, version clusterversion.Version, rowTTL time.Duration) (collection.Hold, hlc.Timestamp) {
+	t.Helper()
+	c := startTestCluster(t, 3, 1, func(config *Config) {
+		config.Versions = clusterversion.NewTracker(clusterversion.Range{Min: version, Max: version}, nil)
+	})
+	report := meta.CollectionReport{LastExpiry: c.nodes[0].ReadWall().Add(rowTTL), FlagRetention: 10 * time.Minute}
+	setReports := func() {
+		for _, node := range c.nodes {
+			node.process.store.collectionReport = report
+		}
+	}
+	setReports()
+	c.runFor(10 * time.Second)
+	expiration := c.getState().getHighestExpiration()
+	for _, node := range c.nodes {
+		node.killProcess()
+		node.clockOffset = time.Hour
+	}
+	// The first voter has waited long enough by the time that it is elected.
+	c.nodes[0].startProcess()
+	c.runFor(10 * time.Second)
+	c.nodes[1].startProcess()
+	c.nodes[2].startProcess()
+	setReports()
+	c.waitUntilHealthy()
+	c.runFor(time.Second)
+	holds := c.getState().collection.ListTimeStepHolds()
+	requireEqual(t, "the number of holds", len(holds), 1)
+	return holds[0], expiration
+}
+
+func TestStepHoldIsAboveEveryEarlierWrite(t *testing.T) {
+	for _, version := range []clusterversion.Version{clusterversion.Oldest, clusterversion.Latest} {
+		if hold, expiration := rebootWithClocksAhead(t, version, 30*time.Minute); hold.Timestamp < expiration || hold.Timestamp > expiration.Add(time.Second) {
+			t.Errorf("in version %d, the hold is %v from the highest expiration, expected 0 to 1s", version, hold.Timestamp.Sub(expiration))
+		}
+	}
+}
+
+func TestStepHoldLastsForLaterRowsOnceTheVersionAllowsIt(t *testing.T) {
+	for version, expected := range map[clusterversion.Version]time.Duration{clusterversion.LastingStepHolds - 1: time.Hour, clusterversion.LastingStepHolds: 5 * time.Hour} {
+		hold, _ := rebootWithClocksAhead(t, version, 5*time.Hour)
+		requireEqual(t, "the hold's TTL", hold.TTL.Round(time.Minute), expected)
+	}
+}
