@@ -18,6 +18,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/storage/backupformat"
 	"github.com/tidemark-db/tidemark/internal/storage/objectstore"
 	controlv1 "github.com/tidemark-db/tidemark/proto/tidemark/control/v1"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
 // Run describes a complete backup.
@@ -123,9 +124,22 @@ func (c *Cluster) planManifest(ctx context.Context, archive backupformat.Archive
 		}
 	}
 	present, err := c.readFirstRow(ctx, meta.Span{})
+	if err != nil {
+		return nil, err
+	}
+	topology, err := repeatCall(ctx, func() (*tidemarkv1.Topology, error) { return c.client.FetchTopology(ctx) })
 	return &controlv1.BackupManifest{
 		ChainId: chainID, Sequence: runs.count + 1, After: previous.GetThrough(), Through: max(previous.GetThrough(), int64(present.ReadTimestamp)),
+		MinTimeOfDay: int64(getMinTimeOfDay(topology)),
 	}, err
+}
+
+// getMinTimeOfDay returns the lowest timestamp that the node of topology accepts in RFC 3339, or hlc.MaxTimestamp.
+func getMinTimeOfDay(topology *tidemarkv1.Topology) hlc.Timestamp {
+	if topology.GetIsClockEstimated() || topology.GetExcessClockOffset() != nil {
+		return hlc.MaxTimestamp
+	}
+	return hlc.Timestamp(topology.GetTimeOfDayFloor())
 }
 
 // openChain returns the ID of the destination's chain, if that belongs to this cluster generation.

@@ -27,6 +27,8 @@ type RestoreOptions struct {
 	Keys     KeySelection
 	// Timestamp zero selects that of the last run, or of the unfinished restore that is resumed.
 	Timestamp hlc.Timestamp
+	// IsTimeOfDay is true if Timestamp was given in RFC 3339.
+	IsTimeOfDay bool
 }
 
 // Snapshot is the part of a chain from which the rows at Timestamp follow.
@@ -38,10 +40,11 @@ type Snapshot struct {
 	RunCount       uint64
 	StoredBytes    int64
 
-	archive backupformat.Archive
-	span    meta.Span
-	// lastTimestamp is that of run RunCount.
-	lastTimestamp hlc.Timestamp
+	archive     backupformat.Archive
+	span        meta.Span
+	isTimeOfDay bool
+	// lastTimestamp and minTimeOfDay are those of run RunCount.
+	lastTimestamp, minTimeOfDay hlc.Timestamp
 	// segments overlap span.
 	segments []*controlv1.BackupSegment
 }
@@ -71,7 +74,7 @@ func openSnapshot(ctx context.Context, options RestoreOptions) (*Snapshot, error
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, meta.NewError(meta.CodeInvalidArgument, "there is no backup at %s", options.Location)
 	}
-	return &Snapshot{Chain: chain, Timestamp: options.Timestamp, archive: archive, span: options.Keys.getSpan()}, err
+	return &Snapshot{Chain: chain, Timestamp: options.Timestamp, isTimeOfDay: options.IsTimeOfDay, archive: archive, span: options.Keys.getSpan()}, err
 }
 
 // readManifests needs only the runs up to s.Timestamp, so damage to a later one does not matter.
@@ -98,7 +101,7 @@ func (s *Snapshot) readManifests(ctx context.Context) error {
 		previous = results[0].manifest
 		s.addRun(previous)
 	}
-	s.lastTimestamp = hlc.Timestamp(previous.GetThrough())
+	s.lastTimestamp, s.minTimeOfDay = hlc.Timestamp(previous.GetThrough()), hlc.Timestamp(previous.GetMinTimeOfDay())
 	if runs.hasDamagedHead && s.Timestamp == 0 {
 		return meta.NewError(meta.CodeInvalidArgument, "the backup is damaged: %v, so runs after run %d may be missing; to restore that run, add --timestamp %s",
 			backupformat.ErrDamagedHead, s.RunCount, s.lastTimestamp)
@@ -115,6 +118,9 @@ func (s *Snapshot) checkTimestamp() error {
 	case s.Timestamp < s.FirstTimestamp || s.Timestamp < 0:
 		return meta.NewError(meta.CodeInvalidArgument, "timestamp %s is before the full backup, at %s (%s)",
 			s.Timestamp, s.FirstTimestamp, formatTime(s.FirstTimestamp))
+	case s.isTimeOfDay && s.Timestamp < s.minTimeOfDay:
+		return meta.NewError(meta.CodeTimestampRefused, "the RFC 3339 time %s does not identify a timestamp, because the cluster time differed from the wall clock, "+
+			"was corrected, or crossed a reboot before run %d; use Unix nanoseconds, which are %s if the cluster time was right", formatTime(s.Timestamp), s.RunCount, s.Timestamp)
 	}
 	return nil
 }

@@ -112,11 +112,11 @@ func (r *restoreRun) runCommand() error {
 	if err != nil {
 		return err
 	}
-	options := backup.RestoreOptions{Location: location, Keys: keys, Timestamp: r.timestamp.timestamp}
+	options := backup.RestoreOptions{Location: location, Keys: keys, Timestamp: r.timestamp.timestamp, IsTimeOfDay: r.timestamp.isTimeOfDay}
 	if r.isDryRun {
 		return r.verifyBackup(options)
 	}
-	// A time of day refers to the clock of the backed-up cluster, so the clock of this one is not checked.
+	// A time of day refers to the clock of the backed-up cluster, so the manifests are checked, and not the clock of this one.
 	return r.runWithCluster(func(cluster *backup.Cluster) error { return r.restoreRows(cluster, options) })
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/base/atomicfile"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/server/httpapi"
 	"github.com/tidemark-db/tidemark/internal/tools/rpcclient"
 )
@@ -104,7 +105,22 @@ func (f *watchFlags) dialCluster(command *cobra.Command) (*client.Client, error)
 			return nil, err
 		}
 	}
+	if f.until.isSet && f.until.timestamp < f.timestamp.timestamp {
+		return nil, newUsageError("--until %s is below --timestamp %s", f.until.timestamp, f.timestamp.timestamp)
+	}
 	return client.Dial(ctx, client.Config{Addresses: []string{config.Address}, TLS: config.TLS, Token: config.Token, Timeout: config.Timeout})
+}
+
+// recheckUntil fails if a step of the cluster time has passed an RFC 3339 --until during the watch.
+func (f *watchFlags) recheckUntil(command *cobra.Command, cluster *client.Client) error {
+	if !f.until.isTimeOfDay {
+		return nil
+	}
+	topology, err := cluster.FetchTopology(command.Context())
+	if err != nil {
+		return err
+	}
+	return meta.CheckPastTimeOfDay(f.until.timestamp, client.Timestamp(topology.GetTimeOfDayFloor()))
 }
 
 func runWatch(command *cobra.Command, flags *watchFlags) error {
@@ -135,7 +151,7 @@ func runWatch(command *cobra.Command, flags *watchFlags) error {
 			return err
 		}
 		if saver.unsaved = cmp.Or(batch.Cursor, saver.unsaved); flags.until.isSet && batch.ResolvedTimestamp >= max(flags.until.timestamp, 1) {
-			break
+			return errors.Join(saver.saveCursor(), flags.recheckUntil(command, cluster))
 		}
 		if time.Since(saver.savedAt) >= cursorSaveInterval {
 			if err := saver.saveCursor(); err != nil {

@@ -144,7 +144,9 @@ type BackupManifest struct {
 	After    int64  `protobuf:"fixed64,3,opt,name=after,proto3" json:"after,omitempty"`
 	Through  int64  `protobuf:"fixed64,4,opt,name=through,proto3" json:"through,omitempty"`
 	// Keys without data have no segment.
-	Segments      []*BackupSegment `protobuf:"bytes,5,rep,name=segments,proto3" json:"segments,omitempty"`
+	Segments []*BackupSegment `protobuf:"bytes,5,rep,name=segments,proto3" json:"segments,omitempty"`
+	// A lower timestamp of this run does not tell the time of day. Zero if all do, or if an earlier release wrote the run.
+	MinTimeOfDay  int64 `protobuf:"fixed64,6,opt,name=min_time_of_day,json=minTimeOfDay,proto3" json:"min_time_of_day,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,6 +214,13 @@ func (x *BackupManifest) GetSegments() []*BackupSegment {
 		return x.Segments
 	}
 	return nil
+}
+
+func (x *BackupManifest) GetMinTimeOfDay() int64 {
+	if x != nil {
+		return x.MinTimeOfDay
+	}
+	return 0
 }
 
 // BackupHead is stored after a manifest, so that the loss of the newest manifests is detected.
@@ -1451,13 +1460,14 @@ const file_tidemark_control_v1_backup_proto_rawDesc = "" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\rR\n" +
-	"generation\"\xb7\x01\n" +
+	"generation\"\xde\x01\n" +
 	"\x0eBackupManifest\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x10R\x05after\x12\x18\n" +
 	"\athrough\x18\x04 \x01(\x10R\athrough\x12>\n" +
-	"\bsegments\x18\x05 \x03(\v2\".tidemark.control.v1.BackupSegmentR\bsegments\"(\n" +
+	"\bsegments\x18\x05 \x03(\v2\".tidemark.control.v1.BackupSegmentR\bsegments\x12%\n" +
+	"\x0fmin_time_of_day\x18\x06 \x01(\x10R\fminTimeOfDay\"(\n" +
 	"\n" +
 	"BackupHead\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\"\xfa\x01\n" +
