@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -24,14 +25,23 @@ type podProbe struct {
 	HTTPGet struct{ Scheme, Path string } `yaml:"httpGet"`
 }
 
+type volumeMount struct {
+	Name     string
+	Path     string `yaml:"mountPath"`
+	ReadOnly bool   `yaml:"readOnly"`
+}
+
 // podSpec has the parts of a pod that decide how its process runs.
 type podSpec struct {
 	Containers []struct {
 		Args           []string
-		LivenessProbe  podProbe `yaml:"livenessProbe"`
-		ReadinessProbe podProbe `yaml:"readinessProbe"`
+		LivenessProbe  podProbe      `yaml:"livenessProbe"`
+		ReadinessProbe podProbe      `yaml:"readinessProbe"`
+		VolumeMounts   []volumeMount `yaml:"volumeMounts"`
 	}
 	Volumes []struct {
+		Name      string
+		EmptyDir  *struct{} `yaml:"emptyDir"`
 		Projected struct {
 			DefaultMode fs.FileMode `yaml:"defaultMode"`
 			Sources     []struct {
@@ -106,6 +116,18 @@ func waitForProbe(t *testing.T, probe podProbe, address string, expectedStatus i
 		}
 		return nil
 	})
+}
+
+// The root file system is read-only, and import copies its standard input to /tmp.
+func TestPodHasAWritableTemporaryDirectory(t *testing.T) {
+	t.Parallel()
+	pod, _ := readStatefulSet(t)
+	for _, volume := range pod.Volumes {
+		if volume.EmptyDir != nil && slices.Contains(pod.Containers[0].VolumeMounts, volumeMount{Name: volume.Name, Path: "/tmp"}) {
+			return
+		}
+	}
+	t.Errorf("the mounts are %+v, expected a writable emptyDir at /tmp", pod.Containers[0].VolumeMounts)
 }
 
 // Only the addresses and the mount paths in the container's arguments are replaced.

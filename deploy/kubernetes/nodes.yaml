@@ -78,8 +78,11 @@ spec:
             # For the commands of "kubectl exec".
             - name: TIDEMARK_CERTS_DIR
               value: /etc/tidemark/certs
-          # TIDEMARK_REGION and TIDEMARK_CLUSTER_ID.
-          envFrom: [{configMapRef: {name: tidemark}}]
+          envFrom:
+            # TIDEMARK_REGION and TIDEMARK_CLUSTER_ID.
+            - configMapRef: {name: tidemark}
+            # The AWS_* variables of backup and restore. "kubectl exec" cannot set variables.
+            - secretRef: {name: tidemark-backup, optional: true}
           ports: [{name: grpc, containerPort: 7400}, {name: https, containerPort: 7500}]
           livenessProbe:
             httpGet: {scheme: HTTPS, port: https, path: /healthz}
@@ -102,6 +105,8 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /var/lib/tidemark}
             - {name: certs, mountPath: /etc/tidemark/certs, readOnly: true}
+            # import copies its standard input to a temporary file.
+            - {name: tmp, mountPath: /tmp}
       volumes:
         - name: certs
           projected:
@@ -117,6 +122,7 @@ spec:
                   name: tidemark-tokens
                   optional: true
                   items: [{key: tokens, path: tokens}]
+        - {name: tmp, emptyDir: {}}
   volumeClaimTemplates:
     - metadata: {name: data}
       spec:
