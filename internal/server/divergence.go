@@ -26,6 +26,9 @@ func (p *process) announceRestart(ctx context.Context, front *frontend, stored *
 	}
 	identity := p.directory.GetIdentity()
 	announced, err := p.announceUnlessSuspended(ctx, front, stored)
+	if err == nil {
+		err = p.recordAdvertisedAddress(stored, announced.View)
+	}
 	switch lastNodeID := meta.NodeID(len(announced.View.Nodes)); {
 	case err != nil:
 		return nil, err

@@ -92,6 +92,8 @@ func (p *process) startFrontend(seedAddresses []string) (*frontend, error) {
 		StoredView:        storedView,
 		ExpectedClusterID: p.config.ClusterID,
 		IsRecovered:       p.isRecovered,
+		FormerClusterIDs:  p.directory.FormerClusterIDs.GetValues(),
+		HasAdvertised:     p.directory.AdvertisedAddresses.ContainsValue,
 		SeedAddresses:     seedAddresses,
 		FormationTimeout:  p.config.formationTimeout,
 		MemoryBytes:       p.config.MemoryBytes,

@@ -21,9 +21,13 @@ func (p *process) checkJoinAddresses(ctx context.Context, service *discovery.Ser
 	return fmt.Errorf("node %d belongs to a cluster of %d nodes, so --join must name another of them, such as %s", identity.NodeID, len(peers)+1, peers[0].Address)
 }
 
-// checkClusterID runs once per process, because a recovery can change the directory's cluster ID.
+// checkClusterID also accepts an ID that a recovery has replaced, because a recovery cannot change the command line.
 func (p *process) checkClusterID() error {
-	if clusterID := p.directory.GetIdentity().ClusterID; clusterID != "" && p.config.ClusterID != "" && clusterID != p.config.ClusterID {
+	switch clusterID := p.directory.GetIdentity().ClusterID; {
+	case clusterID == "" || p.config.ClusterID == "" || clusterID == p.config.ClusterID:
+	case p.directory.FormerClusterIDs.ContainsValue(p.config.ClusterID):
+		p.config.Logger.Warn("a recovery has replaced the ID in --cluster-id; update the flag, or new nodes with it cannot join", "cluster_id", clusterID)
+	default:
 		return fmt.Errorf("the data directory belongs to cluster %s, but --cluster-id is %s", clusterID, p.config.ClusterID)
 	}
 	return nil

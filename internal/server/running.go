@@ -87,6 +87,7 @@ func (p *process) runNode(ctx context.Context, front *frontend, view *system.Vie
 			return announced
 		})
 	})
+	tasks.Go(func() { p.confirmAdvertisedAddress(nodeCtx, r) })
 	tasks.Go(func() { r.keepStandbyConnections(nodeCtx) })
 	tasks.Go(func() { r.monitor.runChecks(nodeCtx) })
 	tasks.Go(func() { p.budget.followLimit(nodeCtx, p.config.MemoryBytes, p.limiter) })

@@ -118,7 +118,7 @@ func (s *Service) announceOnce(ctx context.Context, nodeID meta.NodeID, view *sy
 			}
 			result.isConfirmed = true
 			result.addResponse(response)
-		} else if response.GetClusterId() != "" {
+		} else if response.GetClusterId() != "" && !s.isUncommittedPeer(view, response.GetAddress(), response.GetClusterId()) {
 			isFormerPeer := func(record meta.NodeRecord) bool {
 				return record.CanBeVerifier() && record.Address == response.GetAddress()
 			}
@@ -135,6 +135,14 @@ func (s *Service) announceOnce(ctx context.Context, nodeID meta.NodeID, view *sy
 	return result, failures, mismatch
 }
 
+// isUncommittedPeer reports whether address, which answers with clusterID, is that of a node that has yet to commit this node's recovery.
+// The cluster from which the copies were taken has that ID too, but other addresses.
+func (s *Service) isUncommittedPeer(view *system.View, address, clusterID string) bool {
+	return slices.Contains(s.config.FormerClusterIDs, clusterID) && slices.ContainsFunc(view.Nodes, func(record meta.NodeRecord) bool {
+		return record.Address == address && !record.IsRevocationEffective()
+	})
+}
+
 func listMemberAddresses(view *system.View) (addresses []string) {
 	for _, nodeID := range view.ListMembers() {
 		addresses = append(addresses, view.Nodes[nodeID-1].Address)
@@ -149,8 +157,8 @@ func (s *Service) isClusterReplaced(ctx context.Context, view *system.View) bool
 	defer cancel()
 	clusterID, _ := s.getState()
 	responses, _ := callAddresses(ctx, s, addresses, tidemarkv1.ClusterClient.Probe, &tidemarkv1.ProbeRequest{})
-	maps.DeleteFunc(responses, func(_ string, response *tidemarkv1.ProbeResponse) bool {
-		return response.GetClusterId() == "" || response.GetClusterId() == clusterID
+	maps.DeleteFunc(responses, func(address string, response *tidemarkv1.ProbeResponse) bool {
+		return response.GetClusterId() == "" || response.GetClusterId() == clusterID || s.isUncommittedPeer(view, address, response.GetClusterId())
 	})
 	return 2*len(responses) > len(addresses)
 }

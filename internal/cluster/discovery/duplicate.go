@@ -32,11 +32,11 @@ func (s *Service) checkDuplicate(ctx context.Context, recordedAddress string) er
 	return nil
 }
 
-// checkRecordedAddress returns a system.ErrDuplicateNode if newest has the node neither at its stored address nor at this one.
+// checkRecordedAddress returns a system.ErrDuplicateNode if newest has the node at an address that this directory cannot have sent.
 // With the stored view, copies would run beside the cluster. With newest, they would send their logs to nodes of another history.
 func (s *Service) checkRecordedAddress(stored meta.NodeRecord, newest *system.View) error {
 	recorded, _ := newest.GetNode(stored.ID)
-	if recorded.Address == s.config.Self.Address || recorded.Address == stored.Address {
+	if recorded.Address == s.config.Self.Address || recorded.Address == stored.Address || s.config.HasAdvertised(recorded.Address) {
 		return nil
 	}
 	return fmt.Errorf("%w: this one does not continue the history of node %d, which has since run at another address, %s, according to the --join addresses; "+

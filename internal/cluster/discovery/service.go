@@ -37,6 +37,10 @@ type Config struct {
 	Versions        *clusterversion.Tracker
 	// ExpectedClusterID is --cluster-id. Unless it is empty, the node creates and joins no other cluster.
 	ExpectedClusterID string
+	// FormerClusterIDs are those that recoveries have replaced with ClusterID.
+	FormerClusterIDs []string
+	// HasAdvertised reports whether the data directory has run at an address since the node was last live.
+	HasAdvertised func(address string) bool
 	// StoredView is that of the data directory, or nil.
 	StoredView *system.View
 	// IsRecovered is true right after a recover command, which has taken the data directory as current.

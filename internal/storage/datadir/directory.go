@@ -3,10 +3,12 @@
 //	identity            format version, cluster, node and store identifiers
 //	seal                an empty file, whose birth time distinguishes the directory from its copies
 //	nodes               the last persisted node records, with which a restarting node finds its peers
+//	former-clusters     the cluster IDs that recoveries of copies have replaced, if any
 //	ballast             space that the node frees when the disk is full
 //	store/engine/       the storage engine
 //	store/log/          the Raft log of all ranges
 //	store/system-log/   the system group's log
+//	store/addresses     the node's --advertise addresses since it was last live, if it has ever changed that flag
 //	store/joining       an empty file, from the join until the node has first been ready
 //	store/recovery-plan the node's part of an unfinished recovery; store/recovery-outcome then holds its unprinted report
 //	set-aside-*/        former store directories, which are never read or deleted
@@ -46,6 +48,11 @@ const (
 
 // Directory is a locked data directory.
 type Directory struct {
+	// FormerClusterIDs are those that CommitRecovery has replaced.
+	FormerClusterIDs StringList
+	// AdvertisedAddresses are those that the system group may have recorded for the node, besides that of ReadNodes.
+	AdvertisedAddresses StringList
+
 	path     string
 	lock     io.Closer
 	identity Identity
@@ -67,7 +74,10 @@ func Open(path string, region meta.Region) (*Directory, error) {
 		return nil, fmt.Errorf("data %w", err)
 	}
 	directory := &Directory{path: path, lock: lock, runRequiredWrite: func(write func() error) error { return write() }}
-	if err := directory.loadIdentity(region); err != nil {
+	if err = directory.loadIdentity(region); err == nil {
+		err = directory.loadLists()
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), lock.Close())
 	}
 	return directory, nil
@@ -100,6 +110,11 @@ func (d *Directory) loadIdentity(region meta.Region) error {
 		}
 	}
 	return d.checkSeal()
+}
+
+func (d *Directory) loadLists() error {
+	return errors.Join(d.FormerClusterIDs.loadValues(d, filepath.Join(d.path, "former-clusters")),
+		d.AdvertisedAddresses.loadValues(d, filepath.Join(d.path, storeName, "addresses")))
 }
 
 func (d *Directory) checkEmpty() error {
@@ -226,7 +241,10 @@ func (d *Directory) ResetIdentity() error {
 		return err
 	}
 	d.isCopy = false
-	return d.setStoreAside(fmt.Sprintf("set-aside-node-%d", formerNodeID))
+	if err := d.setStoreAside(fmt.Sprintf("set-aside-node-%d", formerNodeID)); err != nil {
+		return err
+	}
+	return d.loadLists()
 }
 
 func (d *Directory) setIdentity(identity Identity) error {

@@ -26,6 +26,11 @@ func (d *Directory) SetGeneration(generation meta.ClusterGeneration, start hlc.T
 // CommitRecovery durably changes the cluster ID and generation. The directory is no copy afterwards.
 func (d *Directory) CommitRecovery(clusterID string, generation meta.ClusterGeneration) error {
 	identity := d.identity
+	if clusterID != identity.ClusterID {
+		if err := d.FormerClusterIDs.AddValue(identity.ClusterID); err != nil {
+			return err
+		}
+	}
 	identity.ClusterID, identity.Generation = clusterID, generation
 	return d.sealIdentity(identity)
 }

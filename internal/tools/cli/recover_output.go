@@ -111,7 +111,7 @@ func printRecoveryText(output io.Writer, outcome *recovery.Outcome, document *re
 		fmt.Fprintf(&text, "Region:  %s changes from read-only to ordinary, because fewer than three other nodes survive\n", region)
 	}
 	if outcome.NewClusterID != "" {
-		fmt.Fprintf(&text, "Cluster: %s, because all nodes are copies at other addresses\n", cmp.Or(document.NewClusterID, "a new ID"))
+		fmt.Fprintf(&text, "Cluster: %s, because all nodes are copies at other addresses. Update --cluster-id before you add a node\n", cmp.Or(document.NewClusterID, "a new ID"))
 	}
 	err := errors.Join(printRangeOutputs(&text, "Oldest ranges with a minority", document.OldestRanges), printRangeOutputs(&text, "Ranges without a survivor", document.EmptyRanges))
 	err = errors.Join(err, printTransactionLosses(&text, &document.transactionLossOutput))
