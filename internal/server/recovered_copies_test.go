@@ -21,7 +21,7 @@ func startCopies(nodes []*testNode) (copies []*testNode) {
 	}
 	startWithSeeds(copies, copies...)
 	for _, n := range copies {
-		n.requireRefusals("is a copy")
+		n.waitForHTTP("/readyz", "", "is a copy")
 	}
 	return copies
 }
