@@ -12,6 +12,8 @@ func (s *fixedSource) ReadMonotonic() Instant     { return 1 }
 
 func (s *fixedSource) DetectSuspension(Instant) {}
 
+func (s *fixedSource) MeasureUncertainty(Instant) Uncertainty { return Uncertainty{} }
+
 func TestNextIsAboveEverythingClosedAfterABackwardStep(t *testing.T) {
 	source := &fixedSource{present: 5000}
 	clock := NewClock(source, 100)

@@ -57,6 +57,9 @@ type ClusterSource interface {
 	// DetectSuspension sets Reading.MayLag if the wall clock has advanced further than the monotonic clock.
 	// now is a recent value of the latter.
 	DetectSuspension(now Instant)
+	// MeasureUncertainty returns that of the time at now, with the drift since the last sample and any pause too short to be detected.
+	// It omits the drift after Reading.Expiration, for which the tolerance of a staleness grows.
+	MeasureUncertainty(now Instant) Uncertainty
 }
 
 // ReadTime returns the present cluster time of source.

@@ -28,6 +28,7 @@ func (c *ClusterClock) RestoreState(saved SavedClock, age time.Duration) {
 		if saved.Reading.IsTrusted() && (s.wall.Sub(saved.Wall)-age).Abs() <= GetMaxClockError(age) {
 			s.sampled, s.sampledAt, s.uncertainty = saved.Reading, s.wallReadAt.Add(-age-saved.SampleAge), saved.Uncertainty
 			s.sampled.Time, s.sampled.IsRestored = saved.Reading.Time.Add(-saved.SampleAge), true
+			s.sampledWall = saved.Wall.Add(-saved.SampleAge)
 			s.carryWallLead(saved.Wall, age)
 		}
 	})

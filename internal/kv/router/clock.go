@@ -24,17 +24,32 @@ func (c *Client) ReadClock() Timestamp { return c.getReading(c.time.ReadMonotoni
 
 // getReading returns the cluster time at now. A gateway has its node's, unless another node has reported a more recent one.
 func (c *Client) getReading(now hlc.Instant) hlc.Reading {
+	reading, _ := c.chooseReading(now)
+	return reading
+}
+
+// chooseReading also reports whether the reading is that of the gateway's node.
+func (c *Client) chooseReading(now hlc.Instant) (reading hlc.Reading, isOwn bool) {
 	if c.gateway == nil {
-		return c.clock.GetReading(now)
+		return c.clock.GetReading(now), false
 	}
 	own := c.gateway.Clock.GetReading(now)
 	if !own.CanMeasure(0) {
 		c.clock.DetectSuspension(now)
 		if other := c.clock.GetReading(now); other.IsTrusted() && (!own.IsTrusted() || other.Expiration > own.Expiration) {
-			return other
+			return other, false
 		}
 	}
-	return own
+	return own, true
+}
+
+// getReadingWithLag also returns the most that the reading can lag. That includes the lag of a node that has forwarded the time.
+func (c *Client) getReadingWithLag(now hlc.Instant) (reading hlc.Reading, maxLag time.Duration) {
+	reading, isOwn := c.chooseReading(now)
+	if isOwn {
+		return reading, c.gateway.Clock.MeasureUncertainty(now).MaxLag
+	}
+	return reading, c.clock.MeasureUncertainty(now).MaxLag + hlc.MaxForwardedLag
 }
 
 // stalenessMeasurement turns a read's staleness into a timestamp. The read does not wait for the clock to be confirmed:
@@ -60,14 +75,18 @@ func (m *stalenessMeasurement) measureTimestamp(client *Client) Timestamp {
 	} else {
 		client.clock.DetectSuspension(m.startedAt)
 	}
-	reading := client.getReading(m.startedAt)
+	reading, maxLag := client.getReadingWithLag(m.startedAt)
 	if m.measureWait(reading) > 0 {
 		// Any instant of the call will do, and a later one may be far enough from the downtime.
 		m.startedAt = client.time.ReadMonotonic()
-		reading = client.getReading(m.startedAt)
+		reading, maxLag = client.getReadingWithLag(m.startedAt)
 	}
 	m.present, m.needsSample = reading.Time, !reading.CanMeasure(m.staleness) || m.measureWait(reading) > 0
-	if m.timestamp = max(m.present.Add(-m.staleness), m.floor, 1); m.isBound {
+	var excessLag time.Duration
+	if reading.CanMeasure(m.staleness) {
+		excessLag = max(maxLag-hlc.MaxSampleError, 0)
+	}
+	if m.timestamp = max(m.present.Add(excessLag-m.staleness), m.floor, 1); m.isBound {
 		m.timestamp = max(m.timestamp, reading.MinStalenessTimestamp)
 	}
 	return m.timestamp
@@ -91,6 +110,8 @@ func (m *stalenessMeasurement) checkClock(client *Client) *Error {
 		return errClockCorrected
 	case m.needsSample && !reading.CanMeasure(m.staleness):
 		return errClockUnconfirmed
+	case m.needsSample && m.exceedsTolerance(client):
+		return errClockCorrected
 	case m.timestamp >= reading.MinStalenessTimestamp:
 		return nil
 	}
@@ -101,6 +122,12 @@ func (m *stalenessMeasurement) checkClock(client *Client) *Error {
 		return errDowntimeRecent
 	}
 	return errClockCorrected // The next measurement is later, or raises the bound.
+}
+
+// exceedsTolerance reports whether the sample that has confirmed the clock may put the timestamp further back than a staleness allows.
+func (m *stalenessMeasurement) exceedsTolerance(client *Client) bool {
+	reading, maxLag := client.getReadingWithLag(m.startedAt)
+	return reading.Time.Add(maxLag-m.staleness).Sub(m.timestamp) > hlc.GetMaxClockError(m.staleness)
 }
 
 // isWaitingForEstimate reports whether a bounded read on a rebooted gateway waits for the time of another node.

@@ -37,7 +37,7 @@ func (h *commitHeap) Pop() any {
 
 // acknowledgeWrite answers a write that has committed at timestamp.
 func (wr *writeResults) acknowledgeWrite(w *pendingWrite, timestamp hlc.Timestamp) {
-	if timestamp > wr.deps.Time.GetReading(wr.now).Time {
+	if timestamp > hlc.GetAcknowledgementLimit(wr.deps.Time, wr.now) {
 		heap.Push(&wr.waitingCommits, waitingCommit{writeResult{done: w.done, timestamp: timestamp}, w.sizeBytes})
 	} else {
 		wr.finishWrite(w, timestamp, nil)
@@ -48,7 +48,7 @@ func (wr *writeResults) acknowledgeWrite(w *pendingWrite, timestamp hlc.Timestam
 func (wr *writeResults) finishCommitWaits() hlc.Instant {
 	for ; len(wr.waitingCommits) > 0; heap.Pop(&wr.waitingCommits) {
 		first := wr.waitingCommits[0]
-		if lead := first.timestamp.Sub(wr.deps.Time.GetReading(wr.now).Time); lead > 0 {
+		if lead := first.timestamp.Sub(hlc.GetAcknowledgementLimit(wr.deps.Time, wr.now)); lead > 0 {
 			return wr.now.Add(max(lead, minCommitWait))
 		}
 		wr.addResult(first.writeResult, first.sizeBytes)

@@ -41,6 +41,8 @@ func (n *testNode) ReadMonotonic() hlc.Instant         { return hlc.Instant(n.no
 func (n *testNode) GetReading(hlc.Instant) hlc.Reading { return hlc.Reading{Time: n.now} }
 func (*testNode) DetectSuspension(hlc.Instant)         {}
 
+func (*testNode) MeasureUncertainty(hlc.Instant) hlc.Uncertainty { return hlc.Uncertainty{} }
+
 func (n *testNode) NewIterator(lower, upper []byte) (engine.Iterator, error) {
 	if hook := n.beforeIterator; hook != nil {
 		n.beforeIterator = nil

@@ -33,10 +33,8 @@ func (s *Service) GetTopology(context.Context, *tidemarkv1.GetTopologyRequest) (
 		SimulatedRoundTrips: apiconvert.EncodeRoundTrips(s.config.RoundTrips),
 	}
 	clock := s.config.Node.Clock
-	now := clock.ReadMonotonic()
-	clock.DetectSuspension(now)
 	// The reading precedes the offset, so that the latter is not from before the first sample unless IsClockEstimated.
-	reading := clock.GetReading(now)
+	reading := hlc.GetForwardedReading(clock, clock.ReadMonotonic())
 	topology.IsClockEstimated, topology.TimeOfDayFloor = !reading.HasSample(), int64(reading.MinTimeOfDay)
 	if topology.AgeFloor = int64(reading.MinStalenessTimestamp); reading.IsTrusted() {
 		topology.AgeClock = int64(reading.Time)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/net/admission"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
@@ -137,9 +138,8 @@ func (c *connection) renewAuthorization() (requestErr *meta.Error) {
 
 func (c *connection) appendPong(buffer []byte) []byte {
 	clock, isCold := c.service.config.Time, c.service.config.IsCold
-	now := clock.ReadMonotonic()
-	clock.DetectSuspension(now)
-	return dataprotocol.AppendPong(buffer, dataprotocol.Pong{Reading: clock.GetReading(now), IsCold: isCold != nil && isCold(), Version: c.version})
+	reading := hlc.GetForwardedReading(clock, clock.ReadMonotonic())
+	return dataprotocol.AppendPong(buffer, dataprotocol.Pong{Reading: reading, IsCold: isCold != nil && isCold(), Version: c.version})
 }
 
 // serveRequests alternates between one read of the stream and one write, until either fails.

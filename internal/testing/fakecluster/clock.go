@@ -12,6 +12,7 @@ type clock struct {
 	*hlc.SystemSource
 	// accuracy lacks Time, and its Expiration is relative to that.
 	accuracy atomic.Pointer[hlc.Reading]
+	maxLag   atomic.Int64
 }
 
 func newClock() *clock {
@@ -30,6 +31,14 @@ func (c *clock) GetReading(now hlc.Instant) hlc.Reading {
 
 // DetectSuspension implements hlc.ClusterSource.
 func (*clock) DetectSuspension(hlc.Instant) {}
+
+// MeasureUncertainty implements hlc.ClusterSource.
+func (c *clock) MeasureUncertainty(hlc.Instant) hlc.Uncertainty {
+	return hlc.Uncertainty{MaxLag: time.Duration(c.maxLag.Load())}
+}
+
+// SetMaxClockLag sets by how much the node thinks that its cluster time can lag.
+func (n *Node) SetMaxClockLag(maxLag time.Duration) { n.time.maxLag.Store(int64(maxLag)) }
 
 // SetClockOffset steps the node's cluster time.
 func (n *Node) SetClockOffset(offset time.Duration) { n.time.SetOffset(offset) }
