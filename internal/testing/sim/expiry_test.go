@@ -106,3 +106,19 @@ func TestRecoveryWithWrongClocksKeepsARowUntilItsTTLHasElapsed(t *testing.T) {
 		})
 	}
 }
+
+func TestClockStepKeepsARowThatOutlivesItUntilItsTTLHasElapsed(t *testing.T) {
+	t.Parallel()
+	const ttl, clockStep = 100 * time.Second, 30 * time.Second
+	p := newParameters(3)
+	p.node.Store.Retention, p.node.System.ClockStepDelay = 2*time.Second, 5*time.Second
+	runScenario(t, p, func(s *scenario) {
+		s.requireExpiringPut(ttl)
+		elapsesAt, expiresAt := s.now+ttl, s.model.GetVersionTimestamp(0).Add(ttl)
+		s.stepAllClocks(clockStep)
+		s.runFor(elapsesAt - s.now - time.Second)
+		s.requireClusterOffset(clockStep)
+		s.requireReadable(expiresAt - 1)
+		s.requireEvent(15*time.Second, "the removal of the expired row", s.isStorageEmpty)
+	})
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 // suspendWithWallClock suspends m so that none of its clocks shows the suspension.
@@ -110,9 +111,10 @@ func (p *process) checkNoHiddenWrite(staleness time.Duration) error {
 	return nil
 }
 
-// The pause violates an assumption of docs/guarantees.md, and so shows that the oracle's check can fail.
-func TestOracleFindsTheWrongStalenessAfterAPauseThatNoClockShows(t *testing.T) {
+// The node has no input that shows the pause. This also shows that the oracle's check can fail.
+func TestKnownIssuePauseThatNoClockShowsHidesWrites(t *testing.T) {
 	t.Parallel()
+	var violation error
 	runScenario(t, newParameters(3), func(s *scenario) {
 		m := s.findSystemFollower()
 		s.requirePut(s.holder)
@@ -120,8 +122,11 @@ func TestOracleFindsTheWrongStalenessAfterAPauseThatNoClockShows(t *testing.T) {
 		s.hidesPauses = true
 		s.suspendWithWallClock(m, 10*time.Second)
 		s.runFor(10*time.Second + 2*timeCheckInterval)
-		oracle.Require(s.counts[counterWrongStaleness] > 0, "the oracle has found no wrong staleness")
+		if count := s.counts[counterWrongStaleness]; count > 0 {
+			violation = fmt.Errorf("%d reads with a staleness would miss a write", count)
+		}
 	})
+	testkit.RequireKnownIssue(t, violation)
 }
 
 func TestPauseOfAllMachinesHidesNoWrite(t *testing.T) {

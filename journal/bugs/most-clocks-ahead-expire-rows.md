@@ -1,0 +1,23 @@
+# Most clocks far ahead expire rows early
+
+Found by a review of the documented limits. It is narrowed, and still open.
+
+**How it shows.** Most wall clocks are a day ahead at a reboot, or for a minute. The cluster time follows, and every row ends a day early.
+
+**Why no rule is right in both cases.** In one execution all machines are off for a day, with correct clocks. In the other they are off for a second, and boot a day ahead.
+Disks, clocks and messages are equal, so the answers are. A row with a TTL of 12 hours must be absent in the first, and present in the second.
+
+**The attempt.** A prototype made no step while any row had a later expiry. In the simulation, a row then kept its TTL across a jump of an hour.
+But five minutes later the cluster time was still 59 min 55 s behind, and a row with a TTL of 10 minutes was alive. After a real outage, that is a session or lock that has outlived its TTL by the outage.
+Every RFC 3339 time, and so `restore` to a time of day, would be refused for 50 times the outage, in every cluster that uses a TTL. The prototype was dropped.
+Expiring rows by the time without its steps has the same effect on sessions, and needs the steps in every replica, export and backup. It was only argued.
+
+**What was fixed.** The hold of a step ended after the size of the step. A row that outlived the step then ended early without one, and was collected before its TTL had elapsed.
+From cluster version 8 on, the hold of a step above the retention lasts until the last such row would have expired. Its timestamp advances, so it keeps at most twice the step of history.
+For a smaller step the retention keeps the row.
+
+**Cost.** After an outage above the retention, that history and the warning stay until the hold is released, or the longest TTL has elapsed.
+
+**What remains.** The rows are absent until an operator imports them. Several steps within the retention can add up to more than it. A `recover` without a system member keeps the hold only until the size of its own step has elapsed, counted from the held timestamp.
+
+**Tests.** `TestClockStepKeepsARowThatOutlivesItUntilItsTTLHasElapsed`, `TestStepHoldKeepsEachRowUntilItsTTLHasElapsed`, `TestStepHoldLastsForLaterRowsOnceTheVersionAllowsIt`, and `TestKnownIssueMostClocksAheadExpireRowsEarly`.
