@@ -34,7 +34,7 @@ var clockMutations = []Mutation{
 	newMutation("A step of the cluster time shortens the retention period", randomSeeds,
 		newEdit("kv/store/history_compaction.go", "e.deps.Cluster.GetAgedTimestamp(e.getRetention())", "hlc.ReadTime(e.deps.Time).Add(-e.getRetention())")),
 	newMutation("An idle client keeps a timestamp from before a step", inPackage("kv/router", "TestIdleClientMeasuresStalenessAfterAStep"),
-		newEdit("kv/router/clock.go", "\t\treturn errClockCorrected\n", "\t\treturn nil\n")),
+		newEdit("kv/router/clock.go", "(m.staleness):\n\t\treturn errClockCorrected\n", "(m.staleness):\n\t\treturn nil\n")),
 	newMutation("A gateway measures staleness on its unconfirmed clock", inPackage("kv/router", "TestGatewayWithoutTheClusterTimeHidesNoWrite"),
 		newEdit("kv/router/clock.go", "\t\treturn errClockUnconfirmed\n", "\t\treturn nil\n")),
 	newMutation("A write is acknowledged ahead of the cluster time", inPackage("testing/sim", "TestStalenessReadSeesAWriteThatWasStampedAhead"),
