@@ -30,3 +30,13 @@ func (s *Store) ListRangesToCatchUp(maxLag time.Duration) (rangeIDs []meta.Range
 	})
 	return rangeIDs
 }
+
+// CountLaggingReplicas returns the number of follower replicas that are behind, of which LaggingRanges has the worst.
+func (s *Status) CountLaggingReplicas() (count int) {
+	for _, sample := range s.FollowerLags {
+		if sample.Lag > healthyLag {
+			count += sample.ReplicaCount
+		}
+	}
+	return count
+}

@@ -76,6 +76,7 @@ func (s *Service) encodeNodeStatus(status store.Status) *tidemarkv1.NodeStatus {
 	for _, nodeID := range awaited {
 		encoded.AwaitedNodeIds = append(encoded.AwaitedNodeIds, uint32(nodeID))
 	}
+	encoded.LaggingReplicaCount = uint64(status.CountLaggingReplicas())
 	for _, lagging := range status.LaggingRanges {
 		encoded.LaggingReplicas = append(encoded.LaggingReplicas, s.encodeReplicaStatus(lagging))
 	}

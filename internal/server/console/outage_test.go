@@ -58,7 +58,7 @@ func TestListWithoutTheSystemGroupFindsUnavailableRangesAndGetsOutdated(t *testi
 		}
 		return status
 	}))
-	page.waitForText("#notices .bad:first-child", `^No majority.* reaches no leader.* eu-west \(1 of 150\), us-west \(1 of 150\).*tidemark recover`)
+	page.waitForText("#notices .bad:first-child", `^No leader.* reaches no leader.* eu-west \(1 of 150\), us-west \(1 of 150\)\. This node may be cut off.* start them\.$`)
 	page.waitForText("#regions dl", "^(Replicas [0-9,]+ Leases – [^R]*){3}$")
 	page.clickElement("#search-ranges")
 	page.waitForText("#unhealthy", "1 unavailable Found 1 among 1 ranges")

@@ -1291,10 +1291,12 @@ type NodeStatus struct {
 	LagP99 *durationpb.Duration `protobuf:"bytes,16,opt,name=lag_p99,json=lagP99,proto3" json:"lag_p99,omitempty"`
 	LagMax *durationpb.Duration `protobuf:"bytes,17,opt,name=lag_max,json=lagMax,proto3" json:"lag_max,omitempty"`
 	// Some of the replicas that are furthest behind, worst first.
-	LaggingReplicas    []*ReplicaStatus `protobuf:"bytes,18,rep,name=lagging_replicas,json=laggingReplicas,proto3" json:"lagging_replicas,omitempty"`
-	DiskAvailableBytes uint64           `protobuf:"varint,19,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`
-	DiskTotalBytes     uint64           `protobuf:"varint,20,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
-	Traffic            *Traffic         `protobuf:"bytes,21,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	LaggingReplicas []*ReplicaStatus `protobuf:"bytes,18,rep,name=lagging_replicas,json=laggingReplicas,proto3" json:"lagging_replicas,omitempty"`
+	// The number of follower replicas that lag by over a second.
+	LaggingReplicaCount uint64   `protobuf:"varint,31,opt,name=lagging_replica_count,json=laggingReplicaCount,proto3" json:"lagging_replica_count,omitempty"`
+	DiskAvailableBytes  uint64   `protobuf:"varint,19,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`
+	DiskTotalBytes      uint64   `protobuf:"varint,20,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
+	Traffic             *Traffic `protobuf:"bytes,21,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	// True if the node was started with --fault-injection.
 	HasFaultInjection bool `protobuf:"varint,22,opt,name=has_fault_injection,json=hasFaultInjection,proto3" json:"has_fault_injection,omitempty"`
 	// The nodes that must answer, or be decommissioned, before this one votes again after its restart.
@@ -1460,6 +1462,13 @@ func (x *NodeStatus) GetLaggingReplicas() []*ReplicaStatus {
 		return x.LaggingReplicas
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetLaggingReplicaCount() uint64 {
+	if x != nil {
+		return x.LaggingReplicaCount
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetDiskAvailableBytes() uint64 {
@@ -2861,7 +2870,7 @@ const file_tidemark_v1_admin_proto_rawDesc = "" +
 	"\x14unreachable_node_ids\x18\x01 \x03(\rR\x12unreachableNodeIds\"{\n" +
 	"\x15GetNodeStatusResponse\x12/\n" +
 	"\x06status\x18\x01 \x01(\v2\x17.tidemark.v1.NodeStatusR\x06status\x121\n" +
-	"\x06system\x18\x02 \x01(\v2\x19.tidemark.v1.SystemStatusR\x06system\"\xc6\b\n" +
+	"\x06system\x18\x02 \x01(\v2\x19.tidemark.v1.SystemStatusR\x06system\"\xfa\b\n" +
 	"\n" +
 	"NodeStatus\x12%\n" +
 	"\x04node\x18\x01 \x01(\v2\x11.tidemark.v1.NodeR\x04node\x12\x14\n" +
@@ -2884,7 +2893,8 @@ const file_tidemark_v1_admin_proto_rawDesc = "" +
 	"\alag_p50\x18\x0f \x01(\v2\x19.google.protobuf.DurationR\x06lagP50\x122\n" +
 	"\alag_p99\x18\x10 \x01(\v2\x19.google.protobuf.DurationR\x06lagP99\x122\n" +
 	"\alag_max\x18\x11 \x01(\v2\x19.google.protobuf.DurationR\x06lagMax\x12E\n" +
-	"\x10lagging_replicas\x18\x12 \x03(\v2\x1a.tidemark.v1.ReplicaStatusR\x0flaggingReplicas\x120\n" +
+	"\x10lagging_replicas\x18\x12 \x03(\v2\x1a.tidemark.v1.ReplicaStatusR\x0flaggingReplicas\x122\n" +
+	"\x15lagging_replica_count\x18\x1f \x01(\x04R\x13laggingReplicaCount\x120\n" +
 	"\x14disk_available_bytes\x18\x13 \x01(\x04R\x12diskAvailableBytes\x12(\n" +
 	"\x10disk_total_bytes\x18\x14 \x01(\x04R\x0ediskTotalBytes\x12.\n" +
 	"\atraffic\x18\x15 \x01(\v2\x14.tidemark.v1.TrafficR\atraffic\x12.\n" +

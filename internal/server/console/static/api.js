@@ -16,7 +16,7 @@ import {replaceTimestamps} from './format.js';
  * }} Traffic
  * @typedef {{
  *   node: NodeRecord, error: string, version: string, uptime?: string, is_ready: boolean, warnings: string[],
- *   replica_count: string, lease_count: string, lag_p99?: string, lagging_replicas: ReplicaStatus[],
+ *   replica_count: string, lease_count: string, lag_p99?: string, lagging_replicas: ReplicaStatus[], lagging_replica_count: string,
  *   disk_available_bytes: string, traffic?: Traffic, has_fault_injection: boolean,
  *   peer_count: number, live_peer_count: number, unserved_replica_count: string, degradation?: object,
  * }} NodeStatus
@@ -89,7 +89,7 @@ export const readKey = (nodeId, key, options) => callApi('get', {nodeId, query: 
 /** @type {(cursor: string, limit: number) => Promise<{ranges: RangeLocation[], cursor?: string}>} */
 export const fetchRanges = (cursor, limit) => callApi('ranges', {query: {cursor, limit: String(limit), encoding: 'base64'}});
 
-/** @type {(by: string, limit: number) => Promise<{entries: TopEntry[]}>} */
+/** @type {(by: string, limit: number) => Promise<{entries: TopEntry[], missing_node_ids: number[]}>} */
 export const fetchTop = (by, limit) => callApi('admin/top', {query: {by, limit: String(limit)}});
 
 /** @type {(nodeId: number) => Promise<Faults>} */

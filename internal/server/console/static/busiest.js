@@ -47,6 +47,9 @@ export class BusiestPanel {
 
 /** @param {Column<TopEntry>} column */
 async function createList(column) {
-  const dimension = column.title.toLowerCase(), {entries} = await fetchTop(dimension, rowCount);
-  return entries.length > 0 ? createTable([column, ...rateColumns], entries) : createNote(`No ${dimension} is busy.`);
+  const dimension = column.title.toLowerCase(), {entries, missing_node_ids: missingIds} = await fetchTop(dimension, rowCount);
+  return createElement('div', {},
+    entries.length > 0 && createTable([column, ...rateColumns], entries),
+    missingIds.length > 0 ? createNote(`The load of ${missingIds.length} nodes that did not answer is not included.`) :
+      entries.length === 0 && createNote(`No ${dimension} is busy.`));
 }

@@ -15,8 +15,8 @@ import {parseSeconds} from './format.js';
  * @typedef {{name: string, nodes: ClusterNode[], measurements: Measurements}} Region
  * @typedef {{
  *   id: string, home: NodeRecord, system?: SystemStatus, nodes: ClusterNode[], regions: Region[],
- *   measurements: Measurements, hasFaultInjection: boolean,
- * }} Cluster home is the node that served the page.
+ *   measurements: Measurements, hasFaultInjection: boolean, unreachableIds: number[],
+ * }} Cluster home is the node that served the page, and unreachableIds are the nodes that did not answer it.
  */
 
 /** The lag above which a node calls a replica behind. */
@@ -72,6 +72,9 @@ function classifyNode(record, status, isSlow) {
   return {state: 'serving', severity: needsAttention ? 'warning' : 'good'};
 }
 
+/** @type {(status: NodeStatus) => boolean} */
+export const isDiskStalled = ({warnings}) => warnings.some((warning) => warning.startsWith('A disk sync is stalled'));
+
 /** @type {(nodes: ClusterNode[]) => number} */
 export const countServingNodes = (nodes) => nodes.filter(({state}) => state === 'serving').length;
 
@@ -100,6 +103,7 @@ export function buildCluster(reports) {
   return {
     id: authority.cluster_id, home: home.record, system: authority.system, nodes, regions,
     measurements: measureNodes(nodes.map(({status}) => status), isLivenessKnown),
+    unreachableIds: reports[0].nodes.filter((status) => status.error).map((status) => status.node.id),
     hasFaultInjection: home.status.has_fault_injection,
   };
 }

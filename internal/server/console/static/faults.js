@@ -10,6 +10,8 @@ const maxCandidateCount = 8;
 export class FaultControl {
   /** @type {Map<string, number>} For each region with nodes that are cut off, one of them. */
   cutOffRegions = new Map();
+  /** @type {Set<number>} The nodes that block some other regions' nodes, but not all. */
+  #partlyBlockingIds = new Set();
   /** True once a node has said that the user lacks the admin role. */
   isDenied = false;
   isBusy = false;
@@ -57,13 +59,23 @@ export class FaultControl {
     const candidates = [...new Set([chooseGateway(cluster, region), ...suspects.map(({record}) => record.id)])];
     const blockingIds = await Promise.all(candidates.slice(0, maxCandidateCount).map(async (nodeId) => {
       try {
-        return (await fetchFaults(nodeId)).blocked_nodes?.length ? nodeId : 0;
+        const blockedIds = (await fetchFaults(nodeId)).blocked_nodes ?? [];
+        this.#partlyBlockingIds[listOutsideNodes(cluster, region).every((id) => blockedIds.includes(id)) ? 'delete' : 'add'](nodeId);
+        return blockedIds.length > 0 ? nodeId : 0;
       } catch (error) {
         this.isDenied ||= nodeId === cluster.home.id && error instanceof ApiError && error.code === 'permission_denied';
         return 0;
       }
     }));
     return blockingIds.find(Boolean) ?? 0;
+  }
+
+  /**
+   * Reports whether a region of cutOffRegions has only some failed links.
+   * @param {string} name
+   */
+  hasOnlyFailedLinks(name) {
+    return this.#partlyBlockingIds.has(this.cutOffRegions.get(name) ?? 0);
   }
 
   /**

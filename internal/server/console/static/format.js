@@ -59,7 +59,7 @@ export function formatTimestamp(nanoseconds) {
 }
 
 /** @param {string} text */
-export const encodeText = (text) => btoa(Array.from(new TextEncoder().encode(text), (byte) => String.fromCharCode(byte)).join(''));
+const encodeText = (text) => btoa(Array.from(new TextEncoder().encode(text), (byte) => String.fromCharCode(byte)).join(''));
 
 /**
  * Returns a key or value as text, or undefined if it is not UTF-8 or has invisible characters other than line breaks and tabs.
@@ -74,9 +74,17 @@ export function decodeText(base64) {
   }
 }
 
-/** @param {string} base64 */
-export function formatKey(base64) {
-  const maxLength = 48;
-  const text = decodeText(base64) ?? `base64:${base64}`;
-  return text.length > maxLength ? `${text.slice(0, maxLength)}…` : text;
+/**
+ * Returns the whole key, because two keys may differ only at their ends.
+ * @param {string} base64
+ */
+export const formatKey = (base64) => decodeText(base64) ?? `base64:${base64}`;
+
+/**
+ * Returns the base64 of a key that formatKey has written, or that a user has typed.
+ * @param {string} text
+ */
+export function parseKey(text) {
+  const base64 = /^base64:((?:[A-Za-z0-9+/]{4})*(?:[A-Za-z0-9+/]{2}==|[A-Za-z0-9+/]{3}=)?)$/.exec(text)?.[1];
+  return base64 && decodeText(base64) === undefined ? base64 : encodeText(text);
 }

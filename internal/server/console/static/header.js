@@ -34,7 +34,8 @@ export function renderHeader({cluster, updatedAtMs, errorMessage, intervalMs}, f
       errorMessage ? `The last poll failed with ${errorMessage}` : 'The node has not answered yet.'),
     ...(cluster ? createClusterNotices(cluster) : []),
     faults.errorMessage !== '' && createNotice('bad', faults.errorMessage),
-    ...[...faults.cutOffRegions.keys()].map((name) => createNotice('warning',
+    ...[...faults.cutOffRegions].map(([name, nodeId]) => createNotice('warning', faults.hasOnlyFailedLinks(name) ?
+      `Fault injection blocks some links of node ${nodeId} in ${name}.` :
       `Nodes in ${name} are cut off by fault injection. They still answer clients, but only for timestamps that they had closed. ` +
       'This page shows every side of the partition.')));
 }

@@ -3,7 +3,7 @@
 import {ApiError, errorLifetimeMs, getErrorMessage, readKey} from './api.js';
 import {chooseGateway} from './cluster.js';
 import {createElement, getElement, getField, handleClicks, updateContent} from './dom.js';
-import {decodeText, encodeText, formatCount, formatDateTime, formatDuration, formatTimestamp} from './format.js';
+import {decodeText, formatCount, formatDateTime, formatDuration, formatTimestamp, parseKey} from './format.js';
 import {createBadge, createFacts, createNote, createNotice} from './widgets.js';
 
 /** @import {ReadResult} from './api.js' */
@@ -40,7 +40,7 @@ export class KeyInspector {
 
   async #inspectKey() {
     const requestNumber = ++this.#requestCount;
-    const text = getField('key').value, key = getField('encoding').value === 'text' ? encodeText(text) : text;
+    const text = getField('key').value, key = getField('encoding').value === 'text' ? parseKey(text) : text;
     const region = this.#cluster?.regions.find(({name}) => name === getField('origin').value);
     const gatewayId = this.#cluster && region ? chooseGateway(this.#cluster, region) : 0;
     const mode = getField('time-mode').value;

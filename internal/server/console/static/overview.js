@@ -59,7 +59,7 @@ export function renderRegions(cluster, faults) {
     createElement('h2', {}, createSwatch(index), region.name,
       createElement('small', {}, `${countServingNodes(region.nodes)} of ${region.nodes.length} serving`),
       region.nodes[0].record.is_read_only && createBadge('', 'read-only'),
-      faults.cutOffRegions.has(region.name) && createBadge('bad', 'cut off'),
+      faults.cutOffRegions.has(region.name) && (faults.hasOnlyFailedLinks(region.name) ? createBadge('warning', 'blocked links') : createBadge('bad', 'cut off')),
       canCutOff && createFaultButton(region, faults)),
     createNodeGrid(region),
     createFacts({

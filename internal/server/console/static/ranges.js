@@ -1,6 +1,7 @@
 // Lists the ranges that need attention.
 
 import {fetchRanges, getErrorMessage} from './api.js';
+import {isDiskStalled} from './cluster.js';
 import {createCauseBadge, formatLag} from './diagnosis.js';
 import {createElement, getElement, handleClicks, updateContent} from './dom.js';
 import {formatClock, formatCount, formatKey, parseSeconds} from './format.js';
@@ -29,8 +30,11 @@ const laggingColumns = [
 export function renderLaggingRanges({nodes}) {
   const replicas = nodes.flatMap(({status}) => status.lagging_replicas).sort((a, b) => parseSeconds(b.lag) - parseSeconds(a.lag));
   const silentCount = nodes.filter(({status}) => status.error).length;
+  const laggingCount = nodes.reduce((sum, {status}) => sum + Math.max(Number(status.lagging_replica_count), status.lagging_replicas.length), 0);
+  const shown = replicas.slice(0, maxRowCount);
   updateContent('lagging',
-    replicas.length > 0 ? createTable(laggingColumns, replicas.slice(0, maxRowCount)) : createNote('No node reports a lagging range.'),
+    shown.length > 0 ? createTable(laggingColumns, shown) : laggingCount === 0 && createNote('No node reports a lagging range.'),
+    laggingCount > shown.length && createNote(`${formatCount(laggingCount)} replicas lag. The table has the worst ${shown.length}.`),
     silentCount > 0 && createNote(`${silentCount} of ${nodes.length} nodes did not answer, so their replicas are not included.`));
 }
 
@@ -51,9 +55,11 @@ const isUnavailable = ({range, liveCount}) => 2 * liveCount <= range.replicas.le
 
 /**
  * Without the system group's leader the liveness records are outdated, so a node counts as live if it answers.
+ * A node whose disk is stalled adds nothing to a majority.
  * @param {Cluster} cluster
  */
-const listLiveIds = ({nodes, system}) => nodes.filter(({record, status}) => (system ? record.is_live : !status.error)).map(({record}) => record.id);
+const listLiveIds = ({nodes, system}) =>
+  nodes.filter(({record, status}) => (system ? record.is_live : !status.error) && !isDiskStalled(status)).map(({record}) => record.id);
 
 /**
  * Returns a text that changes with the states that a search finds.
@@ -101,7 +107,9 @@ export class RangeSearch {
     updateContent('unhealthy', createNote('Searching…'));
     try {
       const {found, nextCursor, searchedCount} = await findUnhealthyRanges(this.#cluster, cursor);
+      const hasOtherCause = !cursor && !nextCursor && !found.some(isUnavailable) && Number(this.#cluster.system?.unavailable_range_count) > 0;
       updateContent('unhealthy',
+        hasOtherCause && createNotice('warning', 'The unavailable ranges have a majority on live nodes, so this search cannot name them. See the warnings of the nodes.'),
         found.length > 0 && createTable(unhealthyColumns, found),
         createNote(`Found ${found.length} among ${formatCount(searchedCount)} ranges, at ${formatClock(Date.now())}. `,
           nextCursor ? createElement('button', {'class': 'link', 'data-range-cursor': nextCursor}, 'Continue') : 'There are no more.'));
