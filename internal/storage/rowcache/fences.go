@@ -4,81 +4,45 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"sort"
 	"sync/atomic"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/prefetch"
+	"github.com/tidemark-db/tidemark/internal/base/spantree"
 )
 
 // fenceSet holds the spans whose content was replaced, and whose rows may be stale. The cache neither reads nor adds rows there.
+// Tens of thousands are queued, on the store's thread, when a replica catches up over deletions of intervals.
 type fenceSet struct {
-	// queued is in the order of the commits, and belongs to the cache's writer.
-	queued []meta.Span
-	// sorted holds the same spans in the order of compareSpans. Thousands are queued when a node gives away its replicas.
-	sorted []meta.Span
-	// union is nil, or the same keys as sorted and disjoint spans.
-	union atomic.Pointer[[]meta.Span]
+	// queued is in the order of the commits. It and lastID belong to the cache's writer.
+	queued []*spantree.Entry[struct{}]
+	lastID uint64
+	// tree has the entries of queued.
+	tree atomic.Pointer[spantree.Tree[struct{}]]
 }
 
 func (f *fenceSet) addFence(span meta.Span) {
-	index, _ := slices.BinarySearchFunc(f.sorted, span, compareSpans)
-	f.queued, f.sorted = append(f.queued, span), slices.Insert(f.sorted, index, span)
-	f.publishUnion()
+	f.lastID++
+	added := &spantree.Entry[struct{}]{Span: span, ID: f.lastID}
+	f.queued = append(f.queued, added)
+	f.tree.Store(f.tree.Load().WithEntry(added))
 }
 
 func (f *fenceSet) removeOldest() {
-	index, _ := slices.BinarySearchFunc(f.sorted, f.queued[0], compareSpans)
-	f.queued, f.sorted = f.queued[1:], slices.Delete(f.sorted, index, index+1)
-	f.publishUnion()
+	f.tree.Store(f.tree.Load().WithoutEntry(f.queued[0]))
+	f.queued[0], f.queued = nil, f.queued[1:]
 }
 
 func compareSpans(a, b meta.Span) int {
 	return cmp.Or(bytes.Compare(a.Start, b.Start), bytes.Compare(a.End, b.End))
 }
 
-func (f *fenceSet) publishUnion() {
-	if len(f.queued) == 0 {
-		f.union.Store(nil)
-		return
-	}
-	previous := cmp.Or(f.union.Load(), new([]meta.Span))
-	union := append(make([]meta.Span, 0, len(*previous)+1), f.sorted[0])
-	for _, span := range f.sorted[1:] {
-		if last := &union[len(union)-1]; !last.EndsAfter(span.Start) && !bytes.Equal(last.End, span.Start) {
-			union = append(union, span)
-		} else if !last.ContainsSpan(span) {
-			last.End = span.End
-		}
-	}
-	f.union.Store(&union)
-}
-
-// findFence returns the first fence that ends after key, or nil.
-func findFence(union []meta.Span, key []byte) *meta.Span {
-	if index := sort.Search(len(union), func(index int) bool { return union[index].EndsAfter(key) }); index < len(union) {
-		return &union[index]
-	}
-	return nil
-}
-
 func (f *fenceSet) containsKey(key []byte) bool {
-	union := f.union.Load()
-	if union == nil {
-		return false
-	}
-	fence := findFence(*union, key)
-	return fence != nil && fence.ContainsKey(key)
+	tree := f.tree.Load()
+	return tree != nil && tree.ContainsKey(key)
 }
 
-func (f *fenceSet) overlapsSpan(span meta.Span) bool {
-	union := f.union.Load()
-	if union == nil {
-		return false
-	}
-	fence := findFence(*union, span.Start)
-	return fence != nil && span.EndsAfter(fence.Start)
-}
+func (f *fenceSet) overlapsSpan(span meta.Span) bool { return f.tree.Load().OverlapsSpan(span) }
 
 // RemoveRows removes the rows of keys.
 func (c *Cache) RemoveRows(keys [][]byte) {

@@ -32,6 +32,9 @@ func TestFenceSetCoversExactlyItsQueuedSpans(t *testing.T) {
 			if cache.fences.containsKey(key) != slices.ContainsFunc(queued, func(span meta.Span) bool { return span.ContainsKey(key) }) {
 				t.Fatalf("containsKey(%q) is wrong for the fences %v", key, queued)
 			}
+			if span := newFenceSpan(index, index+2); cache.fences.overlapsSpan(span) != slices.ContainsFunc(queued, span.Overlaps) {
+				t.Fatalf("overlapsSpan(%q) is wrong for the fences %v", span, queued)
+			}
 		}
 	}
 }
@@ -44,6 +47,24 @@ func TestFenceChangesDoNotCopyTheQueue(t *testing.T) {
 	runtime.ReadMemStats(&before)
 	for index := range fenceCount {
 		cache.fences.addFence(newFenceSpan(index, index+1))
+	}
+	for range fenceCount {
+		cache.LiftOldestFence()
+	}
+	runtime.ReadMemStats(&after)
+	if byteCount := (after.TotalAlloc - before.TotalAlloc) / fenceCount; byteCount > maxBytesPerFence {
+		t.Errorf("each fence has allocated %d bytes, expected at most %d", byteCount, maxBytesPerFence)
+	}
+}
+
+// A follower that catches up over deletions of intervals queues a fence for each. These do not adjoin, so their union is large.
+func TestFenceChangesDoNotCopyTheUnion(t *testing.T) {
+	const fenceCount, maxBytesPerFence = 10_000, 16 << 10
+	var cache Cache
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for _, index := range rand.New(rand.NewPCG(1, 1)).Perm(fenceCount) {
+		cache.fences.addFence(newFenceSpan(2*index, 2*index+1))
 	}
 	for range fenceCount {
 		cache.LiftOldestFence()
