@@ -39,6 +39,24 @@ func (s Span) ContainsSpan(other Span) bool {
 // Overlaps reports whether the spans share a key.
 func (s Span) Overlaps(other Span) bool { return s.EndsAfter(other.Start) && other.EndsAfter(s.Start) }
 
+// JoinSpans returns sorted spans with the keys of spans, of which none overlaps another. They alias the bounds of spans.
+func JoinSpans(spans []Span) []Span {
+	if len(spans) < 2 {
+		return spans
+	}
+	sorted := slices.Clone(spans)
+	slices.SortFunc(sorted, func(a, b Span) int { return bytes.Compare(a.Start, b.Start) })
+	joined := sorted[:1]
+	for _, span := range sorted[1:] {
+		if last := &joined[len(joined)-1]; !last.EndsAfter(span.Start) {
+			joined = append(joined, span)
+		} else if len(last.End) > 0 && span.EndsAfter(last.End) {
+			last.End = span.End
+		}
+	}
+	return joined
+}
+
 // copySpan puts both keys in buffer if they fit, or else in one allocation.
 func copySpan(buffer, start, end []byte) Span {
 	keys := slices.Clip(append(append(slices.Grow(buffer, len(start)+len(end)), start...), end...))

@@ -16,6 +16,9 @@ const (
 	MaxTransactionRanges = 128
 )
 
+// maxPartBytes allows for both bounds of a part's range, at which its read spans are cut.
+const maxPartBytes = MaxTransactionBytes + 2*(MaxKeyBytes+1)
+
 // Transaction is a set of writes, which take effect at one timestamp if its checks and reads hold there.
 // A part, which is the share of one range, has the same type.
 type Transaction struct {
@@ -163,12 +166,14 @@ func (t *Transaction) GetSizeBytes() (sizeBytes int) {
 }
 
 // Validate checks the limits, and that no key is written twice.
-func (t *Transaction) Validate() *Error {
+func (t *Transaction) Validate() *Error { return t.validateWithin(MaxTransactionBytes) }
+
+func (t *Transaction) validateWithin(maxBytes int) *Error {
 	switch itemCount, sizeBytes := t.CountItems(), t.GetSizeBytes(); {
 	case itemCount == 0 || itemCount > MaxRequestKeys:
 		return NewError(CodeInvalidArgument, "commit has %d writes, checks and reads, expected 1 to %d", itemCount, MaxRequestKeys)
-	case sizeBytes > MaxTransactionBytes:
-		return NewError(CodeInvalidArgument, "commit has %d bytes of keys and values, expected at most %d", sizeBytes, MaxTransactionBytes)
+	case sizeBytes > maxBytes:
+		return NewError(CodeInvalidArgument, "commit has %d bytes of keys and values, expected at most %d", sizeBytes, maxBytes)
 	case t.ReadTimestamp < 0 || t.ReadTimestamp == hlc.MaxTimestamp:
 		return NewError(CodeInvalidArgument, "read_timestamp %s is out of range", t.ReadTimestamp)
 	case t.ReadTimestamp == 0 && len(t.ReadKeys)+len(t.ReadSpans) > 0:

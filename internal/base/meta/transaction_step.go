@@ -241,7 +241,7 @@ func (r *StepRequest) Validate() *Error {
 	case r.Kind == StepPrepare && (r.ID.Index >= len(r.Participants) || !bytes.Equal(r.Participants[r.ID.Index].Anchor, r.Header.Key)):
 		return NewError(CodeInvalidArgument, "part %d is not among the attempt's %d participants", r.ID.Index, len(r.Participants))
 	}
-	return r.Part.Validate()
+	return r.Part.validateWithin(maxPartBytes)
 }
 
 // FindAnchor returns the lowest written key or, if there is none, the lowest key or start of a span.

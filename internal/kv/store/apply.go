@@ -132,12 +132,12 @@ func (ap *applier) applyEntry(r *localReplica, entry *raftpb.Entry, data replica
 	return nil
 }
 
-// countRows counts a step as the rows that it writes, and anything else as one.
+// countRows counts a step as the rows that it writes or has read, and anything else as one.
 func countRows(command *replica.Command) int {
 	rowCount := len(command.Writes) + len(command.Resolutions)
 	for i := range command.Writes {
 		if step := command.Writes[i].Step; step != nil {
-			rowCount += max(len(step.Part.Writes)-1, 0)
+			rowCount += max(step.Part.CountItems()-1, 0)
 		}
 	}
 	return rowCount

@@ -48,6 +48,8 @@ type Config struct {
 	FlushesToBase bool
 	// MaxWritesPerPass is the number of applied rows after which the store starts a sync and sends its messages.
 	MaxWritesPerPass int
+	// MaxLockTimePerPass is the time on locks after which the writes that need them wait for the next pass.
+	MaxLockTimePerPass time.Duration
 	// BacklogStepSize is the most replicas that one pass wakes for timers, or for an event that concerns all ranges of a node.
 	BacklogStepSize int
 	// CensusStepSize is the most replicas that one heartbeat or status request visits.
@@ -92,6 +94,7 @@ func NewConfig(nodeID meta.NodeID) Config {
 		MergeStepBytes:         32 << 20,
 		FlushesToBase:          true,
 		MaxWritesPerPass:       2048,
+		MaxLockTimePerPass:     10 * time.Millisecond,
 		BacklogStepSize:        2048,
 		CensusStepSize:         8192,
 		RetainedLogBytes:       64 << 20,

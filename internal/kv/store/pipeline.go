@@ -101,6 +101,7 @@ func (pl *pipeline) runStages() {
 		budget -= count
 		pl.scheduler.queue = pl.scheduler.queue[:copy(pl.scheduler.queue, pl.scheduler.queue[count:])]
 	}
+	pl.writer.locks.renewBudget()
 }
 
 // processQueued is stage 1.

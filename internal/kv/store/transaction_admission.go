@@ -17,6 +17,8 @@ const (
 	lockTimeout = 2 * time.Second
 	// maxPreparedBytes bounds the prepared parts of a range, which all its replicas keep in memory.
 	maxPreparedBytes = 2 * meta.MaxTransactionBytes
+	// maxReservedBytes bounds the reservations of a range, which outlast their requests and so no other limit covers.
+	maxReservedBytes = 2 * meta.MaxTransactionBytes
 	// splitGracePeriod is how long after its last try a split keeps new parts from crossing its key.
 	splitGracePeriod = 4 * tickInterval
 
@@ -39,6 +41,7 @@ type lockManager struct {
 	// startRecovery makes the leaseholder decide a prepared part without its coordinator.
 	startRecovery func(*localReplica, *rangeLock)
 
+	budget lockBudget
 	window transaction.Window
 	// unansweredRanges holds the participants for which a recovery has waited long.
 	unansweredRanges map[meta.RangeID]bool
@@ -150,8 +153,8 @@ func (lm *lockManager) createLock(locks *rangeLocks, pending *pendingWrite) *ran
 		locks.removeReservations(func(reservation *rangeLock) bool { return reservation.Priority == lock.Priority })
 		reservation := new(*lock)
 		reservation.Owner.reservedUntil = lm.now.Add(computeReservation(&step.Step, hlc.ReadTime(lm.deps.Time)))
-		setLockState(reservation, lockQueued)
-		locks.reservations = append(locks.reservations, reservation)
+		reservation.Owner.sizeBytes = lock.GetSizeBytes()
+		locks.addReservation(reservation)
 	}
 	return lock
 }
@@ -208,12 +211,19 @@ func (lm *lockManager) resumeBlocked(r *localReplica) {
 	if len(waiting.blocked) == 0 || r.isPersisting() || !lm.availability.isWritable(r) {
 		return
 	}
+	if len(waiting.writes) > 0 && waiting.writes[0].lock != nil {
+		return // Otherwise the oldest could take each lockBudget, only to be blocked again.
+	}
 	lm.getLocks(r)
 	var resumed []pendingWrite
 	waiting.blocked = slices.DeleteFunc(waiting.blocked, func(pending pendingWrite) bool {
 		owner := &pending.lock.Owner
 		isAborted := pending.step != nil && r.machine.Transactions.FindVote(pending.step.ID) != nil
-		if owner.locks == r.leader.locks && owner.blocker != nil && r.isBlocking(owner.blocker, pending.lock) && !isAborted && len(resumed) == 0 {
+		isCurrent := owner.locks == r.leader.locks && !isAborted
+		if isCurrent && r.waitsForValidation(owner) {
+			return false
+		}
+		if isCurrent && owner.blocker != nil && r.isBlocking(owner.blocker, pending.lock) && len(resumed) == 0 {
 			lm.acquireLock(r, &pending) // The blocker may have become a prepared part.
 			return false
 		}

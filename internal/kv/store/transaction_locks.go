@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -36,12 +37,13 @@ type lockOwner struct {
 	// index is the entry that must apply before the validation, or the last entry of a prepared part.
 	index      meta.LogIndex
 	validation *validation
+	// sizeBytes is that of a reservation or of a prepared part.
+	sizeBytes int
 
 	// The remaining fields are for lockPrepared.
 	id         meta.PartID
 	preparedAt hlc.Timestamp
 	heldSince  hlc.Instant
-	sizeBytes  int
 	slot       *transaction.WindowSlot
 	// decisionLease is the lease under which a decision is in the log at index, or zero. Entries that follow it meet no lock.
 	decisionLease            meta.LeaseSequence
@@ -54,10 +56,11 @@ type rangeLocks struct {
 	// held has the locks in lockValidating and lockPrepared.
 	held, queued transaction.LockTable[lockOwner]
 	parts        map[meta.PartID]*rangeLock
-	// preparedBytes is the size of the keys and values of parts.
+	// preparedBytes is the size of the keys, values and locks of parts.
 	preparedBytes int
 	// unapplied lists the parts that have an entry in flight, in log order.
-	unapplied    []unappliedPart
+	unapplied []unappliedPart
+	// reservations is in ascending order of Priority.
 	reservations []*rangeLock
 	// descriptor is the range's when parts was last compared with it.
 	descriptor *meta.Descriptor
@@ -101,7 +104,8 @@ func (w *pendingWrite) releaseLock() {
 // addPart makes lock that of a prepared part.
 func (l *rangeLocks) addPart(lock *rangeLock, step *meta.Step, preparedAt hlc.Timestamp, heldSince hlc.Instant) {
 	owner := &lock.Owner
-	owner.id, owner.preparedAt, owner.heldSince, owner.sizeBytes, owner.validation = step.ID, preparedAt, heldSince, step.Part.GetSizeBytes(), nil
+	owner.id, owner.preparedAt, owner.heldSince, owner.validation = step.ID, preparedAt, heldSince, nil
+	owner.sizeBytes = step.Part.GetSizeBytes() + transaction.EstimateLockBytes(&step.Part)
 	setLockState(lock, lockPrepared)
 	l.parts[step.ID] = lock
 	l.preparedBytes += owner.sizeBytes
@@ -131,6 +135,20 @@ func (l *rangeLocks) recordDecision(r *localReplica, lock *rangeLock, isCommit b
 	lock.Owner.slot.Release()
 	if l.trackNextEntry(r, lock); isCommit {
 		l.removeReservations(func(reservation *rangeLock) bool { return reservation.Priority == lock.Priority })
+	}
+}
+
+// addReservation ends the youngest reservations, which can include the added one, beyond maxReservedBytes.
+func (l *rangeLocks) addReservation(added *rangeLock) {
+	index := sort.Search(len(l.reservations), func(i int) bool { return l.reservations[i].Priority > added.Priority })
+	l.reservations = slices.Insert(l.reservations, index, added)
+	reservedBytes := 0
+	l.removeReservations(func(reservation *rangeLock) bool {
+		reservedBytes += reservation.Owner.sizeBytes
+		return reservedBytes > maxReservedBytes
+	})
+	if index < len(l.reservations) {
+		setLockState(added, lockQueued)
 	}
 }
 

@@ -43,6 +43,11 @@ func (lm *lockManager) validateStep(r *localReplica, pending *pendingWrite) bool
 	return true
 }
 
+// waitsForValidation reports whether validateStep would only wait again, for an entry to apply or for its read.
+func (r *localReplica) waitsForValidation(owner *lockOwner) bool {
+	return owner.state == lockValidating && (owner.index > r.state.AppliedIndex || owner.validation != nil && !owner.validation.isDone)
+}
+
 // findLastConflictingEntry returns an index from which storage has every proposed write to the keys of lock.
 func (r *localReplica) findLastConflictingEntry(lock *rangeLock) meta.LogIndex {
 	leader := r.leader
@@ -92,7 +97,9 @@ func (lm *lockManager) startValidation(r *localReplica, lock *rangeLock, part *m
 	// The request's memory is the caller's again if it fails during the read.
 	reads, result := part.CloneReads(), &validation{}
 	queue.addJobIf(lm.environment, func() bool { return lock.Owner.state == lockValidating }, func() func() {
-		verdict, err := transaction.Validate(&reads, at, transaction.Rows{Get: data.Get, Scan: data.Scan, ReadChanges: lm.storage.versions.ReadChanges})
+		verdict, err := transaction.Validate(&reads, at, transaction.Rows{
+			Get: data.Get, Scan: data.Scan, ReadChanges: lm.storage.versions.ReadChanges, VisitExpiryCandidates: lm.storage.versions.VisitExpiryCandidates,
+		})
 		return func() {
 			lm.recordFatalError(err)
 			*result = validation{Verdict: verdict, isDone: err == nil}

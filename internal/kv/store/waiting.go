@@ -42,6 +42,8 @@ type waitingRequests struct {
 	stamped []pendingWrite
 	// throttledAt is the last time that the writes waited for flow control. Until then, waitTimeout does not run.
 	throttledAt hlc.Instant
+	// deferredAt is the last time that the writes waited for the lockBudget of the next pass.
+	deferredAt hlc.Instant
 	// firstWrites is the initial array of writes.
 	firstWrites [4]pendingWrite
 }

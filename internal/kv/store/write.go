@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
+	"github.com/tidemark-db/tidemark/internal/kv/transaction"
 )
 
 // maxEntryBytes is the size at which an entry takes no further write.
@@ -70,7 +71,7 @@ func (wt *writer) submitWrite(rangeID meta.RangeID, pending pendingWrite) {
 	pending.sizeBytes = int64(len(write.Key) + len(write.Value) + len(write.EndKey) + flowcontrol.RequestOverheadBytes)
 	if pending.step != nil {
 		stamped := pending.convertToStamped(0)
-		pending.sizeBytes += int64(stamped.EstimateSize())
+		pending.sizeBytes += int64(stamped.EstimateSize() + transaction.EstimateLockBytes(&pending.step.Part))
 	}
 	if !wt.admission.AdmitRequest(pending.sizeBytes, write.IsBelowFairShare) {
 		pending.done(0, wt.health.newCapacityError(wt.admission.NewOverloadedError(wt.config.NodeID)))
@@ -101,18 +102,17 @@ func (wt *writer) proposeWrites(r *localReplica, writes []pendingWrite) []pendin
 			continue
 		}
 		if pending.step != nil || r.hasLocks() {
-			if r.waiting.stamped = writes[:stampedCount]; !wt.locks.admitWrite(r, &pending) {
+			if wt.locks.deferToNextPass(r, &pending) {
+				break
+			}
+			if r.waiting.stamped = writes[:stampedCount]; !wt.locks.admitWriteWithinBudget(r, &pending) {
 				continue
 			}
 			writes[consumedCount] = pending
 		}
 		timestamp, requestErr := wt.stampWrite(r, &pending)
 		if requestErr != nil {
-			if requestErr.Code == meta.CodeWriteExpired {
-				// The sender derives expirations from this time, and timestamp can be ahead of it.
-				requestErr.Timestamp = hlc.ReadTime(wt.deps.Time)
-			}
-			wt.results.finishWrite(&pending, 0, requestErr)
+			wt.refuseWrite(&pending, requestErr)
 			continue
 		}
 		if timestamp == 0 {
@@ -176,6 +176,15 @@ func (wt *writer) stampWrite(r *localReplica, pending *pendingWrite) (hlc.Timest
 	return timestamp, write.CheckExpiration(timestamp)
 }
 
+// refuseWrite answers pending with an error of stampWrite.
+func (wt *writer) refuseWrite(pending *pendingWrite, requestErr *meta.Error) {
+	if requestErr.Code == meta.CodeWriteExpired {
+		// The sender derives expirations from this time, and the write's timestamp can be ahead of it.
+		requestErr.Timestamp = hlc.ReadTime(wt.deps.Time)
+	}
+	wt.results.finishWrite(pending, 0, requestErr)
+}
+
 // checkCapacity lets deletes through where it refuses puts for lack of space, since they free it.
 func (wt *writer) checkCapacity(r *localReplica, pending *pendingWrite) *meta.Error {
 	if wt.flow.isEngineBehind() {
@@ -224,13 +233,19 @@ func (wt *writer) serveWaiting(r *localReplica) {
 		isGrowthSlow = wt.mover.measureGrowthWait(r) >= waitTimeout
 	case !r.isPersisting() && now >= r.heldUntil: // While a Ready is in the pipeline, writes collect into one entry.
 		for range maxCommitEntriesPerSync {
-			if waiting.writes = wt.proposeWrites(r, waiting.writes); len(waiting.writes) == 0 || waiting.writes[0].step == nil || wt.flow.window.IsFull() {
+			formerIndex := r.group.GetLastIndex()
+			waiting.writes = wt.proposeWrites(r, waiting.writes)
+			if len(waiting.writes) == 0 || r.group.GetLastIndex() == formerIndex || waiting.writes[0].step == nil || wt.flow.window.IsFull() {
 				break
 			}
 		}
 	}
 	for len(waiting.writes) > 0 && (isGrowthSlow || isExpired(max(waiting.writes[0].admittedAt, waiting.throttledAt))) {
-		wt.results.finishWrite(&waiting.writes[0], 0, wt.availability.newUnavailableError(r))
+		requestErr := wt.availability.newUnavailableError(r)
+		if waiting.deferredAt > waiting.writes[0].admittedAt && wt.availability.isWritable(r) {
+			requestErr = meta.NewError(meta.CodeOverloaded, "node %d is behind on locking the keys of commits", wt.config.NodeID)
+		}
+		wt.results.finishWrite(&waiting.writes[0], 0, requestErr)
 		waiting.writes = waiting.writes[1:]
 	}
 	wt.locks.expireBlocked(r)

@@ -1,8 +1,6 @@
 package transaction
 
 import (
-	"cmp"
-	"iter"
 	"slices"
 	"sort"
 	"strings"
@@ -14,89 +12,110 @@ import (
 // typicalKeyBytes bounds the estimate of a part's keys from its first.
 const typicalKeyBytes = 64
 
+// lockItemBytes is the memory of a key or span in a Lock and its LockTable, without its own bytes.
+const lockItemBytes = 128
+
+// EstimateLockBytes returns what the lock of part adds to its size. Limits on bytes thereby also bound the work on locks.
+func EstimateLockBytes(part *meta.Transaction) int {
+	if part.IsInsertion() {
+		return 0
+	}
+	return lockItemBytes * part.CountItems()
+}
+
 // Lock is a set of keys and spans, each of them shared or exclusive. It owns their memory.
 type Lock[Owner any] struct {
 	Owner Owner
 	// Priority is that of meta.Step. It must not change while the lock is in a LockTable.
 	Priority hlc.Timestamp
-	// keys is sorted, and has each key once.
-	keys  []keyLock
-	spans []spanLock
-	// isInsertion is true if keys are several, and those of a meta.Transaction.IsInsertion. A LockTable searches them, and does not index them.
+	// exclusiveKeys and sharedKeys are sorted, and together have each key once.
+	exclusiveKeys, sharedKeys []string
+	// spans is sorted and disjoint. They are shared, unless isDeletion is true. The lock then has one span, and no key.
+	spans      []spanLock
+	isDeletion bool
+	// isInsertion is true if the keys are several, and those of a meta.Transaction.IsInsertion. A LockTable searches them, and does not index them.
 	isInsertion bool
 }
 
-type keyLock struct {
-	key         string
-	isExclusive bool
-}
-
 // spanLock has no upper bound if end is empty.
-type spanLock struct {
-	start, end  string
-	isExclusive bool
-}
+type spanLock struct{ start, end string }
 
 func (s *spanLock) endsAfter(key string) bool { return s.end == "" || key < s.end }
 
 // SetPart makes the lock exclusive on the writes of part, and shared on all that it validates.
 func (l *Lock[Owner]) SetPart(part *meta.Transaction) {
 	l.isInsertion = len(part.Writes) > 1 && part.IsInsertion()
-	l.keys = make([]keyLock, 0, part.CountItems()-len(part.ReadSpans))
+	keys := make([]string, 0, part.CountItems()-len(part.ReadSpans))
 	var copies strings.Builder
-	isAscending := true
 	for key := range part.VisitKeys {
-		if len(l.keys) == 0 {
-			copies.Grow(cap(l.keys) * min(len(key), typicalKeyBytes))
-		} else {
-			isAscending = isAscending && l.keys[len(l.keys)-1].key < string(key)
+		if len(keys) == 0 {
+			copies.Grow(cap(keys) * min(len(key), typicalKeyBytes))
 		}
 		copies.Write(key)
-		l.keys = append(l.keys, keyLock{copies.String()[copies.Len()-len(key):], len(l.keys) < len(part.Writes)})
+		keys = append(keys, copies.String()[copies.Len()-len(key):])
 	}
-	if !isAscending {
-		slices.SortStableFunc(l.keys, func(a, b keyLock) int { return cmp.Compare(a.key, b.key) })
-		l.keys = slices.CompactFunc(l.keys, func(a, b keyLock) bool { return a.key == b.key })
-	}
-	for _, span := range part.ReadSpans {
-		l.spans = append(l.spans, spanLock{start: string(span.Start), end: string(span.End)})
+	l.exclusiveKeys = sortDistinctKeys(keys[:len(part.Writes)])
+	l.sharedKeys = slices.DeleteFunc(sortDistinctKeys(keys[len(part.Writes):]), func(key string) bool {
+		_, isWritten := slices.BinarySearch(l.exclusiveKeys, key)
+		return isWritten
+	})
+	for _, span := range meta.JoinSpans(part.ReadSpans) {
+		l.spans = append(l.spans, spanLock{string(span.Start), string(span.End)})
 	}
 }
 
-// getIndexedKeys returns the keys that a LockTable has in byKey.
-func (l *Lock[Owner]) getIndexedKeys() []keyLock {
+// GetSizeBytes returns the memory of the lock in a LockTable.
+func (l *Lock[Owner]) GetSizeBytes() (sizeBytes int) {
+	for _, keys := range [...][]string{l.exclusiveKeys, l.sharedKeys} {
+		for _, key := range keys {
+			sizeBytes += lockItemBytes + len(key)
+		}
+	}
+	for _, span := range l.spans {
+		sizeBytes += lockItemBytes + len(span.start) + len(span.end)
+	}
+	return sizeBytes
+}
+
+func sortDistinctKeys(keys []string) []string {
+	slices.Sort(keys)
+	return slices.Compact(keys)
+}
+
+// getIndexedKeys returns the exclusive keys that a LockTable has in its index.
+func (l *Lock[Owner]) getIndexedKeys() []string {
 	if l.isInsertion {
 		return nil
 	}
-	return l.keys
+	return l.exclusiveKeys
 }
 
-// isIndexed reports whether getIndexedKeys returns all that the lock covers.
+// isIndexed reports whether a LockTable has all that the lock covers in its indexes.
 func (l *Lock[Owner]) isIndexed() bool { return len(l.spans) == 0 && !l.isInsertion }
 
 // SetWrite makes the lock exclusive on what a write outside a transaction changes.
 func (l *Lock[Owner]) SetWrite(write *meta.Write) {
-	if write.IsRangeDelete {
+	if l.isDeletion = write.IsRangeDelete; l.isDeletion {
 		l.spans = []spanLock{newDeletionLock(write)}
 	} else {
-		l.keys = []keyLock{{key: string(write.Key), isExclusive: true}}
+		l.exclusiveKeys = []string{string(write.Key)}
 	}
 }
 
 func newDeletionLock(write *meta.Write) spanLock {
-	return spanLock{start: string(write.Key), end: string(write.EndKey), isExclusive: true}
+	return spanLock{string(write.Key), string(write.EndKey)}
 }
 
 // CoversWrite reports whether the lock, in either mode, has a key that write changes.
 func (l *Lock[Owner]) CoversWrite(write *meta.Write) bool {
-	return l.CoversKey(write.Key) || write.IsRangeDelete && l.conflictsWithSpan(newDeletionLock(write))
+	return l.CoversKey(write.Key) || write.IsRangeDelete && l.overlapsSpan(newDeletionLock(write))
 }
 
 // CoversWritesOf reports whether the lock, in either mode, has a key that part writes.
 func (l *Lock[Owner]) CoversWritesOf(part *meta.Transaction) bool {
 	if part.IsInsertion() {
 		first, last := part.GetInsertedBounds()
-		if !l.conflictsWithSpan(spanLock{start: string(first), end: string(last) + "\x00", isExclusive: true}) {
+		if !l.overlapsSpan(spanLock{string(first), string(last) + "\x00"}) {
 			return false
 		}
 	}
@@ -105,139 +124,67 @@ func (l *Lock[Owner]) CoversWritesOf(part *meta.Transaction) bool {
 
 // CoversKey reports whether the lock has key, in either mode.
 func (l *Lock[Owner]) CoversKey(key []byte) bool {
-	index := sort.Search(len(l.keys), func(i int) bool { return l.keys[i].key >= string(key) })
-	return index < len(l.keys) && l.keys[index].key == string(key) ||
-		slices.ContainsFunc(l.spans, func(span spanLock) bool { return span.start <= string(key) && span.endsAfter(string(key)) })
+	for _, keys := range [...][]string{l.exclusiveKeys, l.sharedKeys} {
+		if index := sort.Search(len(keys), func(i int) bool { return keys[i] >= string(key) }); index < len(keys) && keys[index] == string(key) {
+			return true
+		}
+	}
+	index := sort.Search(len(l.spans), func(i int) bool { return l.spans[i].end == "" || string(key) < l.spans[i].end })
+	return index < len(l.spans) && l.spans[index].start <= string(key)
 }
 
 // IsDividedBy reports whether the lock has keys on both sides of splitKey.
 func (l *Lock[Owner]) IsDividedBy(splitKey []byte) bool {
-	return l.conflictsWithSpan(spanLock{end: string(splitKey), isExclusive: true}) && l.conflictsWithSpan(spanLock{start: string(splitKey), isExclusive: true})
+	return l.overlapsSpan(spanLock{end: string(splitKey)}) && l.overlapsSpan(spanLock{start: string(splitKey)})
 }
 
-func (l *Lock[Owner]) conflictsWithSpan(span spanLock) bool {
-	first, _ := l.findKey(span.start)
-	for i := first; i < len(l.keys) && span.endsAfter(l.keys[i].key); i++ {
-		if span.isExclusive || l.keys[i].isExclusive {
-			return true
-		}
+// overlapsSpan reports whether the lock, in either mode, has a key of span.
+func (l *Lock[Owner]) overlapsSpan(span spanLock) bool {
+	spans, own := []spanLock{span}, skipSpansBelow(l.spans, span.start)
+	return containsAnyKey(spans, l.exclusiveKeys) || containsAnyKey(spans, l.sharedKeys) || len(own) > 0 && span.endsAfter(own[0].start)
+}
+
+// hasConflictInSpans reports whether a span of the lock conflicts with other, apart from the shared spans that a deletion of other overlaps.
+func (l *Lock[Owner]) hasConflictInSpans(other *Lock[Owner]) bool {
+	if l.isDeletion {
+		return other.overlapsSpan(l.spans[0])
 	}
-	return slices.ContainsFunc(l.spans, func(own spanLock) bool {
-		return (span.isExclusive || own.isExclusive) && span.endsAfter(own.start) && own.endsAfter(span.start)
-	})
+	return containsAnyKey(l.spans, other.exclusiveKeys)
 }
 
 // conflictsWithUnindexedKeys reports whether other is an insertion of a key that the lock has.
 func (l *Lock[Owner]) conflictsWithUnindexedKeys(other *Lock[Owner]) bool {
-	if !other.isInsertion {
-		return false
-	}
-	first, _ := l.findKey(other.keys[0].key)
-	for i := first; i < len(l.keys) && l.keys[i].key <= other.keys[len(other.keys)-1].key; i++ {
-		if _, isFound := other.findKey(l.keys[i].key); isFound {
+	return other.isInsertion && (haveCommonKey(l.exclusiveKeys, other.exclusiveKeys) || haveCommonKey(l.sharedKeys, other.exclusiveKeys))
+}
+
+// containsAnyKey takes sorted lists. It searches them in turn, so the shorter one bounds its steps.
+func containsAnyKey(spans []spanLock, keys []string) bool {
+	for len(keys) > 0 {
+		if spans = skipSpansBelow(spans, keys[0]); len(spans) == 0 {
+			break
+		}
+		if spans[0].start <= keys[0] {
 			return true
 		}
+		index, _ := slices.BinarySearch(keys, spans[0].start)
+		keys = keys[index:]
 	}
 	return false
 }
 
-// findKey returns the index of the first key at or above key.
-func (l *Lock[Owner]) findKey(key string) (index int, isFound bool) {
-	return slices.BinarySearchFunc(l.keys, key, func(own keyLock, key string) int { return cmp.Compare(own.key, key) })
-}
-
-// LockTable finds the conflicts of a lock among a set of others, which may conflict with each other. The zero value is empty.
-type LockTable[Owner any] struct {
-	// All lists are in ascending order of Priority.
-	byKey          map[string][]tableEntry[Owner]
-	all, unindexed []tableEntry[Owner]
-}
-
-type tableEntry[Owner any] struct {
-	lock        *Lock[Owner]
-	priority    hlc.Timestamp
-	isExclusive bool
-}
-
-func insertEntry[Owner any](entries []tableEntry[Owner], lock *Lock[Owner], isExclusive bool) []tableEntry[Owner] {
-	index := sort.Search(len(entries), func(i int) bool { return entries[i].priority > lock.Priority })
-	return slices.Insert(entries, index, tableEntry[Owner]{lock, lock.Priority, isExclusive})
-}
-
-func removeEntry[Owner any](entries []tableEntry[Owner], lock *Lock[Owner]) []tableEntry[Owner] {
-	index := sort.Search(len(entries), func(i int) bool { return entries[i].priority >= lock.Priority })
-	for entries[index].lock != lock {
-		index++
-	}
-	// Locks end in about the order of their priority, so the older ones are the fewer to move.
-	copy(entries[1:], entries[:index])
-	entries[0] = tableEntry[Owner]{}
-	return entries[1:]
-}
-
-// AddLock adds a lock that is not in the table.
-func (t *LockTable[Owner]) AddLock(lock *Lock[Owner]) {
-	if t.byKey == nil {
-		t.byKey = map[string][]tableEntry[Owner]{}
-	}
-	for _, key := range lock.getIndexedKeys() {
-		t.byKey[key.key] = insertEntry(t.byKey[key.key], lock, key.isExclusive)
-	}
-	if t.all = insertEntry(t.all, lock, false); !lock.isIndexed() {
-		t.unindexed = insertEntry(t.unindexed, lock, false)
-	}
-}
-
-// RemoveLock removes a lock that is in the table.
-func (t *LockTable[Owner]) RemoveLock(lock *Lock[Owner]) {
-	for _, key := range lock.getIndexedKeys() {
-		if entries := t.byKey[key.key]; len(entries) == 1 {
-			delete(t.byKey, key.key)
-		} else {
-			t.byKey[key.key] = removeEntry(entries, lock)
-		}
-	}
-	if t.all = removeEntry(t.all, lock); !lock.isIndexed() {
-		t.unindexed = removeEntry(t.unindexed, lock)
-	}
-}
-
-// IsEmpty reports whether the table has no lock.
-func (t *LockTable[Owner]) IsEmpty() bool { return len(t.all) == 0 }
-
-// CoversWrite reports whether any lock has a key that write changes.
-func (t *LockTable[Owner]) CoversWrite(write *meta.Write) bool {
-	candidates := t.unindexed
-	if write.IsRangeDelete {
-		candidates = t.all
-	}
-	return len(t.byKey[string(write.Key)]) > 0 ||
-		slices.ContainsFunc(candidates, func(entry tableEntry[Owner]) bool { return entry.lock.CoversWrite(write) })
-}
-
-// VisitConflicts yields the locks that conflict with lock and whose Priority is below priorityLimit. A lock may repeat.
-func (t *LockTable[Owner]) VisitConflicts(lock *Lock[Owner], priorityLimit hlc.Timestamp) iter.Seq[*Lock[Owner]] {
-	return func(yield func(*Lock[Owner]) bool) {
-		visitList := func(entries []tableEntry[Owner], conflicts func(tableEntry[Owner]) bool) bool {
-			for i := 0; i < len(entries) && entries[i].priority < priorityLimit; i++ {
-				if conflicts(entries[i]) && !yield(entries[i].lock) {
-					return false
-				}
-			}
+// haveCommonKey is containsAnyKey for two lists of keys.
+func haveCommonKey(a, b []string) bool {
+	for len(a) > 0 {
+		index, isFound := slices.BinarySearch(b, a[0])
+		if isFound {
 			return true
 		}
-		for _, key := range lock.keys {
-			if !visitList(t.byKey[key.key], func(entry tableEntry[Owner]) bool { return key.isExclusive || entry.isExclusive }) {
-				return
-			}
-		}
-		candidates := t.unindexed
-		if len(lock.spans) > 0 {
-			candidates = t.all
-		}
-		visitList(candidates, func(entry tableEntry[Owner]) bool {
-			return slices.ContainsFunc(entry.lock.spans, lock.conflictsWithSpan) || slices.ContainsFunc(lock.spans, entry.lock.conflictsWithSpan) ||
-				lock.conflictsWithUnindexedKeys(entry.lock)
-		})
+		a, b = b[index:], a
 	}
+	return false
+}
+
+// skipSpansBelow returns those of the sorted spans that end after key.
+func skipSpansBelow(spans []spanLock, key string) []spanLock {
+	return spans[sort.Search(len(spans), func(i int) bool { return spans[i].endsAfter(key) }):]
 }

@@ -63,7 +63,7 @@ func drawLock(t *rapid.T) *Lock[lockMasks] {
 		key, mask := drawLockKey(t)
 		part.ReadKeys, lock.Owner.covered = append(part.ReadKeys, key), lock.Owner.covered|mask
 	}
-	for range rapid.IntRange(0, 2).Draw(t, "readSpanCount") {
+	for range rapid.IntRange(0, 3).Draw(t, "readSpanCount") {
 		span, mask := drawLockSpan(t)
 		part.ReadSpans, lock.Owner.covered = append(part.ReadSpans, span), lock.Owner.covered|mask
 	}
@@ -105,7 +105,7 @@ func TestLockTableMatchesModel(t *testing.T) {
 		for _, lock := range locks {
 			table.RemoveLock(lock)
 		}
-		if !table.IsEmpty() || len(table.byKey)+len(table.unindexed) > 0 {
+		if !table.IsEmpty() || len(table.exclusive)+len(table.shared)+len(table.unindexed) > 0 {
 			t.Fatalf("the table is %+v after the removal of all locks, expected no entry", table)
 		}
 	})

@@ -39,7 +39,8 @@ func Partition(whole *meta.Transaction, findRange FindRangeFunc) ([]Part, *meta.
 			part.ReadKeys = append(part.ReadKeys, key)
 		}
 	}
-	for _, span := range whole.ReadSpans {
+	// Each span that crosses a boundary gets a copy of it, and only one of the joined spans can.
+	for _, span := range meta.JoinSpans(whole.ReadSpans) {
 		p.addSpan(span)
 	}
 	if p.err != nil {

@@ -10,9 +10,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
-// validationPageRows is the number of rows of a span that are compared at a time.
-const validationPageRows = 1024
-
 // changePageBytes lets one page of changes pass hundreds of unchanged keys.
 const changePageBytes = 4 << 10
 
@@ -22,21 +19,31 @@ type Rows struct {
 	Scan func(span meta.Span, at hlc.Timestamp, rowLimit, byteLimit int, rows meta.RowWriter) (resumeKey []byte, err error)
 
 	ReadChanges func(query meta.ChangeQuery) (meta.ChangePage, error)
+
+	VisitExpiryCandidates func(span meta.Span, after, through hlc.Timestamp, visit func(key []byte, expiresAt hlc.Timestamp) hlc.Timestamp) error
+}
+
+// findInChanges passes find the pages of the versions and range tombstones of span in (after, through], until it returns a key or an error.
+func (r Rows) findInChanges(span meta.Span, after, through hlc.Timestamp, find func([]meta.Change) ([]byte, error)) (key []byte, _ error) {
+	query := meta.ChangeQuery{Span: span, After: after, Through: through, MaxBytes: changePageBytes}
+	for {
+		page, err := r.ReadChanges(query)
+		if err == nil && len(page.Changes) > 0 {
+			key, err = find(page.Changes)
+		}
+		if key != nil || err != nil || page.IsLast {
+			return key, err
+		}
+		query.Position = page.Next
+	}
 }
 
 // findChangedKey returns the lowest key from first through last that has a version or a range tombstone in (after, through].
 func (r Rows) findChangedKey(first, last []byte, after, through hlc.Timestamp) (key []byte, isFound bool, _ error) {
-	query := meta.ChangeQuery{Span: newClosedSpan(first, last), After: after, Through: through, MaxBytes: changePageBytes}
-	for {
-		page, err := r.ReadChanges(query)
-		if len(page.Changes) > 0 {
-			return slices.MinFunc(page.Changes, func(a, b meta.Change) int { return bytes.Compare(a.Key, b.Key) }).Key, true, err
-		}
-		if err != nil || page.IsLast {
-			return nil, false, err
-		}
-		query.Position = page.Next
-	}
+	key, err := r.findInChanges(newClosedSpan(first, last), after, through, func(changes []meta.Change) ([]byte, error) {
+		return slices.MinFunc(changes, func(a, b meta.Change) int { return bytes.Compare(a.Key, b.Key) }).Key, nil
+	})
+	return key, key != nil, err
 }
 
 func newClosedSpan(first, last []byte) meta.Span {
@@ -73,11 +80,11 @@ func (r Rows) countVacantKeys(part *meta.Transaction, startIndex int, at hlc.Tim
 type Verdict struct {
 	// Failure is nil if the part may commit.
 	Failure *meta.Failure
-	// ValidUntil is the lowest expiration of a validated row, or hlc.MaxTimestamp.
+	// ValidUntil is at most the lowest expiration of a validated row, or hlc.MaxTimestamp.
 	ValidUntil hlc.Timestamp
 }
 
-// Validate evaluates the checks of part at a timestamp above all versions, and compares its reads with the rows there.
+// Validate evaluates the checks of part at a timestamp above all versions, and requires that no row of its reads has changed.
 // The caller's lock keeps those from changing.
 func Validate(part *meta.Transaction, at hlc.Timestamp, rows Rows) (Verdict, error) {
 	v := &validator{verdict: Verdict{ValidUntil: hlc.MaxTimestamp}}
@@ -109,22 +116,15 @@ func Validate(part *meta.Transaction, at hlc.Timestamp, rows Rows) (Verdict, err
 		} else {
 			v.expected = append(v.expected, v.actual...)
 		}
-		v.compareRows()
-	}
-	for _, span := range part.ReadSpans {
-		for hasMore := true; hasMore && v.verdict.Failure == nil && err == nil; {
-			page := span
-			if span.Start, err = rows.Scan(page, at, validationPageRows, 0, &v.actual); err != nil {
-				break
-			}
-			if hasMore = span.Start != nil; hasMore {
-				page.End = span.Start
-			}
-			_, err = rows.Scan(page, part.ReadTimestamp, validationPageRows+1, 0, &v.expected)
-			v.compareRows()
+		isAbsent := len(v.actual) == 0
+		if v.compareRows(); isAbsent && v.verdict.Failure == nil && err == nil {
+			v.verdict.Failure, err = rows.findWriteConflict(newClosedSpan(keys[0], keys[0]), part.ReadTimestamp, at)
 		}
 	}
-	return v.verdict, err
+	if v.verdict.Failure != nil || err != nil || len(part.ReadSpans) == 0 {
+		return v.verdict, err
+	}
+	return rows.validateSpans(meta.JoinSpans(part.ReadSpans), part.ReadTimestamp, at, v.verdict.ValidUntil)
 }
 
 type validator struct {

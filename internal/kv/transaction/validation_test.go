@@ -1,7 +1,6 @@
 package transaction
 
 import (
-	"fmt"
 	"reflect"
 	"slices"
 	"testing"
@@ -11,40 +10,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
-
-func TestValidationNamesTheChangedKeyOnAnyPageOfASpan(t *testing.T) {
-	const rowCount, readTimestamp = 2*validationPageRows + 5, 10
-	part := &meta.Transaction{ReadTimestamp: readTimestamp, ReadSpans: []meta.Span{{}}}
-	formatKey := func(index int) []byte { return fmt.Appendf(nil, "%05d", index) }
-	for _, changedIndex := range []int{0, validationPageRows - 1, validationPageRows, rowCount - 1} {
-		for _, change := range []struct{ before, after hlc.Timestamp }{{1, 1}, {1, 15}, {0, 15}, {1, 0}} {
-			scan := func(span meta.Span, at hlc.Timestamp, rowLimit, _ int, rows meta.RowWriter) ([]byte, error) {
-				for index := range rowCount {
-					key, version := formatKey(index), hlc.Timestamp(1)
-					if index == changedIndex {
-						version = map[bool]hlc.Timestamp{true: change.before, false: change.after}[at == readTimestamp]
-					}
-					if version == 0 || !span.ContainsKey(key) {
-						continue
-					}
-					if rowLimit--; rowLimit < 0 {
-						return key, nil
-					}
-					rows.WriteRow(key, nil, version, hlc.Timestamp(100+rowCount-index))
-				}
-				return nil, nil
-			}
-			expected := Verdict{ValidUntil: 101}
-			verdict, err := Validate(part, 20, Rows{Scan: scan})
-			if change.before != change.after {
-				expected = Verdict{Failure: meta.NewConflict(formatKey(changedIndex), change.after), ValidUntil: verdict.ValidUntil}
-			}
-			if err != nil || !reflect.DeepEqual(verdict, expected) {
-				t.Errorf("row %d with %+v: verdict %+v and error %v, expected %+v", changedIndex, change, verdict, err, expected)
-			}
-		}
-	}
-}
 
 func TestAbsenceCheckFailsAfterAnyLaterChange(t *testing.T) {
 	const since, present = 10, 20

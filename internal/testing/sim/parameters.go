@@ -110,6 +110,7 @@ func drawParameters(r random) parameters {
 	storeConfig.PendingBytes = drawElement[int64](r, 20<<10, 1<<20)
 	if storeConfig.PendingBytes < 1<<20 {
 		storeConfig.MaxWritesPerPass, storeConfig.BacklogStepSize, storeConfig.CensusStepSize = 1, 1, 4
+		storeConfig.MaxLockTimePerPass = 0
 	}
 	storeConfig.MinWindowBytes = storeConfig.PendingBytes / 16
 	storeConfig.CacheBytes = drawElement[int64](r, 4<<10, 16<<10, 64<<10)

@@ -48,6 +48,13 @@ func (h *keyHistory) getVersionAt(at hlc.Timestamp) hlc.Timestamp {
 	return h.versions[h.findVersion(at)].getVisibleTimestampAt(at)
 }
 
+// hasPutIn reports whether a version in (after, through] has given the key a row, however briefly.
+func (h *keyHistory) hasPutIn(after, through hlc.Timestamp) bool {
+	return slices.ContainsFunc(h.versions, func(v version) bool {
+		return after < v.timestamp && v.timestamp <= through && v.getVisibleTimestampAt(v.timestamp) != 0
+	})
+}
+
 // listReadKeys returns the keys that the transaction has read, also the absent ones in its spans.
 func (c *TransactionCall) listReadKeys() (keys []KeyIndex) {
 	for _, key := range c.whole.ReadKeys {
@@ -85,6 +92,7 @@ func (c *TransactionCall) CheckCommit(nodeID meta.NodeID, timestamp hlc.Timestam
 	for _, key := range c.listReadKeys() {
 		Require(timestamp > c.whole.ReadTimestamp, "the transaction %v commits at %d, not above its read timestamp", c, timestamp)
 		c.requireVersion(key, c.model.keys[key].getVersionAt(c.whole.ReadTimestamp))
+		Require(!c.model.keys[key].hasPutIn(c.whole.ReadTimestamp, timestamp), "the transaction %v commits at %d, although key %s has had a row since its read", c, timestamp, key)
 	}
 	for _, call := range c.writes {
 		c.model.commitWrite(nodeID, call, version{timestamp: timestamp, value: call.write.Value, isDelete: call.write.IsDelete})
@@ -136,13 +144,14 @@ func (c *TransactionCall) CheckFinalError(requestErr *meta.Error) {
 	}
 }
 
-// hadConflict reports whether key has contradicted a check or a read at some time during the call.
+// hadConflict reports whether key has contradicted a check or a read at some time during the call, or has had a put since its read.
 func (c *TransactionCall) hadConflict(key KeyIndex) bool {
 	history := &c.model.keys[key]
 	contradicts := func(expected hlc.Timestamp) bool {
 		return slices.ContainsFunc(c.model.listVisibleTimestamps(key, c.startIndexes[key]), func(visible hlc.Timestamp) bool { return visible != expected })
 	}
-	return slices.Contains(c.listReadKeys(), key) && contradicts(history.getVersionAt(c.whole.ReadTimestamp)) ||
+	readAt := c.whole.ReadTimestamp
+	return slices.Contains(c.listReadKeys(), key) && (contradicts(history.getVersionAt(readAt)) || history.hasPutIn(readAt, hlc.MaxTimestamp)) ||
 		slices.ContainsFunc(c.whole.Checks, func(check meta.Check) bool { return getKeyIndex(check.Key) == key && contradicts(check.IfTimestamp) })
 }
 
