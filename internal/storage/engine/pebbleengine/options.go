@@ -88,7 +88,11 @@ func (e *Engine) newOptions() *pebble.Options {
 				e.recordFailure(newCorruptionError(info.Path, info.Details))
 			},
 			CompactionBegin: func(pebble.CompactionInfo) { e.requestLoadCheck() },
-			CompactionEnd:   func(pebble.CompactionInfo) { sendSignal(e.compactionEnds); e.handleTableChange() },
+			CompactionEnd: func(info pebble.CompactionInfo) {
+				e.lacksCompactionSpace.Store(diskspace.IsNoSpace(info.Err))
+				sendSignal(e.compactionEnds)
+				e.handleTableChange()
+			},
 			WriteStallBegin: func(pebble.WriteStallBeginInfo) { e.requestLoadCheck() },
 		},
 	}

@@ -44,6 +44,11 @@ type Engine struct {
 	isDiskLow    atomic.Bool
 	// properties belongs to the rewrites' goroutine. It has the tables with deletions or long keys.
 	properties map[pebble.TableNum]tableProperties
+	// samples belongs to it too. It has the tables that newer ones overlap.
+	samples map[pebble.TableNum]tableSample
+
+	// lacksCompactionSpace is true if the last compaction has failed for lack of space.
+	lacksCompactionSpace atomic.Bool
 
 	isOverloaded, isCompactionUrgent atomic.Bool
 	pacer                            pacer
@@ -157,11 +162,12 @@ func (e *Engine) monitorLoad() {
 }
 
 // isBehind counts a backlog only while Pebble works on it. Pebble picks compactions by measures of its own,
-// and may leave any number of sublevels alone until further tables arrive.
+// and may leave any number of sublevels alone until further tables arrive. Compactions that lack space are no such work:
+// they are repeated without a pause, and only the writes that delete rows can let them succeed.
 func (e *Engine) isBehind(metrics *pebble.Metrics) bool {
 	levelZero := &metrics.Levels[0]
 	hasBacklog := levelZero.Sublevels >= overloadSublevelCount && levelZero.FillFactor >= overloadFillFactor
-	return metrics.Compact.NumInProgress > 0 && hasBacklog
+	return metrics.Compact.NumInProgress > 0 && hasBacklog && !e.lacksCompactionSpace.Load()
 }
 
 func (e *Engine) requestLoadCheck() { sendSignal(e.checkRequests) }

@@ -83,7 +83,14 @@ func (e *Engine) rewriteNextSpan() (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
-	span, hasDeletions, err := e.findDeletedSpan(tables)
+	span, hasDeletions, err := e.findDeletedSpan(tables, tableSpan.getDeletedBytes)
+	var isSampled, hasHiddenRows bool
+	if span.Start == nil && err == nil {
+		isSampled, err = e.updateSamples(tables)
+	}
+	if span.Start == nil && err == nil {
+		span, hasHiddenRows, err = e.findDeletedSpan(tables, e.getHiddenBytes)
+	}
 	if span.Start == nil && err == nil {
 		span = e.findOversizedIndex(tables)
 	}
@@ -100,7 +107,9 @@ func (e *Engine) rewriteNextSpan() (time.Duration, error) {
 		return 0, err
 	case span.Start != nil:
 		return 0, e.rewriteSpan(span, tables)
-	case hasDeletions:
+	case !isSampled:
+		return max(rewriteDelay, e.getListingPause()), nil
+	case hasDeletions || hasHiddenRows:
 		return maxRewriteDelay, nil
 	case slices.ContainsFunc(tables, func(t tableSpan) bool {
 		return t.info.TableStats.CompressionType == nil && t.info.TableStats.NumEntries == 0
@@ -155,8 +164,8 @@ func listOverlaps(tables []tableSpan) iter.Seq2[int, int] {
 }
 
 // findDeletedSpan assumes that a table's deletions are spread evenly over its span. It returns the zero span if none has enough.
-func (e *Engine) findDeletedSpan(tables []tableSpan) (span pebble.KeyRange, hasDeletions bool, err error) {
-	tables = slices.DeleteFunc(slices.Clone(tables), func(t tableSpan) bool { return t.getDeletedBytes() == 0 })
+func (e *Engine) findDeletedSpan(tables []tableSpan, getDeletedBytes func(tableSpan) uint64) (span pebble.KeyRange, hasDeletions bool, err error) {
+	tables = slices.DeleteFunc(slices.Clone(tables), func(t tableSpan) bool { return getDeletedBytes(t) == 0 })
 	spanSizes := make([]float64, len(tables))
 	for index, table := range tables {
 		sizeBytes, err := e.db.EstimateDiskUsage(table.Start, table.End)
@@ -167,7 +176,7 @@ func (e *Engine) findDeletedSpan(tables []tableSpan) (span pebble.KeyRange, hasD
 	}
 	deletedSizes := make([]float64, len(tables))
 	for index, otherIndex := range listOverlaps(tables) {
-		deletedSizes[index] += float64(tables[otherIndex].getDeletedBytes()) * min(spanSizes[index]/spanSizes[otherIndex], 1)
+		deletedSizes[index] += float64(getDeletedBytes(tables[otherIndex])) * min(spanSizes[index]/spanSizes[otherIndex], 1)
 	}
 	urgentBytes := float64(e.GetFreeBytes() / urgentFreeDivisor)
 	var totalBytes, highestBytes uint64
@@ -175,8 +184,8 @@ func (e *Engine) findDeletedSpan(tables []tableSpan) (span pebble.KeyRange, hasD
 		deletedBytes := deletedSizes[index]
 		hasDeletions = hasDeletions || deletedBytes >= minDeletedBytes
 		if share := deletedBytes / spanSizes[index]; share >= minDeletedShare || share >= minUrgentDeletedShare && deletedBytes >= urgentBytes {
-			if totalBytes += table.getDeletedBytes(); table.getDeletedBytes() > highestBytes {
-				span, highestBytes = table.KeyRange, table.getDeletedBytes()
+			if totalBytes += getDeletedBytes(table); getDeletedBytes(table) > highestBytes {
+				span, highestBytes = table.KeyRange, getDeletedBytes(table)
 			}
 		}
 	}

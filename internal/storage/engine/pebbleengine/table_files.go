@@ -37,6 +37,8 @@ type tableFile struct {
 	path  string
 	// lastListing is the last value of listingCount at which a table used the file.
 	lastListing uint64
+	// referenceCount counts the tables that use the file, in all levels that have not been released.
+	referenceCount atomic.Int32
 	// index and filter are nil until a lookup needs them. They change under mutex.
 	index  atomic.Pointer[tableIndex]
 	filter atomic.Pointer[[]byte]
@@ -54,6 +56,7 @@ type tableFile struct {
 }
 
 // buildLevels takes the result of pebble.DB.SSTables, whose level 0 is ordered from the oldest table to the newest.
+// The result keeps the descriptors of its files open until releaseLevels.
 func (s *tableFiles) buildLevels(listed [][]pebble.SSTableInfo) (levels []level) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -84,10 +87,22 @@ func (s *tableFiles) listFile(number uint64) *tableFile {
 		s.files[number] = f
 	}
 	f.lastListing = s.listingCount
+	f.referenceCount.Add(1)
 	return f
 }
 
-// closeObsoleteFiles closes the files that the last buildLevels did not list, so that their deletion frees their space.
+// releaseLevels closes the files that no reader can use any more, so that their deletion frees their space.
+func releaseLevels(levels []level) {
+	for _, l := range levels {
+		for index := range l.tables {
+			if f := l.tables[index].file; f.referenceCount.Add(-1) == 0 {
+				f.unloadFile(true)
+			}
+		}
+	}
+}
+
+// closeObsoleteFiles unloads the files that the last buildLevels did not list. Their descriptors stay open for the scans that have entered them.
 func (s *tableFiles) closeObsoleteFiles() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -121,7 +136,9 @@ func (f *tableFile) unloadFile(isObsolete bool) {
 	f.index.Store(nil)
 	f.filter.Store(nil)
 	f.chargeMemory(-f.chargedBytes)
-	f.closeDescriptorsLocked()
+	if !isObsolete || f.referenceCount.Load() == 0 {
+		f.closeDescriptorsLocked()
+	}
 	f.isExcluded = f.isExcluded || isObsolete
 }
 

@@ -67,7 +67,7 @@ func (f *tableFile) keepDescriptor(mode readMode) {
 		return
 	}
 	defer f.mutex.Unlock()
-	if f.isExcluded || f.descriptors[mode].isOpen {
+	if f.descriptors[mode].isOpen {
 		return
 	}
 	if f.owner.openCount.Add(1) <= f.owner.maxOpenCount {

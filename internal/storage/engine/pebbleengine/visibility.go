@@ -47,6 +47,7 @@ func (s *visibleState) releaseReference() error {
 	if s == nil || s.referenceCount.Add(-1) > 0 {
 		return nil
 	}
+	releaseLevels(s.levels)
 	return s.root.Close()
 }
 
