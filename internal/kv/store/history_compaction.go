@@ -32,7 +32,7 @@ type historyCompactor struct {
 	views    *viewPublisher
 	splitter *splitter
 
-	// isSweeping is true during the sweep that follows an expiry. dueReplicas holds the replicas
+	// isSweeping is true during the sweep that follows an expiry, and during an index prune. dueReplicas holds the replicas
 	// in which the last sweep has left expired rows, because they had no write above their threshold.
 	isSweeping  bool
 	dueReplicas map[*localReplica]bool
@@ -43,7 +43,10 @@ type historyCompactor struct {
 	isExpiryPartial bool
 	// resumeAt follows a merge that has found no space.
 	resumeAt hlc.Instant
-	common   commonSnapshot
+	// expiryBackoff doubles with each expiry that finds no space, because each attempt needs a checkpoint, which adds a sorted run.
+	// It is zero after a complete one.
+	expiryBackoff time.Duration
+	common        commonSnapshot
 }
 
 // expiryPlan holds the thresholds that a checkpoint has saved.
@@ -107,11 +110,11 @@ func (mg *historyCompactor) isBusy() bool {
 
 // isExpiryDue spaces the expiries by the retention. The more versions of a key one covers, the fewer reach the base.
 func (mg *historyCompactor) isExpiryDue() bool {
-	pause, elapsed := mg.getRetention(), mg.now.Sub(mg.lastExpiryAt)
+	pause, elapsed := mg.getRetention()/earlyExpiryDivisor, mg.now.Sub(mg.lastExpiryAt)
 	if mg.isExpiryPartial {
-		pause = 0
+		pause = min(pause, mg.expiryBackoff)
 	}
-	if mg.isBusy() || elapsed < pause/earlyExpiryDivisor {
+	if mg.isBusy() || elapsed < pause {
 		return false
 	}
 	oldest, newest := mg.storage.versions.GetTimestampBounds()
@@ -156,10 +159,10 @@ func (mg *historyCompactor) startMerge(plan *expiryPlan) {
 	}
 	if mg.startedAt = mg.now; plan != nil {
 		if expiry := mg.storage.versions.NewExpiry(plan.threshold, plan.limits); expiry != nil {
-			// If the expiry finds no space, the next one follows without the usual pause.
+			// If the expiry finds no space, the next one follows after expiryBackoff instead of the usual pause.
 			mg.isExpiryPartial = true
 			mg.runMerge(expiry, func() {
-				mg.running, mg.isExpiryPartial = nil, expiry.IsPartial()
+				mg.running, mg.isExpiryPartial, mg.expiryBackoff = nil, expiry.IsPartial(), 0
 				mg.counts.ExpiryCount++
 				mg.startSweep(plan)
 			})
@@ -174,8 +177,26 @@ func (mg *historyCompactor) startMerge(plan *expiryPlan) {
 		if join == nil && mg.health.detector.IsDiskLow {
 			join = mg.storage.versions.NewPurge()
 		}
-		mg.runJoin(join, func() { mg.running = nil })
+		if mg.runJoin(join, func() { mg.running = nil }); join == nil {
+			mg.pruneIndex()
+		}
 	}
+}
+
+// pruneIndex runs one step, so that merges can run between two.
+func (mg *historyCompactor) pruneIndex() {
+	prune := mg.storage.versions.NewIndexPrune()
+	if prune == nil {
+		return
+	}
+	var pause time.Duration
+	mg.isSweeping = true
+	mg.runInBackground("pruning the expiry index", func() (err error) {
+		if err = prune.Write(); errors.Is(err, engine.ErrNoSpace) {
+			pause, err = noSpacePause, nil
+		}
+		return err
+	}, func() { mg.isSweeping, mg.resumeAt = false, mg.now.Add(pause) })
 }
 
 // startSweep is the last part of plan.
@@ -240,10 +261,15 @@ func (mg *historyCompactor) runMerge(merge *history.Merge, done func()) {
 		case lacksSpace:
 			mg.running, mg.resumeAt = nil, mg.now.Add(noSpacePause)
 			mg.counts.NoSpaceCount++
-			// The expiry stays due, and would otherwise keep out the purge that can free space for it.
-			if merge.IsExpiry() && mg.health.detector.IsDiskLow {
-				mg.runJoin(mg.storage.versions.NewPurge(), func() { mg.running = nil })
+			if merge.IsExpiry() {
+				mg.expiryBackoff = min(max(2*mg.expiryBackoff, noSpacePause), mg.getRetention())
 			}
+			// The expiry can stay due, and would otherwise keep out the joins, and the purge that can free space for it.
+			join := merge.NewFallbackJoin()
+			if join == nil && merge.IsExpiry() && mg.health.detector.IsDiskLow {
+				join = mg.storage.versions.NewPurge()
+			}
+			mg.runJoin(join, func() { mg.running = nil })
 		case isSliceDone:
 			mg.finishSlice(merge, done)
 		default:

@@ -15,7 +15,8 @@ import (
 
 // The expiry index lists the versions of the base that have an ExpiresAt, in the order of that. An entry's key is
 // indexPrefix, the big-endian ExpiresAt and the user key, and its value is empty.
-// Whatever adds such a version to the base adds its entry in the same ingestion, or an earlier one. An entry may outlast its version.
+// Whatever adds such a version to the base adds its entry in the same ingestion, or an earlier one. An entry may outlast its version,
+// until its sweep or an IndexPrune.
 
 const (
 	// indexPrefix follows the summaries. A prefix beyond the sorted runs would let a compaction write a table that spans them.
@@ -42,6 +43,15 @@ func (c indexChange) getKey() []byte { return c.engineKey[indexKeyOffset:] }
 
 func (c indexChange) getExpiresAt() hlc.Timestamp {
 	return hlc.Timestamp(binary.BigEndian.Uint64(c.engineKey[len(indexPrefix):]))
+}
+
+func sortByUserKey(entries []indexChange) {
+	slices.SortFunc(entries, func(a, b indexChange) int { return bytes.Compare(a.getKey(), b.getKey()) })
+}
+
+// seekIndexedVersion moves a cursor of the base to the version of entry. It returns false if there is none, and after an error.
+func (c *Cursor) seekIndexedVersion(entry indexChange) bool {
+	return c.SeekVersion(entry.getKey(), hlc.MaxTimestamp) && c.ExpiresAt == entry.getExpiresAt()
 }
 
 // indexBatch collects the changes of one ingestion, at most one per entry, in any order.

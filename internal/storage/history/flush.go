@@ -70,6 +70,10 @@ func (f *Flush) Write() (err error) {
 	tables.finishTables()
 	// The fences would hide these rows until their merge, which clears them again. Their space is needed sooner.
 	f.clearBase(ingestion, fences)
+	orphanBytes, err := f.store.estimateOrphanBytes(fences)
+	if err != nil {
+		return err
+	}
 	output := f.store.newSortedRunWriter(f.id)
 	output.fences, output.tombstones = fences, versions.cut.tombstones
 	output.startTables(ingestion)
@@ -87,6 +91,16 @@ func (f *Flush) Write() (err error) {
 	}
 	firstExpiry := f.base.index.writeChanges(ingestion.NewTableWriter())
 	defer f.store.lowerNextExpiry(firstExpiry)
+	if firstExpiry != hlc.MaxTimestamp {
+		var spans fenceSet
+		for _, series := range f.base.bounds {
+			spans = spans.withFence(fence{Span: series.Span})
+		}
+		f.store.pruner.addWriter(f, spans)
+	}
+	if orphanBytes > 0 {
+		defer f.store.pruner.addOrphanBytes(orphanBytes)
+	}
 	return ingestion.Commit()
 }
 
@@ -132,6 +146,7 @@ func (l *bufferLayer) openRun(run []position) *Cursor {
 func (f *Flush) Publish() {
 	s := f.store
 	s.sweepLimits.Delete(f)
+	s.pruner.removeWriter(f, 0)
 	s.lastBaseExpiry = max(s.lastBaseExpiry, f.base.lastExpiry)
 	sortedRuns := s.layers.Load().sortedRuns
 	if f.written != nil {

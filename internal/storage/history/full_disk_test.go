@@ -1,6 +1,8 @@
 package history
 
 import (
+	"errors"
+	"math"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -39,4 +41,35 @@ func TestPurgeFreesTheBaseRowsThatAStageHasReplaced(t *testing.T) {
 	}
 	requireEqual(t, listVersionsFrom(t, s, 0), expected)
 	requireEqual(t, countEntries(t, storage, engine.PrefixBase), 30)
+}
+
+func TestMergesWithoutSpaceAreNoOverload(t *testing.T) {
+	const maxSortedRunCount = 4
+	storage := memengine.New()
+	s, err := Open(exhaustedEngine{fullEngine{storage}}, Config{BufferBytes: 20 * rowValueBytes, MaxSortedRunCount: maxSortedRunCount})
+	testkit.RequireNoError(t, err)
+	addSortedRuns(t, s, 4*maxSortedRunCount, 4*maxSortedRunCount)
+	requireEqual(t, s.IsOverloaded(), true)
+	join := s.NewJoin(0)
+	_, err = join.WriteNext(math.MaxInt64)
+	requireEqual(t, errors.Is(err, engine.ErrNoSpace), true)
+	requireEqual(t, s.IsOverloaded(), false)
+
+	s.storage = storage
+	runMerge(t, s.NewJoin(0))
+	requireEqual(t, s.IsOverloaded(), true)
+}
+
+func TestFallbackJoinTakesOnlySmallSortedRuns(t *testing.T) {
+	const maxSortedRunCount = 8
+	s, err := Open(memengine.New(), Config{BufferBytes: 20 * rowValueBytes, MaxSortedRunCount: maxSortedRunCount})
+	testkit.RequireNoError(t, err)
+	addSortedRuns(t, s, 20*maxSortedRunCount, maxSortedRunCount)
+	failed := s.NewExpiry(addSortedRuns(t, s, 3, 3), nil)
+	join := failed.NewFallbackJoin()
+	requireEqual(t, join.NewFallbackJoin(), nil)
+	expected := listVersionsFrom(t, s, 0)
+	runMerge(t, join)
+	requireEqual(t, s.GetStats().SortedRunCount, maxSortedRunCount+1)
+	requireEqual(t, listVersionsFrom(t, s, 0), expected)
 }

@@ -39,6 +39,8 @@ type Merge struct {
 	published          []*sortedRun
 	space              scratchSpace
 	isExpiry, isUrgent bool
+	// isFallback is true for a result of NewFallbackJoin.
+	isFallback bool
 	// hasOmittedInputs is true if further sorted runs have expired.
 	hasOmittedInputs bool
 	// hasProgressed is true if the merge joins sorted runs, or has collected a version.
@@ -69,6 +71,8 @@ type mergeSlice struct {
 	// isShadowed is true once the base has a version of the cursor's key.
 	isShadowed bool
 	readBytes  int64
+	// orphanBytes is an upper estimate of the entries of the expiry index whose versions the slice removes unread.
+	orphanBytes int64
 
 	// end is the first key of the next slice, or nil. merged holds the inputs before the cut at end, and remainders those after it.
 	end                []byte
@@ -124,7 +128,13 @@ func (m *Merge) IsPartial() bool {
 // It blocks, and may run on any goroutine. After an error, such as engine.ErrNoSpace, the caller calls Discard.
 func (m *Merge) WriteNext(maxBytes int64) (isSliceDone bool, err error) {
 	defer func() {
-		m.store.hasLackedSpace.Store(m.isExpiry && m.space != unlimitedScratchSpace && errors.Is(err, engine.ErrNoSpace))
+		lacksSpace := errors.Is(err, engine.ErrNoSpace)
+		if m.isExpiry {
+			m.store.hasLackedSpace.Store(m.space != unlimitedScratchSpace && lacksSpace)
+		}
+		if lacksSpace || isSliceDone && !m.isFallback {
+			m.store.areMergesBlocked.Store(lacksSpace)
+		}
 	}()
 	if m.cursor == nil {
 		if err := m.startSlice(appendSortedRuns(nil, m.inputs)); err != nil {
@@ -173,7 +183,8 @@ func (m *Merge) startSlice(inputs []layer) error {
 	ingestion.SetDeferrable(func() bool { return m.isUrgent || m.store.hasMergeBacklog() })
 	m.mergeSlice = mergeSlice{cursor: c, ingestion: ingestion, base: newTableWriter(ingestion, baseFormat{}, baseFences)}
 	m.output.startTables(ingestion)
-	return nil
+	m.orphanBytes, err = m.store.estimateOrphanBytes(baseFences)
+	return err
 }
 
 func (m *Merge) addVersion(c *Cursor) {
@@ -209,12 +220,16 @@ func (m *Merge) addVersion(c *Cursor) {
 	m.isShadowed = true
 }
 
-// replaceInBase also updates the expiry index. A value without ExpiresAt reads nothing, and leaves the former entry to its sweep.
+// replaceInBase also updates the expiry index. A value without ExpiresAt reads nothing, and leaves the former entry as an orphan.
 func (m *Merge) replaceInBase(key []byte, v Version) {
 	m.base.replaceKey(key, v)
 	var former Version
-	if (v.IsTombstone || v.ExpiresAt != 0) && m.store.GetNextExpiry() != hlc.MaxTimestamp {
+	switch {
+	case m.store.GetNextExpiry() == hlc.MaxTimestamp:
+	case v.IsTombstone || v.ExpiresAt != 0:
 		former = tableLayer{baseFormat{}}.findVersion(&m.cursor.view, key, hlc.MaxTimestamp)
+	default:
+		m.orphanBytes += int64(indexKeyOffset + len(key))
 	}
 	if former.ExpiresAt != 0 && former.ExpiresAt != v.ExpiresAt {
 		m.index.addChange(indexChange{engineKey: encodeIndexKey(former.ExpiresAt, key), isRemoval: true})
@@ -251,6 +266,9 @@ func (m *Merge) finishSlice() (err error) {
 	}
 	if err == nil {
 		err = m.ingestion.Commit()
+	}
+	if err == nil && m.orphanBytes > 0 {
+		m.store.pruner.addOrphanBytes(m.orphanBytes)
 	}
 	return cmp.Or(err, m.Discard())
 }

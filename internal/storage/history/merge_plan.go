@@ -12,6 +12,9 @@ import (
 // Each slice rewrites the summaries of all inputs, which are at most a 32nd of a write buffer each.
 const buffersPerSlice = 8
 
+// fallbackShareDivisor bounds the input of a fallback join to a share of a write buffer.
+const fallbackShareDivisor = 4
+
 // GetTimestampBounds covers the versions above the base. Without any, oldest is hlc.MaxTimestamp.
 func (s *Store) GetTimestampBounds() (oldest, newest hlc.Timestamp) {
 	oldest, layers := hlc.MaxTimestamp, s.layers.Load()
@@ -96,7 +99,27 @@ func (s *Store) NewJoin(threshold hlc.Timestamp) *Merge {
 	if !s.hasMergeBacklog() && countUnexpired(sortedRuns, threshold) <= s.config.MaxSortedRunCount {
 		return nil
 	}
-	return s.newJoinOf(sortedRuns)
+	join := s.newJoinOf(sortedRuns, s.measureScratchSpace())
+	if join == nil {
+		s.areMergesBlocked.Store(true)
+	}
+	return join
+}
+
+// NewFallbackJoin follows m's lack of space. It returns a join of small sorted runs, or nil if they are few or m is such a join.
+// Otherwise the flushes would add up for as long as a large merge fails.
+func (m *Merge) NewFallbackJoin() *Merge {
+	s := m.store
+	sortedRuns := s.layers.Load().sortedRuns
+	if m.isFallback || len(sortedRuns) <= s.config.MaxSortedRunCount {
+		return nil
+	}
+	sizeBytes := min(s.storage.GetFreeBytes()/2, s.config.BufferBytes/fallbackShareDivisor)
+	join := s.newJoinOf(sortedRuns, scratchSpace{totalBytes: sizeBytes, sliceBytes: sizeBytes})
+	if join != nil {
+		join.isFallback = true
+	}
+	return join
 }
 
 // NewInterposedJoin returns a join of newer sorted runs, to run between two slices of m, or nil.
@@ -108,14 +131,14 @@ func (m *Merge) NewInterposedJoin() *Merge {
 	if !s.hasMergeBacklog() || len(newer) < s.config.MaxSortedRunCount/4 {
 		return nil
 	}
-	return s.newJoinOf(newer)
+	return s.newJoinOf(newer, s.measureScratchSpace())
 }
 
 // newJoinOf joins the neighbours whose largest is the smallest share of their sum. A version's sorted run then
 // grows by the highest factor each time, so the version is rewritten a logarithmic number of times.
-func (s *Store) newJoinOf(sortedRuns []*sortedRun) *Merge {
+func (s *Store) newJoinOf(sortedRuns []*sortedRun, space scratchSpace) *Merge {
 	var best []*sortedRun
-	lowestShare, space := 1.0, s.measureScratchSpace()
+	lowestShare := 1.0
 	for start := range sortedRuns {
 		var largestBytes, totalBytes int64
 		for index, g := range sortedRuns[start:min(start+max(s.config.MaxSortedRunCount/2, 2), len(sortedRuns))] {

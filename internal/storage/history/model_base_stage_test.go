@@ -37,6 +37,7 @@ func (m *storeMachine) ReplaceThroughBase(t *rapid.T) {
 	former := m.pending.cloneModel()
 	maps.DeleteFunc(m.pending.versions, func(key string, _ []Version) bool { return span.ContainsKey([]byte(key)) })
 	m.fillStage(t, stage, span)
+	m.ContinuePrune(t)
 	staged := m.pending
 	// The staged rows can expire before the stage commits.
 	m.pending, m.now = former, m.now+rapid.SampledFrom([]hlc.Timestamp{0, 400}).Draw(t, "transferDuration")
@@ -63,7 +64,7 @@ func (m *storeMachine) runBackgroundSteps(t *rapid.T) {
 			runSweep(t, m.store.NewSweep(m.advanceThresholds(t)))
 		}
 	}
-	steps := []func(*rapid.T){m.collectAllHistory, m.CompleteFlush, m.ContinueFlush, m.ContinueMerge, m.CompleteSlice, sweepBase}
+	steps := []func(*rapid.T){m.collectAllHistory, m.CompleteFlush, m.ContinueFlush, m.ContinueMerge, m.CompleteSlice, sweepBase, m.ContinuePrune, m.CompletePrune}
 	for _, index := range rapid.SliceOfN(rapid.IntRange(0, len(steps)-1), 0, 3).Draw(t, "backgroundSteps") {
 		steps[index](t)
 	}

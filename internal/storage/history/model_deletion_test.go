@@ -31,6 +31,7 @@ func (m *storeMachine) DeleteRange(t *rapid.T) {
 }
 
 func (m *storeMachine) advanceThresholds(t *rapid.T) (hlc.Timestamp, []Limit) {
+	m.finishPrune(t) // A merge or a sweep follows.
 	for i := range m.thresholds {
 		m.thresholds[i] += hlc.Timestamp(rapid.Int64Range(0, int64(m.now-m.thresholds[i])).Draw(t, "advance"))
 	}

@@ -23,7 +23,7 @@ func (m *storeMachine) StageSpans(t *rapid.T) {
 		stages = append(stages, m.writeStage(t, meta.Span{Start: bounds[i-1], End: bounds[i]}))
 	}
 	stages = rapid.Permutation(stages).Draw(t, "order")
-	if m.mergeStep == nil {
+	if m.CompletePrune(t); m.mergeStep == nil {
 		runSweep(t, m.store.NewSweep(m.now+hlc.Timestamp(rapid.IntRange(0, 40).Draw(t, "sweepLead")), nil))
 	}
 	m.commitStages(t, stages...)

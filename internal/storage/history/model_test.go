@@ -43,6 +43,8 @@ type storeMachine struct {
 	isRangeTimestamp map[hlc.Timestamp]bool
 
 	flush *Flush
+	// prune has found its orphans, and is yet to remove them. It is nil between steps.
+	prune *IndexPrune
 	// merges holds a merge, and then the joins that have interrupted it.
 	merges []*Merge
 	// flushStep and mergeStep are the next steps, or nil.
@@ -150,6 +152,7 @@ func (m *storeMachine) ContinueMerge(t *rapid.T) {
 		m.mergeStep(t)
 		return
 	}
+	m.finishPrune(t)
 	merge := m.store.NewJoin(0)
 	if merge == nil && rapid.Bool().Draw(t, "isDiskLow") {
 		merge = m.store.NewPurge()
@@ -220,7 +223,7 @@ func (m *storeMachine) closeViews(t *rapid.T) {
 	if m.openCursor != nil {
 		testkit.RequireNoError(t, m.openCursor.Close())
 	}
-	m.merges, m.openCursor = nil, nil
+	m.merges, m.openCursor, m.prune = nil, nil, nil
 }
 
 func (m *storeMachine) getThreshold(key string) hlc.Timestamp {
@@ -312,6 +315,7 @@ func (m *storeMachine) ReadLater(t *rapid.T) {
 }
 
 func (m *storeMachine) Check(t *rapid.T) {
+	checkIndexHasAllVersions(t, m.store)
 	// A read of a span sorts the write buffer, so it must not follow every step.
 	if rapid.IntRange(0, 2).Draw(t, "checks") != 0 {
 		return

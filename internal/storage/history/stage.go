@@ -128,4 +128,7 @@ func (s *Stage) Finish() error {
 func (s *Stage) Discard() {
 	s.ingestion.Discard()
 	s.store.sweepLimits.Delete(s)
+	if s.base != nil {
+		s.store.pruner.removeWriter(s, s.base.committedIndexBytes)
+	}
 }

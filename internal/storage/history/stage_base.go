@@ -25,6 +25,8 @@ type baseStage struct {
 	// They are above sweepLimit, which no sweep passes until the stage ends.
 	index      indexBatch
 	sweepLimit hlc.Timestamp
+	// committedIndexBytes is the size of the parts so far.
+	committedIndexBytes int64
 }
 
 // NewBaseStage returns a stage that replaces the versions of span, which nothing may read until the stage is published.
@@ -89,6 +91,10 @@ func (s *Stage) commitIndex() {
 	if s.base.index = (indexBatch{}); len(index.changes) == 0 || s.err != nil {
 		return
 	}
+	if s.base.committedIndexBytes == 0 {
+		s.store.pruner.addWriter(s, fenceSet{}.withFence(fence{Span: s.base.span}))
+	}
+	s.base.committedIndexBytes += index.sizeBytes
 	ingestion := s.store.storage.NewOptionalIngestion()
 	defer ingestion.Discard()
 	firstExpiry := index.writeChanges(ingestion.NewTableWriter())

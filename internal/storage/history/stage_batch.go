@@ -89,6 +89,7 @@ func (b *StageBatch) writeSharedRun(shared *sortedRunWriter) {
 func (s *Stage) Publish() {
 	store := s.store
 	store.sweepLimits.Delete(s)
+	store.pruner.removeWriter(s, 0)
 	next, gaps := *store.layers.Load(), &store.gaps
 	if s.written != nil {
 		next.sortedRuns = slices.Concat([]*sortedRun{s.written}, next.sortedRuns)

@@ -62,8 +62,11 @@ type Store struct {
 	lastChange hlc.Timestamp
 	lastID     sortedRunID
 	purge      purgePass
-	// hasLackedSpace is true if the last merge was an expiry that failed although it was fitted to the free space.
+	pruner     indexPruner
+	// hasLackedSpace is true if the last expiry failed although it was fitted to the free space.
 	hasLackedSpace atomic.Bool
+	// areMergesBlocked is true from a lack of space for a merge until another, except a fallback join, has stored a slice.
+	areMergesBlocked atomic.Bool
 	// nextExpiry is at most the ExpiresAt of the first entry of the expiry index.
 	nextExpiry      atomic.Int64
 	nextExpiryMutex sync.Mutex // serializes the changes of nextExpiry
@@ -141,7 +144,11 @@ func Open(storage engine.Engine, config Config) (*Store, error) {
 	}
 	s.active = s.newBufferPair()
 	s.layers.Store(&layerSet{buffers: []*bufferPair{s.active}, sortedRuns: sortedRuns})
-	return s, cmp.Or(s.removeOrphans(sortedRuns), s.loadNextExpiry(), s.loadLastExpiry(), s.loadBaseBound(), s.loadSeriesBounds())
+	err = cmp.Or(s.removeOrphans(sortedRuns), s.loadNextExpiry(), s.loadLastExpiry(), s.loadBaseBound(), s.loadSeriesBounds())
+	if s.GetNextExpiry() != hlc.MaxTimestamp {
+		s.pruner.addOrphanBytes(unknownOrphanBytes)
+	}
+	return s, err
 }
 
 func (s *Store) loadSortedRuns() (sortedRuns []*sortedRun, err error) {
@@ -405,9 +412,11 @@ func (s *Store) HasRangeTombstoneCapacity() bool {
 func (s *Store) NeedsFlush() bool { return s.active.getSizeBytes() >= s.config.BufferBytes }
 
 // IsOverloaded reports whether flushes, merges or the engine's compactions are so far behind that writes should wait.
+// Merges that lack space do not count, because only the writes that delete rows can let them continue.
 func (s *Store) IsOverloaded() bool {
 	layers := s.layers.Load()
-	return len(layers.buffers) > 1 && s.NeedsFlush() || len(layers.sortedRuns) > 2*s.config.MaxSortedRunCount || s.storage.IsOverloaded()
+	areMergesBehind := len(layers.sortedRuns) > 2*s.config.MaxSortedRunCount && !s.areMergesBlocked.Load()
+	return len(layers.buffers) > 1 && s.NeedsFlush() || areMergesBehind || s.storage.IsOverloaded()
 }
 
 // IsFull reports whether the write buffer has doubled during one flush. It should then get no more.

@@ -47,6 +47,7 @@ func (w *Sweep) WriteNext() (isDone bool, err error) {
 	if err != nil || due.isFull(&w.store.config) && !w.store.hasMergeBacklog() {
 		return false, err
 	}
+	w.store.pruner.needsCheck.Store(true) // The orphans may now be a larger share of the index.
 	return true, w.store.loadNextExpiry()
 }
 
@@ -65,14 +66,14 @@ func (w *Sweep) removeVersions(entries []indexChange) (err error) {
 	index.DeleteRange(w.nextEntry, end)
 	w.nextEntry = end
 
-	slices.SortFunc(entries, func(a, b indexChange) int { return bytes.Compare(a.getKey(), b.getKey()) })
+	sortByUserKey(entries)
 	var kept indexBatch
 	var limit *Limit
 	var reportedRange *meta.Span
 	limits := w.limits
 	for _, entry := range entries {
 		key := entry.getKey()
-		if !c.SeekVersion(key, hlc.MaxTimestamp) || c.ExpiresAt != entry.getExpiresAt() {
+		if !c.seekIndexedVersion(entry) {
 			continue
 		}
 		if limits, limit = findLimit(limits, key); limit != nil && c.ExpiresAt <= limit.Threshold {

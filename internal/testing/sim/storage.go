@@ -16,6 +16,8 @@ type observedStorage struct {
 	hasRemoval bool
 	// deletionCount counts the changes that can have removed versions.
 	deletionCount int
+	// lacksOptionalSpace makes all optional ingestions fail.
+	lacksOptionalSpace bool
 	// onNextIterator, if set, is called once, with a function that opens the iterator.
 	onNextIterator func(open func())
 }
@@ -75,7 +77,7 @@ func (o *observedStorage) GetFreeBytes() int64 {
 }
 
 func (o *observedStorage) NewOptionalIngestion() engine.Ingestion {
-	if o.isDiskFull() {
+	if o.lacksOptionalSpace || o.isDiskFull() {
 		return failedIngestion{o.Engine.NewIngestion()}
 	}
 	return o.NewIngestion()

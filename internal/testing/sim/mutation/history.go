@@ -77,6 +77,8 @@ var historyMutations = []Mutation{
 		newEdit("storage/diskspace/diskspace.go", "!IsNoSpace(err) || fs.isStopping.Load()", "true")),
 	newMutation("History: an expiry without space never reaches the deletions", inPackage("storage/history", "TestDeletedVersionsExpireWithoutAnyScratchSpace"),
 		newEdit("storage/history/merge_plan.go", "s.hasLackedSpace.Swap(false)", "false")),
+	newMutation("History: a prune removes the index entries of a stage", inPackage("storage/history", "TestPruneKeepsTheEntriesOfAStage"),
+		newEdit("storage/history/index_prune.go", "p.stepSpans != nil {", "false {")),
 	newMutation("Snapshots: a large one is assembled in memory", inPackage("kv/snapshot", "TestLargeSnapshotIsStagedAndOmitsWhatTheReplicaHas"),
 		newEdit("kv/snapshot/receiver.go", "t.stager == nil && int64", "false && int64")),
 	newMutation("Snapshots: chunks queue up on a slow link", inPackage("kv/snapshot", "TestTransfersFinishAtTheSpeedOfASlowLink"),
