@@ -12,6 +12,9 @@
 
 A JSON row that lacks `id` was also stored under its `_id`. The key must now come from the same member in every line.
 
+**Regressions of the first fix** (another independent tester; case `import-guesses-delimiter-and-encoding`). A line break in a value made later rows choose the comma over the true pipe, so they now choose only a tab or a pipe.
+And a column `encoding` beside another key column was silently ignored, so a cell `base64` there now asks for a flag.
+
 `--delimiter` is a new option because a file whose rows all have one tab and one comma could not be loaded at all.
 
 **Cost.** One search for a line break per quoted row, until the file has shown quoting. CSV with a line break and a delimiter in one cell may now need `--format csv`.

@@ -91,7 +91,7 @@ func (o *InputOptions) listDelimiters() []rune {
 	return []rune(",;\t|")
 }
 
-// filterByLaterRows returns the one layout whose delimiter every record in start has, or else all of layouts.
+// filterByLaterRows returns the one layout whose delimiter every record in start has, if that is a tab or a pipe, or else all of layouts.
 func filterByLaterRows(layouts []csvLayout, start []byte, options InputOptions) []csvLayout {
 	wholeLines := start[:bytes.LastIndexByte(start, '\n')+1]
 	remaining := slices.DeleteFunc(slices.Clone(layouts), func(layout csvLayout) bool {
@@ -105,7 +105,8 @@ func filterByLaterRows(layouts []csvLayout, start []byte, options InputOptions) 
 		}
 		return false
 	})
-	if len(remaining) == 1 {
+	// A line break in a value also leaves a line without the delimiter, and a tab or a pipe is seldom a part of values.
+	if len(remaining) == 1 && !options.getDialect(remaining[0].delimiter).hasSpreadsheetDelimiter() {
 		return remaining
 	}
 	return layouts

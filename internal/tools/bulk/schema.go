@@ -3,6 +3,7 @@ package bulk
 import (
 	"cmp"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -29,7 +30,8 @@ type schema struct {
 	valueIndex int
 	// encodingIndex is the column that may mark a row as base64, or noColumn.
 	encodingIndex int
-	isBase64      bool
+	// isEncodingData is true if that column may instead describe something else.
+	isEncodingData, isBase64 bool
 
 	// keyParts receives the cells of keyIndexes before each call of buildRow.
 	keyParts          [][]byte
@@ -107,8 +109,9 @@ func (s *schema) chooseValueColumn(options InputOptions) error {
 	}
 	switch {
 	case valueIndex != noColumn && (len(otherNames) == 0 || normalizeName(options.ValueColumn) == columnValue):
-		if s.valueIndex = valueIndex; hasItemKey {
-			s.encodingIndex, err = findColumn(s.names, columnEncoding)
+		s.valueIndex, s.isEncodingData = valueIndex, !hasItemKey
+		if s.encodingIndex, err = findColumn(s.names, columnEncoding); slices.Contains(s.keyIndexes, s.encodingIndex) {
+			s.encodingIndex = noColumn
 		}
 		return err
 	case valueIndex != noColumn && options.ValueColumn != "":
@@ -125,7 +128,10 @@ func (s *schema) chooseValueColumn(options InputOptions) error {
 // buildRow returns the row of keyParts and value. It decodes them if the options or the row's encoding cell say base64.
 func (s *schema) buildRow(value, encoding []byte) (row Row, err error) {
 	isBase64 := strings.EqualFold(string(encoding), "base64")
-	if !isBase64 && len(encoding) > 0 {
+	if isBase64 && s.isEncodingData && !s.isBase64 {
+		return Row{}, errors.New("encoding is base64; pass --encoding base64 to decode every key and value, or --whole-row to store the row as it is")
+	}
+	if !isBase64 && len(encoding) > 0 && !s.isEncodingData {
 		return Row{}, fmt.Errorf("encoding is %.40q, expected base64 or nothing", encoding)
 	}
 	if isBase64 || s.isBase64 {

@@ -19,6 +19,8 @@ func TestTablesWithTwoReadingsAreRefused(t *testing.T) {
 		{"key\tvalue\na\t\"\nb\tbooked\nc\t\"\n", InputOptions{}, "line 2: a quote joins this line"},
 		{"key|value\na|\"Leave at the ga\nb|steel pipe 12\"\n", InputOptions{}, "line 2: a quote joins this line"},
 		{"key,value\na,\"\nb,booked\nc,\"\n", InputOptions{}, "line 2: a quote joins this line"},
+		{"key,Key,value\n", InputOptions{}, `line 1: there is a column "value", and also ["Key"]`},
+		{`{"key":"a","Key":"b","value":""}`, InputOptions{}, `line 1: there is a column "value", and also ["Key"]`},
 		{"id,timestamp,value\na,08:00,4.5\n", byID, `line 1: there is a column "value", and also ["timestamp"]`},
 		{"key,timestamp,value\na,08:00,4.5\n", InputOptions{}, `line 1: there is a column "value", and also ["timestamp"]`},
 		{"id,value,encoding\nS001,QUJD,base64\n", byID, `line 1: there is a column "value", and also ["encoding"]`},
@@ -30,6 +32,8 @@ func TestTablesWithTwoReadingsAreRefused(t *testing.T) {
 		{"customer,id,city,weight\nTotal,1,,40\nAcme,1001,Genoa,40\n", byID, `line 2: "Total" marks a summary row`},
 		{"customer,id,weight\nSubtotal,1,40\nAcme,1001,40\n", byID, `line 2: "Subtotal" marks a summary row`},
 		{"id,weight\n1001,40\nTotal (1),40\n", byID, `line 3: key "Total (1)" marks a summary row`},
+		{"id,value,encoding\nS001,QUJD,base64\n", InputOptions{KeyColumns: []string{"id"}, ValueColumn: "value"}, "line 2: encoding is base64; pass"},
+		{"1|Smith, John\n2|Acme, Inc\nSpringfield, IL\n", InputOptions{Format: FormatUnquoted, Columns: []string{"key", "value"}}, "line 1: both ',' and '|'"},
 		{"a\tRotterdam, NL\nb\tGenoa, IT\n", InputOptions{Columns: []string{"key", "value"}}, `line 1: both ',' and '\t' could be the delimiter; pass --delimiter`},
 	} {
 		if rows, err := readAll(strings.NewReader(test.input), test.options); err == nil || !strings.HasPrefix(err.Error(), test.expectedMessage) {
@@ -60,7 +64,7 @@ func TestOrdinaryTablesAreAccepted(t *testing.T) {
 		{"ID,Country\n1,ID\n", selectColumns("ID", "country"), []string{"1=ID"}},
 		{"\"Booking\ndate\",ID\r\n2027-01-03,a\r\n", selectColumns("ID", "Booking date"), []string{"a=2027-01-03"}},
 		{"customer,id\nTotal,1\nAcme,2\n", selectColumns("id", "customer"), []string{"1=Total", "2=Acme"}},
-		{"id,value,encoding\nS001,QUJD,base64\n", selectColumns("id", "value"), []string{"S001=QUJD"}},
+		{"id,value,encoding\nS001,QUJD,gzip\n", selectColumns("id", "value"), []string{"S001=QUJD"}},
 		{"id,timestamp\na,08:00\n", selectColumns("id", ""), []string{`a={"id":"a","timestamp":"08:00"}`}},
 	} {
 		if rows, err := readAll(strings.NewReader(test.input), test.options); err != nil || !slices.Equal(rows, test.expected) {
