@@ -76,13 +76,38 @@ func (c *Cluster) RunRestore(ctx context.Context, options RestoreOptions) (Resto
 	} else if err != nil {
 		return RestoreResult{}, r.addResumeAdvice(err)
 	}
+	if err := r.checkCancellation(ctx); err != nil {
+		return RestoreResult{}, err
+	}
 	r.tasks = planRestoreTasks(snapshot.span, snapshot.segments, taskBytes)
 	for _, runStep := range []func(context.Context) error{r.verifySegments, r.replaceStartHold, r.splitRanges, r.writeRows, r.unsplitRanges} {
 		if err := runStep(ctx); err != nil {
 			return RestoreResult{}, r.addResumeAdvice(err)
 		}
 	}
-	return r.result, c.endRestore(ctx, r.record, options.Keys.getStartLabelPrefix())
+	return r.result, cmp.Or(c.endRestore(ctx, r.record, options.Keys.getStartLabelPrefix()), r.checkAnyRowRestored())
+}
+
+// checkCancellation follows beginRecord. Before that, CancelRestore could only release the start hold.
+func (r *restoreRun) checkCancellation(ctx context.Context) error {
+	err := r.cluster.renewHold(ctx, r.hold.id, r.holdDuration)
+	if errors.Is(err, router.ErrConditionFailed) {
+		return cmp.Or(r.cluster.endRestore(ctx, r.record, r.options.Keys.getStartLabelPrefix()),
+			error(meta.NewError(meta.CodeConditionFailed, "the restore has been canceled, or its hold released")))
+	} else if err != nil {
+		return r.addResumeAdvice(err)
+	}
+	return nil
+}
+
+// checkAnyRowRestored fails for an operator who has cleared the keys after a failure, and expects a new restore.
+func (r *restoreRun) checkAnyRowRestored() error {
+	if !r.result.IsResumed || r.result.RowCount > 0 || r.result.SupersededRowCount == 0 {
+		return nil
+	}
+	return meta.NewError(meta.CodeConditionFailed, "no row was restored: the command has resumed a restore that began at %s, and all %d keys have been "+
+		"written or deleted since. That restore has now ended, so to restore the rows anyway, repeat the command",
+		formatTime(r.startTimestamp), r.result.SupersededRowCount)
 }
 
 // beginAttempt finds or chooses the start timestamp, and holds it. It precedes the reads of the manifests, which can take long.
@@ -142,11 +167,22 @@ func (c *Cluster) CancelRestore(ctx context.Context, keys KeySelection) error {
 	}
 	if record.ID == 0 {
 		startHolds, err := c.listHolds(ctx, startLabelPrefix)
-		if err != nil || len(startHolds) > 0 {
-			return cmp.Or(err, c.releaseHolds(ctx, startLabelPrefix, hlc.MaxTimestamp), c.waitForLateWrites(ctx))
+		if err != nil {
+			return err
+		} else if len(startHolds) == 0 {
+			// An earlier command may have ended the record, and died during its wait.
+			return cmp.Or[error](c.waitForLateWrites(ctx), meta.NewError(meta.CodeConditionFailed, "no restore of %s is unfinished", keys))
 		}
-		// An earlier command may have ended the record, and died during its wait.
-		return cmp.Or[error](c.waitForLateWrites(ctx), meta.NewError(meta.CodeConditionFailed, "no restore of %s is unfinished", keys))
+		if err := c.releaseHolds(ctx, startLabelPrefix, hlc.MaxTimestamp); err != nil {
+			return err
+		}
+		// A running command may have begun its record meanwhile. One that does so later finds its hold released.
+		if state, err = c.updateState(ctx, backupstate.Command{}); err != nil {
+			return err
+		}
+		if record = state.FindRestore(keys.getCommonPrefix()); record.ID == 0 {
+			return c.waitForLateWrites(ctx)
+		}
 	}
 	if !bytes.Equal(record.Prefix, keys.getCommonPrefix()) || keys.isInterval() && !keys.matchesRecord(record) {
 		return record.NewConflictError()

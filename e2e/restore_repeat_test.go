@@ -1,0 +1,59 @@
+package e2e
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/storage/objectstore"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+	"github.com/tidemark-db/tidemark/internal/tools/backup"
+)
+
+func TestResumedRestoreOfClearedKeysDoesNotSucceedWithoutRows(t *testing.T) {
+	testkit.SkipIfShort(t)
+	t.Parallel()
+	c, directory := startBackupCluster(t, 1), t.TempDir()
+	c.putRows("a/", 10, 10)
+	rows := c.readRows("", 0)
+	c.runBackup(directory)
+	c.cli.requireSuccess("delete-range", "--all")
+	c.interruptRestoreAt("Verifying", backup.RestoreOptions{Location: objectstore.Location{Directory: directory}})
+	c.cli.requireSuccess("delete-range", "--all")
+	c.cli.requireFailure(exitConditionFailed, "no row was restored", "restore", "--from", directory)
+	c.cli.requireSuccess("restore", "--from", directory)
+	c.requireRows(rows)
+}
+
+func TestRestoreThatIsCanceledBeforeItsRecordWritesNoRow(t *testing.T) {
+	testkit.SkipIfShort(t)
+	t.Parallel()
+	c, directory := startBackupCluster(t, 1), t.TempDir()
+	c.putRows("a/", 10, 10)
+	c.runBackup(directory)
+	c.runBackup(directory)
+	c.cli.requireSuccess("delete-range", "--all")
+	// The restore blocks on this FIFO while it has only its start hold.
+	paths, err := filepath.Glob(filepath.Join(directory, "manifests", "*1"))
+	testkit.RequireNoError(t, err)
+	requireMatches(t, "first manifest", len(paths))
+	manifest := readFile(t, paths[0])
+	testkit.RequireNoError(t, errors.Join(os.Remove(paths[0]), syscall.Mkfifo(paths[0], 0o600)))
+	cluster, result := c.dialBackupCluster(func(string) {}), make(chan error, 1)
+	go func() {
+		_, err := cluster.RunRestore(t.Context(), backup.RestoreOptions{Location: objectstore.Location{Directory: directory}})
+		result <- err
+	}()
+	fifo, err := os.OpenFile(paths[0], os.O_WRONLY, 0)
+	testkit.RequireNoError(t, err)
+	c.cli.requireSuccess("restore", "--cancel")
+	_, err = fifo.WriteString(manifest)
+	testkit.RequireNoError(t, errors.Join(err, fifo.Close()))
+	if err := <-result; !errors.Is(err, client.ErrConditionFailed) || len(c.readRows("", 0)) > 0 {
+		t.Errorf("the canceled restore has ended with %v and %d rows", err, len(c.readRows("", 0)))
+	}
+	c.requireNoLastingHold()
+}
