@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/eventloop"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/store"
 	"github.com/tidemark-db/tidemark/internal/storage/datadir"
 )
 
@@ -21,8 +22,9 @@ type copyCheck struct {
 
 	// reason is never nil. It is empty from the moment at which the check has passed.
 	reason atomic.Pointer[string]
-	// laggingRanges is nil before the first sample, and then has the ranges that have lagged in every sample.
-	laggingRanges map[meta.RangeID]bool
+	// pendingRanges is nil before the first sample, and then has the ranges that have yet to catch up. hasLaggingRanges is true if one has a replica.
+	pendingRanges    map[meta.RangeID]bool
+	hasLaggingRanges bool
 }
 
 func newCopyCheck(m *monitor, directory *datadir.Directory) *copyCheck {
@@ -98,19 +100,23 @@ func (c *copyCheck) hasEveryRange() bool {
 // explainLag needs each replica to have caught up once, and not all of them at the same time, which a busy node may never see.
 func (c *copyCheck) explainLag(ctx context.Context) string {
 	running := c.monitor.running
-	rangeIDs, err := eventloop.Query(ctx, running.storeLoop, func() []meta.RangeID { return running.node.Store.ListRangesToCatchUp(c.monitor.maxLag) })
+	status, err := eventloop.Query(ctx, running.storeLoop, func() store.CatchUpStatus { return running.node.Store.GetCatchUpStatus(c.monitor.maxLag) })
 	if err != nil {
 		return "is stopping"
 	}
-	if c.laggingRanges != nil {
-		rangeIDs = slices.DeleteFunc(rangeIDs, func(rangeID meta.RangeID) bool { return !c.laggingRanges[rangeID] })
+	hasCaughtUp := func(rangeID meta.RangeID) bool { return c.pendingRanges != nil && !c.pendingRanges[rangeID] }
+	lagging, missing := slices.DeleteFunc(status.LaggingRanges, hasCaughtUp), status.MissingRanges
+	// A replica that catches up can reveal the splits that it has missed. Other new replicas are moves, which may never cease.
+	if !c.hasLaggingRanges {
+		missing = slices.DeleteFunc(missing, hasCaughtUp)
 	}
-	c.laggingRanges = make(map[meta.RangeID]bool, len(rangeIDs))
+	rangeIDs := slices.Concat(lagging, missing)
+	c.pendingRanges, c.hasLaggingRanges = make(map[meta.RangeID]bool, len(rangeIDs)), len(lagging) > 0
 	for _, rangeID := range rangeIDs {
-		c.laggingRanges[rangeID] = true
+		c.pendingRanges[rangeID] = true
 	}
 	if len(rangeIDs) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("is starting: %d of its replicas have not caught up, such as that of range %d", len(rangeIDs), rangeIDs[0])
+	return fmt.Sprintf("is starting: %d of its replicas have not caught up, such as that of range %d", len(c.pendingRanges), slices.Min(rangeIDs))
 }

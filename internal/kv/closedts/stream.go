@@ -1,6 +1,7 @@
 package closedts
 
 import (
+	"iter"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -47,6 +48,9 @@ func (s *Stream) GetIndex(rangeID meta.RangeID) (meta.LogIndex, bool) {
 
 // ListRanges returns the announced ranges in ascending order.
 func (s *Stream) ListRanges() []meta.RangeID { return slices.Sorted(maps.Keys(s.indexes)) }
+
+// VisitRanges yields the announced ranges in any order.
+func (s *Stream) VisitRanges() iter.Seq[meta.RangeID] { return maps.Keys(s.indexes) }
 
 // HasGap reports whether an update was lost. The stream does not advance until a full update arrives.
 func (s *Stream) HasGap() bool { return s.hasGap }

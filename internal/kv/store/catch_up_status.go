@@ -6,18 +6,35 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
-// ListRangesToCatchUp returns the ranges whose local replica awaits a snapshot or lags by over maxLag. It omits a replica that
-// cannot have anything to catch up on, because its range has no live majority or waits for a transaction. It costs O(replicas).
-func (s *Store) ListRangesToCatchUp(maxLag time.Duration) (rangeIDs []meta.RangeID) {
+// CatchUpStatus lists the ranges whose local replica other nodes cannot rely on yet.
+type CatchUpStatus struct {
+	// MissingRanges await their first snapshot, as does the right half of a split that the node has missed.
+	MissingRanges []meta.RangeID
+	// LaggingRanges omits a replica that cannot have anything to catch up on, because its range has no live majority or waits for a transaction.
+	LaggingRanges []meta.RangeID
+}
+
+// GetCatchUpStatus takes the highest lag of a replica that has caught up. It costs O(replicas).
+func (s *Store) GetCatchUpStatus(maxLag time.Duration) (status CatchUpStatus) {
 	s.readClock()
 	dg := s.diagnostics
+	for _, p := range dg.peers.all {
+		if p.stream == nil || !p.IsServing() {
+			continue
+		}
+		for rangeID := range p.stream.VisitRanges() {
+			if r := dg.replicas.GetReplica(rangeID); r == nil || !r.isInstalled() {
+				status.MissingRanges = append(status.MissingRanges, rangeID)
+			}
+		}
+	}
 	isLive := func(member meta.Replica) bool {
 		record, _ := dg.deps.Cluster.GetNode(member.NodeID)
 		return record.IsLive
 	}
 	dg.replicas.visitAll(func(r *localReplica) {
 		if !r.isInstalled() {
-			rangeIDs = append(rangeIDs, r.getRangeID())
+			status.MissingRanges = append(status.MissingRanges, r.getRangeID())
 			return
 		}
 		lag := dg.health.measureLag(r.getClosed())
@@ -25,10 +42,10 @@ func (s *Store) ListRangesToCatchUp(maxLag time.Duration) (rangeIDs []meta.Range
 			return
 		}
 		if cause, _ := dg.explainLag(r, lag); cause != LagTransaction {
-			rangeIDs = append(rangeIDs, r.getRangeID())
+			status.LaggingRanges = append(status.LaggingRanges, r.getRangeID())
 		}
 	})
-	return rangeIDs
+	return status
 }
 
 // CountLaggingReplicas returns the number of follower replicas that are behind, of which LaggingRanges has the worst.

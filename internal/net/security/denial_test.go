@@ -60,7 +60,7 @@ func TestEveryDenialIsShortAndCountedOnce(t *testing.T) {
 		return totalCount
 	}
 	for _, test := range []struct{ target, headerName string }{
-		{"/" + longText, "Accept"}, {"//get?" + longText, "Accept"}, {"/console?" + longText, "Accept"}, {"/get", "Origin"}, {"/get", "Sec-Fetch-Site"},
+		{"/" + longText, "Accept"}, {"//get?" + longText, "Accept"}, {"http://localhost?" + longText, "Accept"}, {"/console?" + longText, "Accept"}, {"/get", "Origin"}, {"/get", "Sec-Fetch-Site"},
 	} {
 		request, response, earlierCount := httptest.NewRequest(http.MethodGet, test.target, nil), httptest.NewRecorder(), countDenials()
 		request.Header.Set(test.headerName, longText)

@@ -1,6 +1,7 @@
 package security
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -51,7 +52,7 @@ func (g *Guard) WrapHandler(policy Policy, next http.Handler) http.Handler {
 
 // cleanPath is path.Clean, but keeps the slash that ends a subtree.
 func cleanPath(text string) string {
-	cleaned := path.Clean(text)
+	cleaned := path.Clean(cmp.Or(text, "/"))
 	if cleaned != "/" && strings.HasSuffix(text, "/") {
 		return cleaned + "/"
 	}
