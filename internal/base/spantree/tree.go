@@ -92,20 +92,16 @@ func (t *Tree[Value]) concatenateTree(following *Tree[Value]) *Tree[Value] {
 	return following.withChildren(t.concatenateTree(following.left), following.right)
 }
 
-// VisitContaining passes visit the entries that contain key, until it returns false. It returns false after that.
-func (t *Tree[Value]) VisitContaining(key []byte, visit func(*Entry[Value]) bool) bool {
-	for ; t != nil && t.lastEnding.EndsAfter(key); t = t.right {
-		if !t.left.VisitContaining(key, visit) {
-			return false
+// VisitOverlapping passes visit the entries that have a key of span, in the order of their starts.
+func (t *Tree[Value]) VisitOverlapping(span meta.Span, visit func(*Entry[Value])) {
+	for ; t != nil && t.lastEnding.EndsAfter(span.Start); t = t.right {
+		if t.left.VisitOverlapping(span, visit); !span.EndsAfter(t.entry.Start) {
+			return
 		}
-		if bytes.Compare(t.entry.Start, key) > 0 {
-			break
-		}
-		if t.entry.EndsAfter(key) && !visit(t.entry) {
-			return false
+		if t.entry.EndsAfter(span.Start) {
+			visit(t.entry)
 		}
 	}
-	return true
 }
 
 // findFirstEndingAfter returns, of the entries that end after key, the one with the lowest start, or nil.

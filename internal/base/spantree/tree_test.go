@@ -32,16 +32,13 @@ func TestTreeMatchesList(t *testing.T) {
 			}
 			span := drawSpan(t)
 			var actual []*Entry[bool]
-			tree.VisitContaining(span.Start, func(entry *Entry[bool]) bool {
-				actual = append(actual, entry)
-				return true
-			})
-			expected := slices.DeleteFunc(slices.Clone(entries), func(entry *Entry[bool]) bool { return !entry.ContainsKey(span.Start) })
-			if slices.SortFunc(expected, (*Entry[bool]).compareTo); !slices.Equal(actual, expected) || tree.ContainsKey(span.Start) != (len(expected) > 0) {
-				t.Fatalf("key %v is in the entries %v, expected %v", span.Start, actual, expected)
+			tree.VisitOverlapping(span, func(entry *Entry[bool]) { actual = append(actual, entry) })
+			expected := slices.DeleteFunc(slices.Clone(entries), func(entry *Entry[bool]) bool { return !entry.Overlaps(span) })
+			if slices.SortFunc(expected, (*Entry[bool]).compareTo); !slices.Equal(actual, expected) || tree.OverlapsSpan(span) != (len(expected) > 0) {
+				t.Fatalf("span %v overlaps the entries %v, expected %v", span, actual, expected)
 			}
-			if hasOverlap := slices.ContainsFunc(entries, func(entry *Entry[bool]) bool { return entry.Overlaps(span) }); tree.OverlapsSpan(span) != hasOverlap {
-				t.Fatalf("OverlapsSpan(%v) is %t, expected %t", span, !hasOverlap, hasOverlap)
+			if hasKey := slices.ContainsFunc(entries, func(entry *Entry[bool]) bool { return entry.ContainsKey(span.Start) }); tree.ContainsKey(span.Start) != hasKey {
+				t.Fatalf("ContainsKey(%v) is %t, expected %t", span.Start, !hasKey, hasKey)
 			}
 		}
 	})

@@ -1,6 +1,8 @@
 package router
 
 import (
+	"fmt"
+	"runtime"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -17,8 +19,28 @@ func TestUnsettledDeletionAndWritesOfItsKeysWaitForEachOther(t *testing.T) {
 		}
 		client.fences.addFence([]byte(key), writeLifetime{})
 	}
-	if count := len(client.fences.listFencesIn(span)); count != 2 {
+	if count := len(client.findFencesIn(span, 1)); count != 2 {
 		t.Errorf("a deletion waits for %d fences, expected 2", count)
+	}
+}
+
+// 60 deletions of 1,000 ranges leave 60,000 fences in a gateway, whose mutex all writes share.
+func TestSettlingADeletionDoesNotCopyTheOtherFences(t *testing.T) {
+	const fenceCount, maxBytesPerFence = 10_000, 8 << 10
+	var table fenceTable
+	var fences []*writeFence
+	for index := range fenceCount {
+		span := meta.NewPrefixSpan(fmt.Appendf(nil, "%05d", index))
+		fences = append(fences, table.addFence(span.Start, writeLifetime{deletedSpan: &span}))
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for _, fence := range fences {
+		table.settleFence(fence)
+	}
+	runtime.ReadMemStats(&after)
+	if byteCount := (after.TotalAlloc - before.TotalAlloc) / fenceCount; byteCount > maxBytesPerFence || table.isInUse.Load() {
+		t.Errorf("each fence has allocated %d bytes and isInUse is %t, expected at most %d and false", byteCount, table.isInUse.Load(), maxBytesPerFence)
 	}
 }
 

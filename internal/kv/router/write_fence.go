@@ -1,9 +1,6 @@
 package router
 
 import (
-	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -18,72 +15,14 @@ const fenceSweepInterval = time.Second
 
 var errMinTimestampNotReached = meta.NewError(meta.CodeUnavailable, "the call ended before the cluster time reached min_timestamp")
 
-// spanFenceKey is no valid key. It holds the fences of all deletions of intervals.
-const spanFenceKey = ""
-
 // writeFence stands for a write with an unknown outcome whose caller no longer waits. It is immutable.
 type writeFence struct {
+	// key is the written key, or the start of deletedSpan.
 	key string
+	id  uint64
 	writeLifetime
 	// settled is closed once the outcome is known.
 	settled chan struct{}
-}
-
-// fenceTable holds a client's fences. The zero value is empty. It is safe for concurrent use.
-type fenceTable struct {
-	// isInUse is false while byKey is empty, so that a write takes no lock in a healthy cluster.
-	isInUse     atomic.Bool
-	mutex       sync.Mutex
-	byKey       map[string][]*writeFence
-	nextSweepAt hlc.Instant
-}
-
-// addFence ends the fence at the write's MaxTimestamp, if that precedes its expiration.
-func (t *fenceTable) addFence(key []byte, lifetime writeLifetime) *writeFence {
-	if bound := lifetime.maxTimestamp; bound != 0 && bound < lifetime.expiration {
-		lifetime.expiration, lifetime.expiresAt = bound, lifetime.expiresAt.Add(bound.Sub(lifetime.expiration))
-	}
-	fence := &writeFence{key: string(key), writeLifetime: lifetime, settled: make(chan struct{})}
-	if lifetime.deletedSpan != nil {
-		fence.key = spanFenceKey
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if !t.isInUse.Swap(true) {
-		t.byKey = map[string][]*writeFence{}
-	}
-	t.byKey[fence.key] = append(t.byKey[fence.key], fence)
-	return fence
-}
-
-// settleFences removes the fences of key whose writes can no longer commit, and resumes the writes that wait for them.
-func (t *fenceTable) settleFences(key []byte, isSettled func(*writeFence) bool) {
-	if !t.isInUse.Load() {
-		return
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.deleteFencesLocked(string(key), func(fence *writeFence) bool {
-		if !isSettled(fence) {
-			return false
-		}
-		close(fence.settled)
-		return true
-	})
-}
-
-func (t *fenceTable) settleFence(fence *writeFence) {
-	t.settleFences([]byte(fence.key), func(other *writeFence) bool { return other == fence })
-}
-
-// deleteFencesLocked copies the key's slice, because waiting writes share it.
-func (t *fenceTable) deleteFencesLocked(key string, isObsolete func(*writeFence) bool) {
-	if remaining := slices.DeleteFunc(slices.Clone(t.byKey[key]), isObsolete); len(remaining) > 0 {
-		t.byKey[key] = remaining
-	} else {
-		delete(t.byKey, key)
-		t.isInUse.Store(len(t.byKey) > 0)
-	}
 }
 
 // findFences returns the fences of key. Client.lastCommit, if loaded afterwards, covers those that have been swept.
@@ -93,54 +32,46 @@ func (c *Client) findFences(key []byte, now hlc.Instant) []*writeFence {
 	}
 	c.fences.mutex.Lock()
 	defer c.fences.mutex.Unlock()
-	if now >= c.fences.nextSweepAt {
-		c.fences.nextSweepAt = now.Add(fenceSweepInterval)
-		c.sweepFencesLocked(c.getReading(now))
-	}
-	fences := slices.Clip(c.fences.byKey[string(key)])
-	for _, fence := range c.fences.byKey[spanFenceKey] {
-		if fence.deletedSpan.ContainsKey(key) {
-			fences = append(fences, fence)
-		}
-	}
-	return fences
+	c.sweepFencesLocked(now)
+	return c.fences.listFencesOfLocked(key)
 }
 
-// listFencesIn returns the fences of the writes of single keys in span.
-func (t *fenceTable) listFencesIn(span meta.Span) (fences []*writeFence) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for key, keyFences := range t.byKey {
-		if span.ContainsKey([]byte(key)) {
-			fences = append(fences, keyFences...)
-		}
-	}
-	return fences
+// findFencesIn is findFences for the writes of single keys in span.
+func (c *Client) findFencesIn(span meta.Span, now hlc.Instant) []*writeFence {
+	c.fences.mutex.Lock()
+	defer c.fences.mutex.Unlock()
+	c.sweepFencesLocked(now)
+	return c.fences.listKeyFencesLocked(span)
 }
 
-// sweepFencesLocked moves the expirations that have passed into lastCommit, where they delay no write.
-func (c *Client) sweepFencesLocked(reading hlc.Reading) {
+// sweepFencesLocked moves the expirations that have passed into lastCommit, where they delay no write. It runs once per fenceSweepInterval.
+func (c *Client) sweepFencesLocked(now hlc.Instant) {
+	if now < c.fences.nextSweepAt || !c.fences.isInUse.Load() {
+		return
+	}
+	c.fences.nextSweepAt = now.Add(fenceSweepInterval)
+	reading := c.getReading(now)
 	if !reading.CanMeasure(0) {
 		return
 	}
-	for key := range c.fences.byKey {
-		c.fences.deleteFencesLocked(key, func(fence *writeFence) bool {
-			if fence.expiration >= reading.Time.Add(-hlc.MaxSampleError) {
-				return false
-			}
+	for _, fence := range c.fences.listAllLocked() {
+		if fence.expiration < reading.Time.Add(-hlc.MaxSampleError) {
 			c.lastCommit.Raise(fence.expiration)
-			return true
-		})
+			c.fences.removeFenceLocked(fence)
+		}
 	}
 }
 
 // dispatchFirstAttempt sends the write once the cluster time has reached the fences of its key, and its MinTimestamp.
 func (w *writeCall) dispatchFirstAttempt(now hlc.Instant) {
-	fences, startAt := w.client.findFences(w.key, now), w.getEarliestStart(&w.request.Write, now)
+	var fences []*writeFence
 	if w.request.IsRangeDelete {
 		// It need not wait for another deletion of an interval, since their order has no effect.
-		fences = w.client.fences.listFencesIn(w.request.GetDeletedSpan())
+		fences = w.client.findFencesIn(w.request.GetDeletedSpan(), now)
+	} else {
+		fences = w.client.findFences(w.key, now)
 	}
+	startAt := w.getEarliestStart(&w.request.Write, now)
 	w.request.PreviousCommit = w.client.lastCommit.Load()
 	if len(fences) == 0 && startAt == now {
 		w.dispatchAttempt(now)

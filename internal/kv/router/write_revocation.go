@@ -23,7 +23,7 @@ func (c *Client) revokeDeletion(fence *writeFence) {
 	for now := c.time.ReadMonotonic(); now < fence.expiresAt; now = c.time.ReadMonotonic() {
 		result := c.runWrites(WithTimeout(c.lifetime, fence.expiresAt.Sub(now)), []Write{write})[0]
 		if err, hasFailed := errors.AsType[*Error](result.Err); !hasFailed || retrypolicy.IsRecordedFailure(err) {
-			c.fences.settleFences([]byte(spanFenceKey), func(other *writeFence) bool { return other.nonce == fence.nonce })
+			c.fences.settleFences(write.Key, func(other *writeFence) bool { return other.nonce == fence.nonce })
 			return
 		}
 		select {
