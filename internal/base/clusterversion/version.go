@@ -29,6 +29,8 @@ const (
 	RecordedConflictKeys Version = 8
 	// StoredIncarnations lets a store log the incarnations of its node's last processes.
 	StoredIncarnations Version = 8
+	// ShortAnchors lets a part of a transaction be located by a prefix of its key, from which no split separates it.
+	ShortAnchors Version = 8
 	// CursorTimeMarks lets a node end the cursors of scans and watches with an hlc.TimeMark.
 	CursorTimeMarks Version = 8
 	// LastingStepHolds lets the hold of a step of the cluster time last for the rows that outlive the step.

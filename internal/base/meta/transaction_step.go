@@ -49,7 +49,7 @@ func DecodePartID(decoder *wire.Decoder) PartID {
 
 // Participant locates one part of an attempt.
 type Participant struct {
-	// Anchor is the part's lowest written key, or else its lowest key. The part belongs to the range that holds it.
+	// Anchor is the part's lowest written key, or else its lowest key, or a prefix of that. The part belongs to the range that holds it.
 	Anchor []byte
 	// RangeID and Voters are from the coordinator's cache, and may be outdated. The leaseholder is the first voter.
 	RangeID RangeID
@@ -236,12 +236,21 @@ func (r *StepRequest) Validate() *Error {
 		return nil
 	case r.ExtraRecoveryDelay < 0 || r.ExtraRecoveryDelay > MaxExtraRecoveryDelay:
 		return NewError(CodeInvalidArgument, "extra recovery delay %v is not between 0 and %v", r.ExtraRecoveryDelay, MaxExtraRecoveryDelay)
-	case !bytes.Equal(r.Header.Key, r.Part.FindAnchor()):
+	case !bytes.Equal(r.Header.Key, r.Part.FindAnchor()) && !r.HasShortAnchor():
 		return NewError(CodeInvalidArgument, "key %.64q is not the anchor of the part", r.Header.Key)
 	case r.Kind == StepPrepare && (r.ID.Index >= len(r.Participants) || !bytes.Equal(r.Participants[r.ID.Index].Anchor, r.Header.Key)):
 		return NewError(CodeInvalidArgument, "part %d is not among the attempt's %d participants", r.ID.Index, len(r.Participants))
 	}
 	return r.Part.validateWithin(maxPartBytes)
+}
+
+// HasShortAnchor reports whether the request is a StepPrepare of a part other than the home part, whose Header.Key is a proper prefix of its FindAnchor.
+func (r *StepRequest) HasShortAnchor() bool {
+	if r.Kind != StepPrepare || len(r.Header.Key) == 0 || r.Header.Nonce != 0 || r.Header.HasRequestID() {
+		return false
+	}
+	suffix, isPrefix := bytes.CutPrefix(r.Part.FindAnchor(), r.Header.Key)
+	return isPrefix && len(suffix) > 0
 }
 
 // FindAnchor returns the lowest written key or, if there is none, the lowest key or start of a span.

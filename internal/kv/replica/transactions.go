@@ -182,7 +182,10 @@ func (t *Transactions) markCommitsDivided() {
 }
 
 func (t *Transactions) isDividedBy(splitKey []byte) bool {
-	return slices.ContainsFunc(t.ListPrepared(), func(part *PreparedPart) bool { return part.Step.Part.IsDividedBy(splitKey) })
+	return slices.ContainsFunc(t.ListPrepared(), func(part *PreparedPart) bool {
+		// The anchor, part.Key, is at or below one of the part's keys, but need not be one of them.
+		return part.Step.Part.IsDividedBy(splitKey) || bytes.Compare(part.Key, splitKey) < 0 && !part.Step.Part.IsWithin(meta.Span{End: splitKey})
+	})
 }
 
 // AppendTo appends the encoding of t, which is not nil, to buffer.

@@ -33,6 +33,8 @@ type commitCall struct {
 	// availableAt is startedAt, or the end of the last wait for an unavailable range.
 	availableAt   hlc.Instant
 	needsOneRange bool
+	// partitionBytes is the memory that is reserved for what the parts of an attempt add to whole.
+	partitionBytes int
 	// refusal is nil unless planAttempt has refused a commit whose request ID the home range must look up first.
 	refusal *Error
 	// canceledAttempt is nil unless ctx was canceled during an attempt.
@@ -74,6 +76,7 @@ func (c *commitCall) runCommit(request *CommitRequest) (_ Timestamp, err *Error)
 	conflictCount := uint8(min(request.ConflictCount, math.MaxUint8))
 	c.coordinator = transaction.NewCoordinator(&c.whole, c.header, request.FirstReadTimestamp, conflictCount)
 	timestamp, err := c.runAttempts(parts)
+	c.client.memory.Release(c.partitionBytes)
 	c.updateFences(timestamp, err)
 	return timestamp, err
 }
@@ -93,7 +96,11 @@ func (c *commitCall) waitForEarlierWrites() *Error {
 
 func (c *commitCall) runAttempts(parts []transaction.Part) (Timestamp, *Error) {
 	for {
-		leaseholders, err := c.acquireWindows(parts)
+		var leaseholders []*node
+		err := c.reservePartitionMemory(parts)
+		if err == nil {
+			leaseholders, err = c.acquireWindows(parts)
+		}
 		if err != nil {
 			c.coordinator.Abandon(err)
 			return c.coordinator.GetResult()
@@ -125,6 +132,22 @@ func (c *commitCall) runAttempts(parts []transaction.Part) (Timestamp, *Error) {
 			return c.coordinator.GetResult()
 		}
 	}
+}
+
+// reservePartitionMemory charges the call for the range boundaries and the anchors that parts repeat.
+func (c *commitCall) reservePartitionMemory(parts []transaction.Part) *Error {
+	if len(parts) <= 1 {
+		return nil
+	}
+	addedBytes := c.coordinator.MeasureAttempt(parts) - c.whole.GetSizeBytes() - c.partitionBytes
+	if addedBytes <= 0 {
+		return nil
+	}
+	err := c.client.reserveMemory(addedBytes)
+	if err == nil {
+		c.partitionBytes += addedBytes
+	}
+	return err
 }
 
 // waitForRetry pauses like pauseCall, unless the last attempt was aborted without an error. An error ends the commit.

@@ -63,7 +63,7 @@ func (lm *lockManager) getLocks(r *localReplica) *rangeLocks {
 	locks := &rangeLocks{parts: map[meta.PartID]*rangeLock{}, descriptor: r.state.Descriptor}
 	for _, part := range r.machine.Transactions.ListPrepared() {
 		lock := locks.newLock(part.Step.Priority, lm.now)
-		lock.SetPart(&part.Step.Part)
+		lock.SetStep(&part.Step.Step)
 		locks.addPart(lock, &part.Step.Step, part.Timestamp, lm.now.Add(-max(hlc.ReadTime(lm.deps.Time).Sub(part.Timestamp), 0)))
 	}
 	r.leader.locks = locks
@@ -148,7 +148,7 @@ func (lm *lockManager) createLock(locks *rangeLocks, pending *pendingWrite) *ran
 		return lock
 	}
 	lock := locks.newLock(step.Priority, lm.now)
-	lock.SetPart(&step.Part)
+	lock.SetStep(&step.Step)
 	if step.ConflictCount >= minReservingConflicts && step.Failure == nil {
 		locks.removeReservations(func(reservation *rangeLock) bool { return reservation.Priority == lock.Priority })
 		reservation := new(*lock)

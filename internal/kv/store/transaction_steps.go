@@ -29,6 +29,10 @@ func (s *Store) ExecuteStep(rangeID meta.RangeID, request *meta.StepRequest, don
 		done(meta.Vote{}, requestErr)
 		return
 	}
+	if !s.deps.Versions.IsActive(clusterversion.ShortAnchors) && request.HasShortAnchor() {
+		done(meta.Vote{}, meta.NewError(meta.CodeInvalidArgument, "the shortened anchor %.64q needs cluster version %d", request.Header.Key, clusterversion.ShortAnchors))
+		return
+	}
 	s.writer.submitStep(rangeID, request, done)
 }
 

@@ -42,6 +42,8 @@ type Coordinator struct {
 	hasLatePart bool
 	// extraRecoveryDelay is that of meta.Step.
 	extraRecoveryDelay time.Duration
+	// hasShortAnchors is true if the current attempt has any. needsFullAnchors is true once such an attempt has been refused.
+	hasShortAnchors, needsFullAnchors bool
 
 	status Status
 	// isAmbiguous is true once an attempt has ended that may have committed, or may yet.
@@ -107,10 +109,12 @@ func (c *Coordinator) BeginAttempt(parts []Part, nonce meta.Nonce, now, expirati
 		step.Kind, step.Participants = meta.StepPrepare, make([]meta.Participant, len(parts))
 		step.ExtraRecoveryDelay = c.extraRecoveryDelay
 	}
+	var anchors [][]byte
+	anchors, c.hasShortAnchors = c.listAnchors(parts)
 	requests := make([]*meta.StepRequest, len(parts))
 	for i := range parts {
 		header := c.header
-		if header.Key = parts[i].FindAnchor(); !bytes.Equal(header.Key, c.header.Key) {
+		if header.Key = anchors[i]; !bytes.Equal(header.Key, c.header.Key) {
 			header.Nonce, header.RequestID = 0, meta.RequestID{}
 		}
 		if step.ID.Index, step.Part = i, parts[i].Transaction; step.Kind == meta.StepPrepare {
@@ -200,12 +204,14 @@ func (c *Coordinator) HandleError(request *meta.StepRequest, requestErr *meta.Er
 	}
 	// Only the coordinator sends this part, so it is never prepared.
 	c.tally.Decision, c.isUnprepared[request.ID.Index] = DecisionAbort, true
-	if c.status, c.err = StatusNeedsAttempt, requestErr; !isTransient(requestErr.Code) {
-		if c.failure == nil && MustRecordRefusal(&c.header, requestErr) {
-			c.RecordRefusal(requestErr)
-		} else {
-			c.Abandon(requestErr)
-		}
+	switch c.status, c.err = StatusNeedsAttempt, requestErr; {
+	case isTransient(requestErr.Code):
+	case c.hasShortAnchors && mayRefuseShortAnchor(requestErr.Code):
+		c.needsFullAnchors, c.err = true, nil
+	case c.failure == nil && MustRecordRefusal(&c.header, requestErr):
+		c.RecordRefusal(requestErr)
+	default:
+		c.Abandon(requestErr)
 	}
 	return c.listDecisions()
 }

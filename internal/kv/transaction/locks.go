@@ -35,6 +35,8 @@ type Lock[Owner any] struct {
 	isDeletion bool
 	// isInsertion is true if the keys are several, and those of a meta.Transaction.IsInsertion. A LockTable searches them, and does not index them.
 	isInsertion bool
+	// anchor is empty, or that of a meta.StepPrepare. It conflicts with nothing.
+	anchor string
 }
 
 // spanLock has no upper bound if end is empty.
@@ -61,6 +63,13 @@ func (l *Lock[Owner]) SetPart(part *meta.Transaction) {
 	})
 	for _, span := range meta.JoinSpans(part.ReadSpans) {
 		l.spans = append(l.spans, spanLock{string(span.Start), string(span.End)})
+	}
+}
+
+// SetStep is SetPart, and keeps the anchor of a meta.StepPrepare for IsDividedBy.
+func (l *Lock[Owner]) SetStep(step *meta.Step) {
+	if l.SetPart(&step.Part); step.Kind == meta.StepPrepare {
+		l.anchor = string(step.Participants[step.ID.Index].Anchor)
 	}
 }
 
@@ -133,9 +142,10 @@ func (l *Lock[Owner]) CoversKey(key []byte) bool {
 	return index < len(l.spans) && l.spans[index].start <= string(key)
 }
 
-// IsDividedBy reports whether the lock has keys on both sides of splitKey.
+// IsDividedBy reports whether the lock has keys, or its anchor, on both sides of splitKey.
 func (l *Lock[Owner]) IsDividedBy(splitKey []byte) bool {
-	return l.overlapsSpan(spanLock{end: string(splitKey)}) && l.overlapsSpan(spanLock{start: string(splitKey)})
+	hasLowerKey := l.anchor != "" && l.anchor < string(splitKey) || l.overlapsSpan(spanLock{end: string(splitKey)})
+	return hasLowerKey && l.overlapsSpan(spanLock{start: string(splitKey)})
 }
 
 // overlapsSpan reports whether the lock, in either mode, has a key of span.

@@ -10,8 +10,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
-// beginFirstAttempt returns the requests for whole, which must be valid, in the ranges that boundaries separate. They must be valid too.
-func beginFirstAttempt(t *testing.T, whole *meta.Transaction, boundaries []string) []*meta.StepRequest {
+// partitionAt divides whole, which must be valid, among the ranges that boundaries separate.
+func partitionAt(t *testing.T, whole *meta.Transaction, boundaries []string) []Part {
 	t.Helper()
 	if err := whole.Validate(); err != nil {
 		t.Fatal(err)
@@ -24,7 +24,13 @@ func beginFirstAttempt(t *testing.T, whole *meta.Transaction, boundaries []strin
 	if err != nil {
 		t.Fatal(err)
 	}
-	requests := NewCoordinator(whole, meta.Write{Nonce: 1}, 0, 0).BeginAttempt(parts, 1, 1, hlc.MaxTimestamp-1)
+	return parts
+}
+
+// beginFirstAttempt returns the requests for the result of partitionAt, which must be valid.
+func beginFirstAttempt(t *testing.T, whole *meta.Transaction, boundaries []string) []*meta.StepRequest {
+	t.Helper()
+	requests := NewCoordinator(whole, meta.Write{Nonce: 1}, 0, 0).BeginAttempt(partitionAt(t, whole, boundaries), 1, 1, hlc.MaxTimestamp-1)
 	for _, request := range requests {
 		if err := request.Validate(); err != nil {
 			t.Fatalf("part %d is refused: %v", request.ID.Index, err)

@@ -29,7 +29,7 @@ var transactionMutations = []Mutation{
 	newMutation("Transactions: a validation misses a decision in flight", transactionSeeds,
 		newEdit("kv/store/transaction_validation.go", "if other.Owner.isCommitted {", "if false {")),
 	newMutation("Transactions: a new leader does not lock the prepared parts", transactionSeeds,
-		newEdit("kv/store/transaction_admission.go", "lock.SetPart(&part.Step.Part)", "")),
+		newEdit("kv/store/transaction_admission.go", "lock.SetStep(&part.Step.Step)", "")),
 	newMutation("Transactions: a write commits below a decision", transactionSeeds,
 		newEdit("kv/store/transaction_steps.go", "wt.clock.Advance(step.CommitTimestamp,", "wt.clock.Advance(0,")),
 	newMutation("Transactions: a strong read stays below an acknowledged commit", transactionSeeds,
