@@ -21,6 +21,9 @@ func (p *planner) isAssignmentPending(group *groupState, assignment meta.Assignm
 	if group.hasReplicasOf(assignment) && leaseholder == group.leaseholder || !p.canChangeNonVoters(group, assignment) {
 		return false
 	}
+	if target == group.copyset && !p.canReplaceVoter(group) {
+		return true // It changes only non-voters.
+	}
 	isAcceptable := target.isValid || len(target.nodes) == p.replicaCount && group.canOmitRegion()
 	return isAcceptable && !slices.ContainsFunc(target.nodes, func(node *nodeState) bool {
 		return !node.isMember() || !node.canJoinCopyset(group.copyset.nodes) && !slices.Contains(group.copyset.nodes, node)

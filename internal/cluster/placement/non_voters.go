@@ -82,7 +82,16 @@ func canKeepNonVoter(node *nodeState) bool {
 // isSettled reports whether the voters and the leases of group can stay where they are. Moving those has priority over non-voters.
 func (p *planner) isSettled(group *groupState) bool {
 	set := group.copyset
-	return set.isValid && len(set.nodes) == ReplicationFactor && p.isPreferenceMet(group, set.nodes) && !group.hasMisplacedLease()
+	areVotersPlaced := set.isValid && p.isPreferenceMet(group, set.nodes) || !p.canReplaceVoter(group)
+	return areVotersPlaced && len(set.nodes) == ReplicationFactor && !group.hasMisplacedLease()
+}
+
+// canReplaceVoter reports whether group needs a repair, and some other node can take one of its voters.
+func (p *planner) canReplaceVoter(group *groupState) bool {
+	voters := group.copyset.nodes
+	return p.needsRepair(group) && slices.ContainsFunc(p.members, func(node *nodeState) bool {
+		return !slices.Contains(voters, node) && node.canJoinCopyset(voters)
+	})
 }
 
 // isSurplusNonVoter reports whether a non-voter of group is removed without a replacement.
