@@ -109,9 +109,11 @@ func (m *mergePlanner) advanceMerges(now hlc.Instant) (colocations []placement.C
 			order.Right = meta.RangeVersion{RangeID: pair.rightID, Version: right.Descriptor.Version}
 			colocations = append(colocations, placement.Colocation{RangeID: pair.rightID, NeighborID: pair.leftID})
 		}
-		if order != pair.lastOrder {
-			pair.lastOrder, pair.orderAt, pair.orderInterval = order, now, mergeOrderInterval
+		// An aborted attempt raises the right range's version, which must not end the backoff.
+		if pair.lastOrder.LeftID == 0 || order.Right.RangeID != pair.lastOrder.Right.RangeID {
+			pair.orderAt, pair.orderInterval = now, mergeOrderInterval
 		}
+		pair.lastOrder = order
 		isReady := left.Leaseholder == right.Leaseholder && left.Descriptor.IsColocatedWith(right.Descriptor) && m.leader.state.counts.IsContiguous()
 		if now >= pair.orderAt && (isReady || order.Right.RangeID == 0) && m.leader.state.getNode(left.Leaseholder) != nil {
 			pair.orderAt, pair.orderInterval = now.Add(pair.orderInterval), 2*pair.orderInterval

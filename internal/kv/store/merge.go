@@ -36,8 +36,10 @@ type rangeMerger struct {
 // mergeAttempt is the state of the left range's leader that has begun a merge. Any other leader aborts it.
 type mergeAttempt struct {
 	id replica.MergeID
-	// deadline is zero until the freeze is proposed at freezeIndex. leftIndex was then the last entry of the left range.
-	deadline               hlc.Instant
+	// deadline ends the wait for all replicas to apply the last step: the begin at beginIndex, and then the freeze.
+	deadline   hlc.Instant
+	beginIndex meta.LogIndex
+	// freezeIndex is zero until the freeze is proposed. leftIndex was then the last entry of the left range.
 	freezeIndex, leftIndex meta.LogIndex
 }
 
@@ -85,8 +87,10 @@ func (rm *rangeMerger) beginMerge(left *localReplica) bool {
 		return false
 	}
 	id := replica.MergeID{Right: right.getRangeVersion(), MergedVersion: max(left.state.Descriptor.Version, right.state.Descriptor.Version) + 1}
-	left.leader.getMerge().attempt = &mergeAttempt{id: id}
 	rm.proposeStep(left, &replica.Merge{Step: replica.MergeBegin, ID: id})
+	// Half of the round trip leaves a margin for the freeze.
+	deadline := rm.now.Add(freezeTimeout + rm.findLongestRoundTrip(left)/2)
+	left.leader.getMerge().attempt = &mergeAttempt{id: id, deadline: deadline, beginIndex: left.leader.controlIndex}
 	return true
 }
 
@@ -155,7 +159,11 @@ func (rm *rangeMerger) advanceAttempt(left *localReplica, attempt *mergeAttempt)
 		return false
 	}
 	rm.scheduler.wakeAfter(left, 0)
-	if attempt.deadline == 0 {
+	if attempt.freezeIndex == 0 {
+		// A replica that is late with the begin would be late with the freeze too, during which writes wait.
+		if !left.haveFollowersApplied(attempt.beginIndex) {
+			return rm.now < attempt.deadline
+		}
 		return rm.canFreeze(left, right) && rm.proposeFreeze(left, right, attempt)
 	}
 	if !attempt.canCommit(left, right) {
@@ -178,13 +186,23 @@ func (rm *rangeMerger) proposeFreeze(left, right *localReplica, attempt *mergeAt
 		return false
 	}
 	rm.proposeStep(right, &replica.Merge{Step: replica.MergeFreeze, ID: attempt.id, LeftID: left.getRangeID(), Timestamp: timestamp})
-	var roundTrip time.Duration
-	for _, follower := range right.leader.followers {
-		roundTrip = max(roundTrip, rm.peers.getPeer(follower.NodeID).GetRoundTrip())
-	}
-	attempt.deadline = rm.now.Add(freezeTimeout + min(roundTrip, freezeTimeout))
+	attempt.deadline = rm.now.Add(freezeTimeout + rm.findLongestRoundTrip(right))
 	attempt.freezeIndex, attempt.leftIndex = right.group.GetLastIndex(), left.group.GetLastIndex()
 	return true
+}
+
+// findLongestRoundTrip returns that to the followers of the leader r, up to freezeTimeout.
+func (rm *rangeMerger) findLongestRoundTrip(r *localReplica) time.Duration {
+	var roundTrip time.Duration
+	for _, follower := range r.leader.followers {
+		roundTrip = max(roundTrip, rm.peers.getPeer(follower.NodeID).GetRoundTrip())
+	}
+	return min(roundTrip, freezeTimeout)
+}
+
+// haveFollowersApplied reports whether all followers of the leader r have applied index.
+func (r *localReplica) haveFollowersApplied(index meta.LogIndex) bool {
+	return !slices.ContainsFunc(r.leader.followers, func(follower raftdriver.Follower) bool { return follower.Applied < index })
 }
 
 // canCommit reports whether every replica of right is frozen. The parts that left has prepared before the freeze must
@@ -192,8 +210,7 @@ func (rm *rangeMerger) proposeFreeze(left, right *localReplica, attempt *mergeAt
 func (a *mergeAttempt) canCommit(left, right *localReplica) bool {
 	frozenAt := right.state.LastWrite
 	isLeftResolved := left.state.AppliedIndex >= a.leftIndex && left.machine.LimitToReadable(frozenAt) == frozenAt
-	return isLeftResolved && right.state.IsInPhase(a.id, replica.PhaseFrozen) &&
-		!slices.ContainsFunc(right.leader.followers, func(follower raftdriver.Follower) bool { return follower.Applied < a.freezeIndex })
+	return isLeftResolved && right.state.IsInPhase(a.id, replica.PhaseFrozen) && right.haveFollowersApplied(a.freezeIndex)
 }
 
 // finishAbort tells the right range of the abort until that has a later version. Both have their replicas on the same nodes until then.

@@ -13,7 +13,7 @@ import (
 )
 
 // mergeDuration covers all steps of a merge at the latencies of newParameters.
-const mergeDuration = 400 * time.Millisecond
+const mergeDuration = 525 * time.Millisecond
 
 // newMergeParameters has two ranges that meet at splitKey, and no planner.
 func newMergeParameters(machineCount int) parameters {
@@ -65,6 +65,8 @@ func TestFrozenRangeServesNothingAboveItsFreezeUntilTheAbort(t *testing.T) {
 	t.Parallel()
 	runScenario(t, newMergeParameters(3), func(s *scenario) {
 		s.beginMerge()
+		beginIndex := s.holder.getReplicaStatus(0).AppliedIndex + 1
+		s.requireEvent(time.Second, "the begin", func() bool { return s.otherFollower.getReplicaStatus(0).AppliedIndex >= beginIndex })
 		s.cutOneWay(s.holder, s.otherFollower, raftChannel, 2*time.Second)
 		s.requireFrozen(s.holder)
 		frozen, answerCount := s.holder.getReplicaStatus(splitKey), 0

@@ -10,7 +10,7 @@ var rangeMergeMutations = []Mutation{
 	newMutation("Range merges: a frozen range chooses the timestamp of a wide strong read", inPackage("testing/sim", "TestFrozenRangeServesNothingAboveItsFreezeUntilTheAbort"),
 		newEdit("kv/store/availability.go", "r.state.AppliedIndex && !r.state.IsFrozen()", "r.state.AppliedIndex")),
 	newMutation("Range merges: a merge commits before all replicas are frozen", inPackage("testing/sim", "TestFrozenRangeServesNothingAboveItsFreezeUntilTheAbort"),
-		newEdit("kv/store/merge.go", "follower.Applied < a.freezeIndex", "false")),
+		newEdit("kv/store/merge.go", " && right.haveFollowersApplied(a.freezeIndex)", "")),
 	newMutation("Range merges: a merge waits forever for a replica to freeze", inPackage("testing/sim", "TestFrozenRangeServesNothingAboveItsFreezeUntilTheAbort"),
 		newEdit("kv/store/merge.go", " && rm.now < attempt.deadline", "")),
 	newMutation("Range merges: a range stays frozen until its new lease is settled", inPackage("testing/sim", "TestFollowerReadsContinueWhenTheLeaseholderDiesDuringAMerge"),
