@@ -143,10 +143,10 @@ func (ps *peerSet) findRegionRoundTrip(p *peer) (shortest time.Duration) {
 	return shortest
 }
 
-// isSuspect is peerhealth.DegradationDetector.IsSuspect for any node.
+// isSuspect is peerhealth.DegradationDetector.IsSuspect for any node, or true for one in a crash loop.
 func (ps *peerSet) isSuspect(nodeID meta.NodeID) bool {
 	if nodeID == ps.config.NodeID {
-		return ps.health.detector.IsSuspect()
+		return ps.health.detector.IsSuspect() || ps.health.isInCrashLoop()
 	}
 	p := ps.getPeer(nodeID)
 	return p != nil && p.Status.IsSuspect

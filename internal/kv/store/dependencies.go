@@ -31,6 +31,8 @@ type Dependencies struct {
 	BootMarker *restartcheck.BootMarker
 	// IsGenerationNew means that this process has received the recovery plan that it has rebuilt Log from, so no replica needs a restart check.
 	IsGenerationNew bool
+	// PreviousRecord is the node's last known record from before this process.
+	PreviousRecord meta.NodeRecord
 	// The observers may be nil.
 	RaftObserver    raftutil.Observer
 	StorageObserver history.Observer

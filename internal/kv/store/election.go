@@ -118,11 +118,13 @@ func (el *elector) describeCandidacy(r *localReplica) election.Range {
 		}
 	}
 	switch p := el.peers.getPeer(holder.NodeID); {
+	case p == el.peers.self && el.health.isInCrashLoop() && described.Rank > 0:
+		// It waits as for an unknown holder, so that another replica wins.
 	case p == el.peers.self:
 		described.Holder = election.HolderSelf
 	case p != nil && p.LiveSince != 0 && !p.IsLive():
 		described.Holder, described.HolderFailedAt = election.HolderFailed, p.FailedAt
-	case el.peers.isAcceptingLeases(holder.NodeID) && !p.Status.IsDegraded && p.stream.GetEpoch() != holder.Epoch:
+	case el.peers.isAcceptingLeases(holder.NodeID) && !p.Status.IsDegraded && p.stream.GetEpoch() != holder.Epoch && el.peers.hasPrecedence(r, holder.NodeID, el.config.NodeID):
 		described.Holder, described.HolderLiveSince = election.HolderRestarted, p.LiveSince
 	}
 	return described

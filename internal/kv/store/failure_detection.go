@@ -129,6 +129,7 @@ func (fd *failureDetector) refreshLiveness() {
 	}
 	if !fd.health.isVerified() {
 		fd.health.verifiedAt = fd.now
+		fd.health.detectCrashLoop()
 		fd.checks.startRestartChecks()
 	}
 	// The old epoch's leases are void. Each is regained by a takeover, above that epoch's expiration.

@@ -36,6 +36,9 @@ type health struct {
 	cutOffSince hlc.Instant
 	isCutOff    bool
 
+	// crashLoopEnd is when the node has run long enough after repeated crashes, or zero.
+	crashLoopEnd hlc.Instant
+
 	// couldLead is canLead as of the last interval.
 	couldLead     bool
 	isDiskStalled bool

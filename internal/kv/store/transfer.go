@@ -157,9 +157,9 @@ func (h *handover) isEagerFor(to meta.Replica) bool {
 	return h != nil && h.isEager && to.ID == h.target.ID
 }
 
-// shedLease hands the lease of a draining node to any other replica, and that of a degraded node to a healthier one.
+// shedLease hands the lease of a draining node to any other replica, and that of a degraded node, or one in a crash loop, to a healthier one.
 func (ls *leaseManager) shedLease(r *localReplica) {
-	if !ls.health.isDraining() && !ls.health.detector.IsDegraded() || !ls.availability.canProposeControl(r) {
+	if !ls.health.isDraining() && !ls.health.isInCrashLoop() && !ls.health.detector.IsDegraded() || !ls.availability.canProposeControl(r) {
 		return
 	}
 	successor := ls.peers.chooseSuccessor(r, ls.peers.isFit)
