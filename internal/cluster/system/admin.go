@@ -26,7 +26,7 @@ type NodeSummary struct {
 	Load meta.NodeLoad
 	// Degradation is known only to the leader, and is nil for a healthy node.
 	Degradation *peerhealth.Degradation
-	// AwaitedNodes is set only by SetMembership, to the other nodes whose absence prevents a leader.
+	// AwaitedNodes is set only while IsWrittenOff, to the other absent nodes that the system group or some range still waits for.
 	AwaitedNodes []meta.NodeID
 }
 
@@ -104,8 +104,12 @@ func (m *Member) GetSummaryWithout(unreachableNodes []meta.NodeID, done func(Sum
 		summary.Leader = m.GetLeader()
 		if l := m.replica.leader; l != nil {
 			summary.Health = l.assessHealth(unreachableNodes)
+			awaitedNodes := l.listAbsentVerifiers()
 			for i, node := range summary.Nodes {
 				summary.Nodes[i].Degradation = l.getSession(node.Record.ID).hints.degradation
+				if node.IsWrittenOff && node.Record.Membership != meta.MembershipRemoved {
+					summary.Nodes[i].AwaitedNodes = awaitedNodes
+				}
 			}
 		}
 		for i, node := range summary.Nodes {

@@ -116,6 +116,21 @@ func (l *leader) revokeAwaitedNodes(nodeIDs []meta.NodeID) {
 	}
 }
 
+// listAbsentVerifiers returns the nodes that the replicas of a live node wait for, and that need a start or a decommission.
+func (l *leader) listAbsentVerifiers() []meta.NodeID {
+	var nodeIDs []meta.NodeID
+	for _, node := range l.state.nodes {
+		if node.liveness.IsLive {
+			nodeIDs = append(nodeIDs, l.getSession(node.id).hints.awaitedNodes...)
+		}
+	}
+	slices.Sort(nodeIDs)
+	return slices.DeleteFunc(slices.Compact(nodeIDs), func(nodeID meta.NodeID) bool {
+		node := l.state.getNode(nodeID)
+		return node == nil || node.liveness.IsLive || node.revocation != revocationNone
+	})
+}
+
 // setMembership passes done the result of the command.
 func (l *leader) setMembership(nodeID meta.NodeID, membership meta.Membership, group []meta.NodeID, done func(error)) {
 	l.proposeOverrides()

@@ -128,13 +128,13 @@ func (h *handover) runHandover(command *cobra.Command, node *rpcclient.Client, n
 		return response.GetProgress(), err
 	}
 	progress, err := h.requestProgress(ctx, node, nodeID, false)
-	if err != nil || h.isDetached || len(progress.GetAwaitedNodeIds()) > 0 {
+	if err != nil || h.isDetached {
 		return progress, err
 	}
 	return h.followHandover(command, node, nodeID, progress)
 }
 
-// followHandover polls from progress on, until the handover is complete.
+// followHandover polls from progress on, until the handover is complete or needs the operator to act on other nodes.
 func (h *handover) followHandover(
 	command *cobra.Command, node *rpcclient.Client, nodeID meta.NodeID, progress *tidemarkv1.Progress,
 ) (*tidemarkv1.Progress, error) {
@@ -143,6 +143,9 @@ func (h *handover) followHandover(
 	defer line.eraseLine()
 	remainder, changedAt := "", time.Now()
 	for failedPollCount := 0; !progress.GetIsComplete() || progress.GetIsNeededForMajority() && time.Since(changedAt) < majorityCheckTimeout; {
+		if len(progress.GetAwaitedNodeIds()) > 0 {
+			break
+		}
 		details := h.describeRemainder(progress)
 		if details != remainder {
 			remainder, changedAt = details, time.Now()
