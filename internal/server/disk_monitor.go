@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"sync"
 
@@ -102,6 +103,21 @@ func (m *diskMonitor) getSpace() datadir.Space {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.space
+}
+
+// listSetAsideWarnings names the former stores while the disk takes no replicas. It may have no space for both.
+func (m *monitor) listSetAsideWarnings() (warnings []string) {
+	if status := m.lastStatus.Load(); !status.IsBelowPlacementReserve && !status.IsDiskLow {
+		return nil
+	}
+	paths, err := m.listSetAsideDirectories()
+	if err != nil {
+		m.logger.Warn("cannot list the data directory", "error", err)
+	}
+	for _, path := range paths {
+		warnings = append(warnings, fmt.Sprintf("%s holds the data of a former node ID. Delete it to free space, once no range is unavailable.", path))
+	}
+	return warnings
 }
 
 // reportSpace aims at the placement reserve, which is a little above the end of the low state.

@@ -45,6 +45,8 @@ type monitor struct {
 	lags       lagHistogram
 	traffic    *trafficMeter
 
+	listSetAsideDirectories func() ([]string, error)
+
 	samplers []*hotspots.Sampler
 	copies   *copyCheck
 	// isNew is true if the node had never been ready when the process started.
@@ -72,6 +74,7 @@ func newMonitor(p *process, running *runningNode, logger *slog.Logger, setServin
 		running.storeLoop.Post(func() { running.node.Store.SetBelowPlacementReserve(isBelowReserve) })
 	}
 	m.disk.setFull = func(isFull bool) { running.storeLoop.Post(func() { running.node.Store.SetDiskFull(isFull) }) }
+	m.listSetAsideDirectories = p.directory.ListSetAsideDirectories
 	m.disk.ballastBytes = uint64(p.guardedFS.GetBallastBytes())
 	running.node.Store.SetStarting(true) // The store's thread does not run yet.
 	m.files, m.limiter, m.versions = p.guardedFS, p.limiter, p.versions
@@ -172,4 +175,5 @@ func (m *monitor) describeProcess(status *tidemarkv1.NodeStatus) {
 	status.Uptime = durationpb.New(time.Since(m.startTime))
 	status.IsReady = m.checkReady() == nil
 	status.DiskAvailableBytes, status.DiskTotalBytes = space.AvailableBytes, space.TotalBytes
+	status.Warnings = append(status.Warnings, m.listSetAsideWarnings()...)
 }

@@ -265,6 +265,17 @@ func (d *Directory) setStoreAside(namePrefix string) error {
 	return nil
 }
 
+// ListSetAsideDirectories returns the paths of the former store directories. It is safe for concurrent use.
+func (d *Directory) ListSetAsideDirectories() (paths []string, _ error) {
+	entries, err := os.ReadDir(d.path)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), "set-aside-") {
+			paths = append(paths, filepath.Join(d.path, entry.Name()))
+		}
+	}
+	return paths, err
+}
+
 // WriteNodes durably replaces the encoded node records.
 func (d *Directory) WriteNodes(encoded []byte) error {
 	return writeChecksummed(filepath.Join(d.path, nodesName), encoded)
