@@ -84,9 +84,10 @@ type grpcServices struct {
 func (s *grpcServices) setRunning(running *runningNode, guard *security.Guard) {
 	s.KVServer, s.DirectoryServer, s.AdminServer = running.kv, running.admin, running.admin
 	s.BackupServer = running.backup
-	s.pipelines = dataservice.NewPipelineServer(running.gateway, func(ctx context.Context, method string) (security.Caller, *meta.Error) {
+	authorize := func(ctx context.Context, method string) (security.Caller, *meta.Error) {
 		return guard.AuthorizeContext(ctx, grpcPolicy, method)
-	})
+	}
+	s.pipelines = dataservice.NewPipelineServer(running.gateway, running.admin, running.monitor.versions, authorize)
 }
 
 func (s *grpcServices) Pipeline(stream tidemarkv1.KV_PipelineServer) error {

@@ -23,6 +23,8 @@ const (
 	EarlyEpochEnd Version = 7
 	// PriorityEnvelopes lets a store send envelopes on the channel of its closed timestamps.
 	PriorityEnvelopes Version = 7
+	// PipelineLiveness lets a node answer get_topology on KV.Pipeline, and report the progress of large transfers.
+	PipelineLiveness Version = 8
 	// RelayedInquiries lets a follower relay the questions and answers between the leaseholders of a transaction.
 	RelayedInquiries Version = 8
 	// RecordedConflictKeys lets the result of a nonce or request ID keep the key of a conflict, and not only its hash.

@@ -25,10 +25,13 @@ type generatedMessage interface {
 // Name implements encoding.CodecV2.
 func (Codec) Name() string { return proto.Name }
 
-// Marshal implements encoding.CodecV2. A mem.Buffer is a message that is already encoded.
+// Marshal implements encoding.CodecV2. A mem.Buffer or mem.BufferSlice is a message that is already encoded.
 func (Codec) Marshal(value any) (mem.BufferSlice, error) {
-	if encoded, isEncoded := value.(mem.Buffer); isEncoded {
+	switch encoded := value.(type) {
+	case mem.Buffer:
 		return mem.BufferSlice{encoded}, nil
+	case mem.BufferSlice:
+		return encoded, nil
 	}
 	message, isGenerated := value.(generatedMessage)
 	if !isGenerated {

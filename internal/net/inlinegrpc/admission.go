@@ -148,7 +148,7 @@ func (t *callTable) addCall(streamID uint32, fields []hpack.HeaderField, deadlin
 		}
 	}
 	if call.method == streamMethod {
-		call.stream = &Stream{call: call, refused: make(chan struct{})}
+		call.stream = &Stream{call: call, refused: make(chan struct{}), partArrived: make(chan struct{}, 1)}
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

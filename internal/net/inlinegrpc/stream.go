@@ -22,6 +22,8 @@ type Stream struct {
 	// refused is closed after the reading goroutine has set requestErr.
 	refused    chan struct{}
 	requestErr *meta.Error
+	// partArrived has an element after data of a message that takes several frames.
+	partArrived chan struct{}
 }
 
 type message struct {
@@ -42,6 +44,9 @@ func (s *Stream) GetClient() *admission.Conn { return s.call.table.client }
 // GetRefusedSignal returns a channel that is closed when a message is refused. The handler must then end with GetRequestError.
 func (s *Stream) GetRefusedSignal() <-chan struct{} { return s.refused }
 
+// GetPartSignal returns a channel that is ready after a part of a message has arrived, unless one frame had all of it.
+func (s *Stream) GetPartSignal() <-chan struct{} { return s.partArrived }
+
 // GetRequestError may be called once the channel of GetRefusedSignal is closed.
 func (s *Stream) GetRequestError() *meta.Error { return s.requestErr }
 
@@ -50,10 +55,17 @@ func (s *Stream) admitData(data []byte, endsStream bool, check CheckFunc) bool {
 	if s.requestErr != nil {
 		return false
 	}
-	if s.call.missingBytes > 0 {
+	isContinuation := s.call.missingBytes > 0
+	if isContinuation {
 		s.recordContinuation()
 	}
 	s.requestErr = s.call.admitData(data, check)
+	if isContinuation || s.call.missingBytes > 0 {
+		select {
+		case s.partArrived <- struct{}{}:
+		default:
+		}
+	}
 	// grpc-go would end the stream at once, without the replies of earlier messages.
 	if s.requestErr == nil && endsStream && s.call.missingBytes+s.call.prefixLength > 0 {
 		s.requestErr = meta.NewError(meta.CodeInvalidArgument, "the stream ends within a gRPC message")

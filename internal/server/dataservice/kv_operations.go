@@ -22,9 +22,10 @@ const (
 	incrementField
 	deleteRangeField
 	countField
+	getTopologyField
 )
 
-// kvOperation is a unary method of the KV service, and the pipeline call with the same request.
+// kvOperation is a unary method, and the pipeline call with the same request.
 // Its handler is in a file kv_NAME.go.
 type kvOperation struct {
 	// method is the full name of the unary method. A pipeline call needs the same role.
@@ -80,6 +81,10 @@ var kvOperations = [...]*kvOperation{
 	deleteRangeField: {
 		method: tidemarkv1.KV_DeleteRange_FullMethodName, isWrite: true,
 		start: newUnaryStarter(tidemarkv1.KVServer.DeleteRange),
+	},
+	getTopologyField: {
+		method: tidemarkv1.Directory_GetTopology_FullMethodName,
+		start:  startGetTopology,
 	},
 }
 

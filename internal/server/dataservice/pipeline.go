@@ -10,12 +10,14 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 	"github.com/tidemark-db/tidemark/internal/net/inlinegrpc"
 	"github.com/tidemark-db/tidemark/internal/net/security"
 	"github.com/tidemark-db/tidemark/internal/server/gateway"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
 // drainNoticePeriod is how long streams still start calls after they have announced the node's shutdown.
@@ -27,6 +29,8 @@ var errPipelineDrained = meta.NewError(meta.CodeUnavailable, "the node is shutti
 // PipelineServer serves KV.Pipeline, which must be the StreamMethod of inlinegrpc. journal/grpc-pipeline.md has the design.
 type PipelineServer struct {
 	gateway   *gateway.Gateway
+	directory tidemarkv1.DirectoryServer
+	versions  *clusterversion.Tracker
 	authorize AuthorizeCallFunc
 	// draining is closed by StartDraining.
 	draining chan struct{}
@@ -38,8 +42,10 @@ type PipelineServer struct {
 type AuthorizeCallFunc func(ctx context.Context, method string) (security.Caller, *meta.Error)
 
 // NewPipelineServer returns a server that calls authorize before every call, so that a revoked token also stops an open stream.
-func NewPipelineServer(client *router.Client, authorize AuthorizeCallFunc) *PipelineServer {
-	s := &PipelineServer{gateway: gateway.New(client), authorize: authorize, draining: make(chan struct{})}
+func NewPipelineServer(
+	client *router.Client, directory tidemarkv1.DirectoryServer, versions *clusterversion.Tracker, authorize AuthorizeCallFunc,
+) *PipelineServer {
+	s := &PipelineServer{gateway: gateway.New(client), directory: directory, versions: versions, authorize: authorize, draining: make(chan struct{})}
 	s.unaryWorkers.tasks, s.unaryWorkers.stopped = make(chan func()), s.draining
 	return s
 }
@@ -127,6 +133,7 @@ func (p *pipeline) startCalls(ctx context.Context, encoded []byte) *meta.Error {
 // sendReplies returns the stream's status once the client has been sent every reply, or has gone.
 func (p *pipeline) sendReplies(ctx context.Context) error {
 	var noticeEnded <-chan time.Time
+	progress := newPipelineProgress(p)
 	for draining, refused := p.draining, p.admission.GetRefusedSignal(); ; {
 		select {
 		case <-ctx.Done():
@@ -139,11 +146,17 @@ func (p *pipeline) sendReplies(ctx context.Context) error {
 		case <-refused:
 			refused = nil
 			p.replies.closeInput(apiconvert.ToStatus(p.admission.GetRequestError()))
+		case <-p.admission.GetPartSignal():
+			progress.recordPart()
+		case <-progress.reportDue:
+			if err := progress.sendReport(); err != nil {
+				return err
+			}
 		case <-p.replies.changed:
 		case <-p.replies.flushTimer.C:
 		}
 		for message := p.replies.takeMessage(); message != nil; message = p.replies.takeMessage() {
-			if err := p.stream.SendMsg(message); err != nil {
+			if err := progress.sendMessage(message); err != nil {
 				return err
 			}
 		}

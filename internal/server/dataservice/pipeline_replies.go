@@ -27,10 +27,12 @@ const (
 	// maxReplyDelay is how long a reply of get_each waits for the others, so that they share a message.
 	maxReplyDelay = 3 * time.Millisecond
 
-	// repliesField and drainingField are in PipelineResponse, and errorField is in Reply.
-	repliesField  protowire.Number = 1
-	drainingField protowire.Number = 2
-	errorField    protowire.Number = 2
+	// errorField is in Reply, and the others are in PipelineResponse.
+	repliesField      protowire.Number = 1
+	drainingField     protowire.Number = 2
+	fragmentField     protowire.Number = 3
+	lastFragmentField protowire.Number = 4
+	errorField        protowire.Number = 2
 )
 
 type encodable interface {
@@ -123,6 +125,12 @@ func (q *replyQueue) closeInput(status error) {
 		q.isInputClosed, q.status = true, status
 		q.wakeSender()
 	}
+}
+
+func (q *replyQueue) hasCalls() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.callCount > 0
 }
 
 func (q *replyQueue) checkFinished() (isFinished bool, status error) {

@@ -7,15 +7,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
-	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 	"github.com/tidemark-db/tidemark/internal/net/inlinegrpc"
 	"github.com/tidemark-db/tidemark/internal/net/security"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
@@ -50,17 +47,10 @@ func (h pipelineHost) Accept() (net.Conn, error) {
 
 func TestStreamThatOpensLateInAShutdownGetsItsNoticePeriod(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		host := pipelineHost{Listener: bufconn.Listen(1 << 20), pipelines: NewPipelineServer(nil, authorizeAnyCall)}
-		server := grpc.NewServer(grpc.ForceServerCodecV2(apiconvert.Codec{}), grpc.InTapHandle(inlinegrpc.AttachCall))
-		v1.RegisterKVServer(server, host)
-		go func() { _ = server.Serve(host) }()
-		defer server.Stop()
-		connection, err := grpc.NewClient("passthrough:///node", grpc.WithTransportCredentials(insecure.NewCredentials()),
-			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return host.DialContext(ctx) }))
-		testkit.RequireNoError(t, err)
-		defer connection.Close()
+		pipelines := NewPipelineServer(nil, nil, nil, authorizeAnyCall)
+		connection := dialPipelines(t, pipelines, func(conn net.Conn) net.Conn { return conn })
 
-		host.pipelines.StartDraining()
+		pipelines.StartDraining()
 		time.Sleep(2 * drainNoticePeriod)
 		stream, err := v1.NewKVClient(connection).Pipeline(t.Context())
 		testkit.RequireNoError(t, err)
@@ -79,7 +69,7 @@ func TestStreamDeadlineDoesNotReplaceTheDefaultTimeoutOfACall(t *testing.T) {
 	gateway := router.NewGateway(router.GatewayConfig{Time: hlc.NewSystemSource()})
 	defer gateway.Close()
 	call := pipelineCall{
-		pipeline: &pipeline{PipelineServer: NewPipelineServer(gateway, authorizeAnyCall)}, requestField: putField, operation: kvOperations[putField],
+		pipeline: &pipeline{PipelineServer: NewPipelineServer(gateway, nil, nil, authorizeAnyCall)}, requestField: putField, operation: kvOperations[putField],
 		memory: budget.NewPool(1 << 20).NewShare().NewReservation(),
 	}
 	streamContext, cancel := context.WithTimeout(t.Context(), time.Hour)

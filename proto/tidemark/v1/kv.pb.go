@@ -1967,6 +1967,7 @@ type Call struct {
 	//	*Call_Increment
 	//	*Call_DeleteRange
 	//	*Call_Count
+	//	*Call_GetTopology
 	Request       isCall_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2113,6 +2114,15 @@ func (x *Call) GetCount() *CountRequest {
 	return nil
 }
 
+func (x *Call) GetGetTopology() *GetTopologyRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_GetTopology); ok {
+			return x.GetTopology
+		}
+	}
+	return nil
+}
+
 type isCall_Request interface {
 	isCall_Request()
 }
@@ -2159,6 +2169,12 @@ type Call_Count struct {
 	Count *CountRequest `protobuf:"bytes,12,opt,name=count,proto3,oneof"`
 }
 
+type Call_GetTopology struct {
+	// Describes the node of this stream. A proxy may send Directory.GetTopology to another node.
+	// Before cluster version 8, the reply is invalid_argument.
+	GetTopology *GetTopologyRequest `protobuf:"bytes,13,opt,name=get_topology,json=getTopology,proto3,oneof"`
+}
+
 func (*Call_Get) isCall_Request() {}
 
 func (*Call_GetEach) isCall_Request() {}
@@ -2179,14 +2195,21 @@ func (*Call_DeleteRange) isCall_Request() {}
 
 func (*Call_Count) isCall_Request() {}
 
+func (*Call_GetTopology) isCall_Request() {}
+
+// From cluster version 8, a stream with the header tidemark-report-progress also gets fragments, and an empty response
+// every 100 ms while a large request arrives or runs. Its client can thus tell a slow link from a paused node.
 type PipelineResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Replies []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
 	// The node is shutting down: send further calls to another node, and close this side of the stream.
 	// The node still starts the calls that arrive within one second.
-	IsDraining    bool `protobuf:"varint,2,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDraining bool `protobuf:"varint,2,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	// A part of an encoded PipelineResponse. The stream's next responses have the other parts.
+	Fragment       []byte `protobuf:"bytes,3,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	IsLastFragment bool   `protobuf:"varint,4,opt,name=is_last_fragment,json=isLastFragment,proto3" json:"is_last_fragment,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PipelineResponse) Reset() {
@@ -2233,6 +2256,20 @@ func (x *PipelineResponse) GetIsDraining() bool {
 	return false
 }
 
+func (x *PipelineResponse) GetFragment() []byte {
+	if x != nil {
+		return x.Fragment
+	}
+	return nil
+}
+
+func (x *PipelineResponse) GetIsLastFragment() bool {
+	if x != nil {
+		return x.IsLastFragment
+	}
+	return false
+}
+
 // Reply is the result of one call.
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2249,6 +2286,7 @@ type Reply struct {
 	//	*Reply_Increment
 	//	*Reply_DeleteRange
 	//	*Reply_Count
+	//	*Reply_GetTopology
 	Result        isReply_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2388,6 +2426,15 @@ func (x *Reply) GetCount() *CountResponse {
 	return nil
 }
 
+func (x *Reply) GetGetTopology() *GetTopologyResponse {
+	if x != nil {
+		if x, ok := x.Result.(*Reply_GetTopology); ok {
+			return x.GetTopology
+		}
+	}
+	return nil
+}
+
 type isReply_Result interface {
 	isReply_Result()
 }
@@ -2432,6 +2479,10 @@ type Reply_Count struct {
 	Count *CountResponse `protobuf:"bytes,12,opt,name=count,proto3,oneof"`
 }
 
+type Reply_GetTopology struct {
+	GetTopology *GetTopologyResponse `protobuf:"bytes,13,opt,name=get_topology,json=getTopology,proto3,oneof"`
+}
+
 func (*Reply_Error) isReply_Result() {}
 
 func (*Reply_Get) isReply_Result() {}
@@ -2452,11 +2503,13 @@ func (*Reply_DeleteRange) isReply_Result() {}
 
 func (*Reply_Count) isReply_Result() {}
 
+func (*Reply_GetTopology) isReply_Result() {}
+
 var File_tidemark_v1_kv_proto protoreflect.FileDescriptor
 
 const file_tidemark_v1_kv_proto_rawDesc = "" +
 	"\n" +
-	"\x14tidemark/v1/kv.proto\x12\vtidemark.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tidemark/v1/types.proto\"\xd1\x02\n" +
+	"\x14tidemark/v1/kv.proto\x12\vtidemark.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1btidemark/v1/directory.proto\x1a\x17tidemark/v1/types.proto\"\xd1\x02\n" +
 	"\vReadOptions\x129\n" +
 	"\tstaleness\x18\x01 \x01(\v2\x19.google.protobuf.DurationH\x00R\tstaleness\x12\x1e\n" +
 	"\ttimestamp\x18\x02 \x01(\x03H\x00R\ttimestamp\x12@\n" +
@@ -2587,7 +2640,7 @@ const file_tidemark_v1_kv_proto_rawDesc = "" +
 	"\x13DeleteRangeResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\":\n" +
 	"\x0fPipelineRequest\x12'\n" +
-	"\x05calls\x18\x01 \x03(\v2\x11.tidemark.v1.CallR\x05calls\"\xef\x04\n" +
+	"\x05calls\x18\x01 \x03(\v2\x11.tidemark.v1.CallR\x05calls\"\xb5\x05\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\atimeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12+\n" +
@@ -2601,12 +2654,15 @@ const file_tidemark_v1_kv_proto_rawDesc = "" +
 	"\tincrement\x18\n" +
 	" \x01(\v2\x1d.tidemark.v1.IncrementRequestH\x00R\tincrement\x12D\n" +
 	"\fdelete_range\x18\v \x01(\v2\x1f.tidemark.v1.DeleteRangeRequestH\x00R\vdeleteRange\x121\n" +
-	"\x05count\x18\f \x01(\v2\x19.tidemark.v1.CountRequestH\x00R\x05countB\t\n" +
-	"\arequest\"a\n" +
+	"\x05count\x18\f \x01(\v2\x19.tidemark.v1.CountRequestH\x00R\x05count\x12D\n" +
+	"\fget_topology\x18\r \x01(\v2\x1f.tidemark.v1.GetTopologyRequestH\x00R\vgetTopologyB\t\n" +
+	"\arequest\"\xa7\x01\n" +
 	"\x10PipelineResponse\x12,\n" +
 	"\areplies\x18\x01 \x03(\v2\x12.tidemark.v1.ReplyR\areplies\x12\x1f\n" +
 	"\vis_draining\x18\x02 \x01(\bR\n" +
-	"isDraining\"\xb9\x04\n" +
+	"isDraining\x12\x1a\n" +
+	"\bfragment\x18\x03 \x01(\fR\bfragment\x12(\n" +
+	"\x10is_last_fragment\x18\x04 \x01(\bR\x0eisLastFragment\"\x80\x05\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.tidemark.v1.ErrorH\x00R\x05error\x12,\n" +
@@ -2619,7 +2675,8 @@ const file_tidemark_v1_kv_proto_rawDesc = "" +
 	"\tincrement\x18\n" +
 	" \x01(\v2\x1e.tidemark.v1.IncrementResponseH\x00R\tincrement\x12E\n" +
 	"\fdelete_range\x18\v \x01(\v2 .tidemark.v1.DeleteRangeResponseH\x00R\vdeleteRange\x122\n" +
-	"\x05count\x18\f \x01(\v2\x1a.tidemark.v1.CountResponseH\x00R\x05countB\b\n" +
+	"\x05count\x18\f \x01(\v2\x1a.tidemark.v1.CountResponseH\x00R\x05count\x12E\n" +
+	"\fget_topology\x18\r \x01(\v2 .tidemark.v1.GetTopologyResponseH\x00R\vgetTopologyB\b\n" +
 	"\x06result*q\n" +
 	"\x05Route\x12\x15\n" +
 	"\x11ROUTE_UNSPECIFIED\x10\x00\x12\x11\n" +
@@ -2688,6 +2745,8 @@ var file_tidemark_v1_kv_proto_goTypes = []any{
 	(*Reply)(nil),               // 31: tidemark.v1.Reply
 	(*durationpb.Duration)(nil), // 32: google.protobuf.Duration
 	(*Error)(nil),               // 33: tidemark.v1.Error
+	(*GetTopologyRequest)(nil),  // 34: tidemark.v1.GetTopologyRequest
+	(*GetTopologyResponse)(nil), // 35: tidemark.v1.GetTopologyResponse
 }
 var file_tidemark_v1_kv_proto_depIdxs = []int32{
 	32, // 0: tidemark.v1.ReadOptions.staleness:type_name -> google.protobuf.Duration
@@ -2725,42 +2784,44 @@ var file_tidemark_v1_kv_proto_depIdxs = []int32{
 	24, // 32: tidemark.v1.Call.increment:type_name -> tidemark.v1.IncrementRequest
 	26, // 33: tidemark.v1.Call.delete_range:type_name -> tidemark.v1.DeleteRangeRequest
 	8,  // 34: tidemark.v1.Call.count:type_name -> tidemark.v1.CountRequest
-	31, // 35: tidemark.v1.PipelineResponse.replies:type_name -> tidemark.v1.Reply
-	33, // 36: tidemark.v1.Reply.error:type_name -> tidemark.v1.Error
-	5,  // 37: tidemark.v1.Reply.get:type_name -> tidemark.v1.GetResponse
-	7,  // 38: tidemark.v1.Reply.scan:type_name -> tidemark.v1.ScanResponse
-	12, // 39: tidemark.v1.Reply.put:type_name -> tidemark.v1.PutResponse
-	14, // 40: tidemark.v1.Reply.delete:type_name -> tidemark.v1.DeleteResponse
-	18, // 41: tidemark.v1.Reply.write:type_name -> tidemark.v1.WriteResponse
-	23, // 42: tidemark.v1.Reply.commit:type_name -> tidemark.v1.KVCommitResponse
-	25, // 43: tidemark.v1.Reply.increment:type_name -> tidemark.v1.IncrementResponse
-	27, // 44: tidemark.v1.Reply.delete_range:type_name -> tidemark.v1.DeleteRangeResponse
-	9,  // 45: tidemark.v1.Reply.count:type_name -> tidemark.v1.CountResponse
-	4,  // 46: tidemark.v1.KV.Get:input_type -> tidemark.v1.GetRequest
-	6,  // 47: tidemark.v1.KV.Scan:input_type -> tidemark.v1.ScanRequest
-	8,  // 48: tidemark.v1.KV.Count:input_type -> tidemark.v1.CountRequest
-	11, // 49: tidemark.v1.KV.Put:input_type -> tidemark.v1.PutRequest
-	13, // 50: tidemark.v1.KV.Delete:input_type -> tidemark.v1.DeleteRequest
-	16, // 51: tidemark.v1.KV.Write:input_type -> tidemark.v1.WriteRequest
-	22, // 52: tidemark.v1.KV.Commit:input_type -> tidemark.v1.KVCommitRequest
-	24, // 53: tidemark.v1.KV.Increment:input_type -> tidemark.v1.IncrementRequest
-	26, // 54: tidemark.v1.KV.DeleteRange:input_type -> tidemark.v1.DeleteRangeRequest
-	28, // 55: tidemark.v1.KV.Pipeline:input_type -> tidemark.v1.PipelineRequest
-	5,  // 56: tidemark.v1.KV.Get:output_type -> tidemark.v1.GetResponse
-	7,  // 57: tidemark.v1.KV.Scan:output_type -> tidemark.v1.ScanResponse
-	9,  // 58: tidemark.v1.KV.Count:output_type -> tidemark.v1.CountResponse
-	12, // 59: tidemark.v1.KV.Put:output_type -> tidemark.v1.PutResponse
-	14, // 60: tidemark.v1.KV.Delete:output_type -> tidemark.v1.DeleteResponse
-	18, // 61: tidemark.v1.KV.Write:output_type -> tidemark.v1.WriteResponse
-	23, // 62: tidemark.v1.KV.Commit:output_type -> tidemark.v1.KVCommitResponse
-	25, // 63: tidemark.v1.KV.Increment:output_type -> tidemark.v1.IncrementResponse
-	27, // 64: tidemark.v1.KV.DeleteRange:output_type -> tidemark.v1.DeleteRangeResponse
-	30, // 65: tidemark.v1.KV.Pipeline:output_type -> tidemark.v1.PipelineResponse
-	56, // [56:66] is the sub-list for method output_type
-	46, // [46:56] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	34, // 35: tidemark.v1.Call.get_topology:type_name -> tidemark.v1.GetTopologyRequest
+	31, // 36: tidemark.v1.PipelineResponse.replies:type_name -> tidemark.v1.Reply
+	33, // 37: tidemark.v1.Reply.error:type_name -> tidemark.v1.Error
+	5,  // 38: tidemark.v1.Reply.get:type_name -> tidemark.v1.GetResponse
+	7,  // 39: tidemark.v1.Reply.scan:type_name -> tidemark.v1.ScanResponse
+	12, // 40: tidemark.v1.Reply.put:type_name -> tidemark.v1.PutResponse
+	14, // 41: tidemark.v1.Reply.delete:type_name -> tidemark.v1.DeleteResponse
+	18, // 42: tidemark.v1.Reply.write:type_name -> tidemark.v1.WriteResponse
+	23, // 43: tidemark.v1.Reply.commit:type_name -> tidemark.v1.KVCommitResponse
+	25, // 44: tidemark.v1.Reply.increment:type_name -> tidemark.v1.IncrementResponse
+	27, // 45: tidemark.v1.Reply.delete_range:type_name -> tidemark.v1.DeleteRangeResponse
+	9,  // 46: tidemark.v1.Reply.count:type_name -> tidemark.v1.CountResponse
+	35, // 47: tidemark.v1.Reply.get_topology:type_name -> tidemark.v1.GetTopologyResponse
+	4,  // 48: tidemark.v1.KV.Get:input_type -> tidemark.v1.GetRequest
+	6,  // 49: tidemark.v1.KV.Scan:input_type -> tidemark.v1.ScanRequest
+	8,  // 50: tidemark.v1.KV.Count:input_type -> tidemark.v1.CountRequest
+	11, // 51: tidemark.v1.KV.Put:input_type -> tidemark.v1.PutRequest
+	13, // 52: tidemark.v1.KV.Delete:input_type -> tidemark.v1.DeleteRequest
+	16, // 53: tidemark.v1.KV.Write:input_type -> tidemark.v1.WriteRequest
+	22, // 54: tidemark.v1.KV.Commit:input_type -> tidemark.v1.KVCommitRequest
+	24, // 55: tidemark.v1.KV.Increment:input_type -> tidemark.v1.IncrementRequest
+	26, // 56: tidemark.v1.KV.DeleteRange:input_type -> tidemark.v1.DeleteRangeRequest
+	28, // 57: tidemark.v1.KV.Pipeline:input_type -> tidemark.v1.PipelineRequest
+	5,  // 58: tidemark.v1.KV.Get:output_type -> tidemark.v1.GetResponse
+	7,  // 59: tidemark.v1.KV.Scan:output_type -> tidemark.v1.ScanResponse
+	9,  // 60: tidemark.v1.KV.Count:output_type -> tidemark.v1.CountResponse
+	12, // 61: tidemark.v1.KV.Put:output_type -> tidemark.v1.PutResponse
+	14, // 62: tidemark.v1.KV.Delete:output_type -> tidemark.v1.DeleteResponse
+	18, // 63: tidemark.v1.KV.Write:output_type -> tidemark.v1.WriteResponse
+	23, // 64: tidemark.v1.KV.Commit:output_type -> tidemark.v1.KVCommitResponse
+	25, // 65: tidemark.v1.KV.Increment:output_type -> tidemark.v1.IncrementResponse
+	27, // 66: tidemark.v1.KV.DeleteRange:output_type -> tidemark.v1.DeleteRangeResponse
+	30, // 67: tidemark.v1.KV.Pipeline:output_type -> tidemark.v1.PipelineResponse
+	58, // [58:68] is the sub-list for method output_type
+	48, // [48:58] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_tidemark_v1_kv_proto_init() }
@@ -2768,6 +2829,7 @@ func file_tidemark_v1_kv_proto_init() {
 	if File_tidemark_v1_kv_proto != nil {
 		return
 	}
+	file_tidemark_v1_directory_proto_init()
 	file_tidemark_v1_types_proto_init()
 	file_tidemark_v1_kv_proto_msgTypes[0].OneofWrappers = []any{
 		(*ReadOptions_Staleness)(nil),
@@ -2791,6 +2853,7 @@ func file_tidemark_v1_kv_proto_init() {
 		(*Call_Increment)(nil),
 		(*Call_DeleteRange)(nil),
 		(*Call_Count)(nil),
+		(*Call_GetTopology)(nil),
 	}
 	file_tidemark_v1_kv_proto_msgTypes[30].OneofWrappers = []any{
 		(*Reply_Error)(nil),
@@ -2803,6 +2866,7 @@ func file_tidemark_v1_kv_proto_init() {
 		(*Reply_Increment)(nil),
 		(*Reply_DeleteRange)(nil),
 		(*Reply_Count)(nil),
+		(*Reply_GetTopology)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1,4 +1,5 @@
 from google.protobuf import duration_pb2 as _duration_pb2
+from tidemark.v1 import directory_pb2 as _directory_pb2
 from tidemark.v1 import types_pb2 as _types_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
@@ -316,7 +317,7 @@ class PipelineRequest(_message.Message):
     def __init__(self, calls: _Optional[_Iterable[_Union[Call, _Mapping]]] = ...) -> None: ...
 
 class Call(_message.Message):
-    __slots__ = ("id", "timeout", "get", "get_each", "scan", "put", "delete", "write", "commit", "increment", "delete_range", "count")
+    __slots__ = ("id", "timeout", "get", "get_each", "scan", "put", "delete", "write", "commit", "increment", "delete_range", "count", "get_topology")
     ID_FIELD_NUMBER: _ClassVar[int]
     TIMEOUT_FIELD_NUMBER: _ClassVar[int]
     GET_FIELD_NUMBER: _ClassVar[int]
@@ -329,6 +330,7 @@ class Call(_message.Message):
     INCREMENT_FIELD_NUMBER: _ClassVar[int]
     DELETE_RANGE_FIELD_NUMBER: _ClassVar[int]
     COUNT_FIELD_NUMBER: _ClassVar[int]
+    GET_TOPOLOGY_FIELD_NUMBER: _ClassVar[int]
     id: int
     timeout: _duration_pb2.Duration
     get: GetRequest
@@ -341,18 +343,23 @@ class Call(_message.Message):
     increment: IncrementRequest
     delete_range: DeleteRangeRequest
     count: CountRequest
-    def __init__(self, id: _Optional[int] = ..., timeout: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., get: _Optional[_Union[GetRequest, _Mapping]] = ..., get_each: _Optional[_Union[GetRequest, _Mapping]] = ..., scan: _Optional[_Union[ScanRequest, _Mapping]] = ..., put: _Optional[_Union[PutRequest, _Mapping]] = ..., delete: _Optional[_Union[DeleteRequest, _Mapping]] = ..., write: _Optional[_Union[WriteRequest, _Mapping]] = ..., commit: _Optional[_Union[KVCommitRequest, _Mapping]] = ..., increment: _Optional[_Union[IncrementRequest, _Mapping]] = ..., delete_range: _Optional[_Union[DeleteRangeRequest, _Mapping]] = ..., count: _Optional[_Union[CountRequest, _Mapping]] = ...) -> None: ...
+    get_topology: _directory_pb2.GetTopologyRequest
+    def __init__(self, id: _Optional[int] = ..., timeout: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., get: _Optional[_Union[GetRequest, _Mapping]] = ..., get_each: _Optional[_Union[GetRequest, _Mapping]] = ..., scan: _Optional[_Union[ScanRequest, _Mapping]] = ..., put: _Optional[_Union[PutRequest, _Mapping]] = ..., delete: _Optional[_Union[DeleteRequest, _Mapping]] = ..., write: _Optional[_Union[WriteRequest, _Mapping]] = ..., commit: _Optional[_Union[KVCommitRequest, _Mapping]] = ..., increment: _Optional[_Union[IncrementRequest, _Mapping]] = ..., delete_range: _Optional[_Union[DeleteRangeRequest, _Mapping]] = ..., count: _Optional[_Union[CountRequest, _Mapping]] = ..., get_topology: _Optional[_Union[_directory_pb2.GetTopologyRequest, _Mapping]] = ...) -> None: ...
 
 class PipelineResponse(_message.Message):
-    __slots__ = ("replies", "is_draining")
+    __slots__ = ("replies", "is_draining", "fragment", "is_last_fragment")
     REPLIES_FIELD_NUMBER: _ClassVar[int]
     IS_DRAINING_FIELD_NUMBER: _ClassVar[int]
+    FRAGMENT_FIELD_NUMBER: _ClassVar[int]
+    IS_LAST_FRAGMENT_FIELD_NUMBER: _ClassVar[int]
     replies: _containers.RepeatedCompositeFieldContainer[Reply]
     is_draining: bool
-    def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., is_draining: bool = ...) -> None: ...
+    fragment: bytes
+    is_last_fragment: bool
+    def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., is_draining: bool = ..., fragment: _Optional[bytes] = ..., is_last_fragment: bool = ...) -> None: ...
 
 class Reply(_message.Message):
-    __slots__ = ("id", "error", "get", "scan", "put", "delete", "write", "commit", "increment", "delete_range", "count")
+    __slots__ = ("id", "error", "get", "scan", "put", "delete", "write", "commit", "increment", "delete_range", "count", "get_topology")
     ID_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
     GET_FIELD_NUMBER: _ClassVar[int]
@@ -364,6 +371,7 @@ class Reply(_message.Message):
     INCREMENT_FIELD_NUMBER: _ClassVar[int]
     DELETE_RANGE_FIELD_NUMBER: _ClassVar[int]
     COUNT_FIELD_NUMBER: _ClassVar[int]
+    GET_TOPOLOGY_FIELD_NUMBER: _ClassVar[int]
     id: int
     error: _types_pb2.Error
     get: GetResponse
@@ -375,4 +383,5 @@ class Reply(_message.Message):
     increment: IncrementResponse
     delete_range: DeleteRangeResponse
     count: CountResponse
-    def __init__(self, id: _Optional[int] = ..., error: _Optional[_Union[_types_pb2.Error, _Mapping]] = ..., get: _Optional[_Union[GetResponse, _Mapping]] = ..., scan: _Optional[_Union[ScanResponse, _Mapping]] = ..., put: _Optional[_Union[PutResponse, _Mapping]] = ..., delete: _Optional[_Union[DeleteResponse, _Mapping]] = ..., write: _Optional[_Union[WriteResponse, _Mapping]] = ..., commit: _Optional[_Union[KVCommitResponse, _Mapping]] = ..., increment: _Optional[_Union[IncrementResponse, _Mapping]] = ..., delete_range: _Optional[_Union[DeleteRangeResponse, _Mapping]] = ..., count: _Optional[_Union[CountResponse, _Mapping]] = ...) -> None: ...
+    get_topology: _directory_pb2.GetTopologyResponse
+    def __init__(self, id: _Optional[int] = ..., error: _Optional[_Union[_types_pb2.Error, _Mapping]] = ..., get: _Optional[_Union[GetResponse, _Mapping]] = ..., scan: _Optional[_Union[ScanResponse, _Mapping]] = ..., put: _Optional[_Union[PutResponse, _Mapping]] = ..., delete: _Optional[_Union[DeleteResponse, _Mapping]] = ..., write: _Optional[_Union[WriteResponse, _Mapping]] = ..., commit: _Optional[_Union[KVCommitResponse, _Mapping]] = ..., increment: _Optional[_Union[IncrementResponse, _Mapping]] = ..., delete_range: _Optional[_Union[DeleteRangeResponse, _Mapping]] = ..., count: _Optional[_Union[CountResponse, _Mapping]] = ..., get_topology: _Optional[_Union[_directory_pb2.GetTopologyResponse, _Mapping]] = ...) -> None: ...

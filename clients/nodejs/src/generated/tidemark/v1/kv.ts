@@ -4,6 +4,7 @@
 /* eslint-disable */
 import { BinaryReader, BinaryWriter } from "@bufbuild/protobuf/wire";
 import { Duration } from "../../google/protobuf/duration.js";
+import { GetTopologyRequest, GetTopologyResponse } from "./directory.js";
 import { Error } from "./types.js";
 
 export const protobufPackage = "tidemark.v1";
@@ -207,11 +208,14 @@ export interface Call {
   increment?: IncrementRequest | undefined;
   deleteRange?: DeleteRangeRequest | undefined;
   count?: CountRequest | undefined;
+  getTopology?: GetTopologyRequest | undefined;
 }
 
 export interface PipelineResponse {
   replies: Reply[];
   isDraining: boolean;
+  fragment: Buffer;
+  isLastFragment: boolean;
 }
 
 export interface Reply {
@@ -226,6 +230,7 @@ export interface Reply {
   increment?: IncrementResponse | undefined;
   deleteRange?: DeleteRangeResponse | undefined;
   count?: CountResponse | undefined;
+  getTopology?: GetTopologyResponse | undefined;
 }
 
 function createBaseReadOptions(): ReadOptions {
@@ -2345,6 +2350,7 @@ function createBaseCall(): Call {
     increment: undefined,
     deleteRange: undefined,
     count: undefined,
+    getTopology: undefined,
   };
 }
 
@@ -2388,6 +2394,9 @@ export const Call: MessageFns<Call> = {
     }
     if (message.count !== undefined) {
       CountRequest.encode(message.count, writer.uint32(98).fork()).join();
+    }
+    if (message.getTopology !== undefined) {
+      GetTopologyRequest.encode(message.getTopology, writer.uint32(106).fork()).join();
     }
     return writer;
   },
@@ -2501,6 +2510,14 @@ export const Call: MessageFns<Call> = {
             message.count = CountRequest.decode(reader, reader.uint32());
             continue;
           }
+          case 13: {
+            if (tag !== 106) {
+              break;
+            }
+
+            message.getTopology = GetTopologyRequest.decode(reader, reader.uint32());
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -2515,7 +2532,7 @@ export const Call: MessageFns<Call> = {
 };
 
 function createBasePipelineResponse(): PipelineResponse {
-  return { replies: [], isDraining: false };
+  return { replies: [], isDraining: false, fragment: Buffer.alloc(0), isLastFragment: false };
 }
 
 export const PipelineResponse: MessageFns<PipelineResponse> = {
@@ -2525,6 +2542,12 @@ export const PipelineResponse: MessageFns<PipelineResponse> = {
     }
     if (message.isDraining !== false) {
       writer.uint32(16).bool(message.isDraining);
+    }
+    if (message.fragment.length !== 0) {
+      writer.uint32(26).bytes(message.fragment);
+    }
+    if (message.isLastFragment !== false) {
+      writer.uint32(32).bool(message.isLastFragment);
     }
     return writer;
   },
@@ -2558,6 +2581,22 @@ export const PipelineResponse: MessageFns<PipelineResponse> = {
             message.isDraining = reader.bool();
             continue;
           }
+          case 3: {
+            if (tag !== 26) {
+              break;
+            }
+
+            message.fragment = Buffer.from(reader.bytes());
+            continue;
+          }
+          case 4: {
+            if (tag !== 32) {
+              break;
+            }
+
+            message.isLastFragment = reader.bool();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -2584,6 +2623,7 @@ function createBaseReply(): Reply {
     increment: undefined,
     deleteRange: undefined,
     count: undefined,
+    getTopology: undefined,
   };
 }
 
@@ -2624,6 +2664,9 @@ export const Reply: MessageFns<Reply> = {
     }
     if (message.count !== undefined) {
       CountResponse.encode(message.count, writer.uint32(98).fork()).join();
+    }
+    if (message.getTopology !== undefined) {
+      GetTopologyResponse.encode(message.getTopology, writer.uint32(106).fork()).join();
     }
     return writer;
   },
@@ -2727,6 +2770,14 @@ export const Reply: MessageFns<Reply> = {
             }
 
             message.count = CountResponse.decode(reader, reader.uint32());
+            continue;
+          }
+          case 13: {
+            if (tag !== 106) {
+              break;
+            }
+
+            message.getTopology = GetTopologyResponse.decode(reader, reader.uint32());
             continue;
           }
         }
