@@ -7,4 +7,7 @@ The engine closed a table's descriptor as soon as a change had made it obsolete.
 The descriptor now stays open until the last iterator that can read the table has ended. Pebble keeps the file for that long anyway, so no space is freed later.
 The cost is one atomic counter per table, which each change of the engine updates twice.
 
-Test: `TestObsoleteTableKeepsItsDescriptorUntilItsLastReaderEnds`.
+With that alone, 4 of 39 replacements still took 21 to 47 s. Their goroutine dumps showed a second cause: a read kept its descriptor only if it could take the table's write lock at once.
+While reads overlapped, none could, and each opened the file again. A read now stores its descriptor under the read lock.
+
+Tests: `TestObsoleteTableKeepsItsDescriptorUntilItsLastReaderEnds` and `TestConcurrentReadsKeepADescriptor`.

@@ -51,3 +51,19 @@ func TestObsoleteTableKeepsItsDescriptorUntilItsLastReaderEnds(t *testing.T) {
 	testkit.RequireNoError(t, iterator.Close())
 	waitUntilAtMost(t, "the number of descriptors", 0, func() uint64 { return uint64(e.files.openCount.Load()) })
 }
+
+// Each read holds the file's mutex for reading, and on a busy table some read always does.
+func TestConcurrentReadsKeepADescriptor(t *testing.T) {
+	e, _ := openEngine(t, vfs.NewMem())
+	defer e.Close()
+	ingestBaseRows(t, e, 10)
+	state := e.visibility.acquireState()
+	defer func() { testkit.RequireNoError(t, state.releaseReference()) }()
+	file := state.levels[0].tables[0].file
+	file.mutex.RLock()
+	defer file.mutex.RUnlock()
+	testkit.RequireNoError(t, file.fillBuffer(new(blockBuffer), 0, 1))
+	if count := e.files.openCount.Load(); count != 1 {
+		t.Errorf("openCount is %d after a read beside another, expected 1", count)
+	}
+}

@@ -47,8 +47,8 @@ type tableFile struct {
 	missScore, bypassCount atomic.Uint32
 
 	mutex sync.RWMutex
-	// A descriptor stays closed if too many are open. Each read then opens the file.
-	descriptors  [modeCount]descriptor
+	// A descriptor stays nil if too many are open. Each read then opens the file. A reader may set one, and only a writer closes it.
+	descriptors  [modeCount]atomic.Pointer[descriptor]
 	access       fileAccess
 	chargedBytes int64
 	// isExcluded leaves the file to Pebble, because it is obsolete or unsupported.

@@ -21,12 +21,11 @@ const (
 	modeCount
 )
 
-// descriptor is an open table file. The zero value is closed.
+// descriptor is an open table file.
 type descriptor struct {
 	// file is nil if the engine makes the system calls itself, with number.
 	file   vfs.File
 	number int32
-	isOpen bool
 }
 
 func (d descriptor) fillBuffer(buffer *blockBuffer, start, end uint64) error {
@@ -51,41 +50,33 @@ type fileAccess struct {
 	sectorBytes uint32
 }
 
-func (f *tableFile) openDescriptorLocked(mode readMode) (d descriptor, err error) {
+func (f *tableFile) openDescriptorLocked(mode readMode) (d *descriptor, err error) {
+	d = new(descriptor)
 	if f.access.isNative {
 		d.number, err = openNative(f.path, mode)
 	} else {
 		d.file, err = f.owner.fs.Open(f.path, vfs.RandomReadsOption)
 	}
-	d.isOpen = err == nil
 	return d, err
 }
 
-// keepDescriptor opens the descriptor of mode for later reads, unless too many are open.
-func (f *tableFile) keepDescriptor(mode readMode) {
-	if !f.mutex.TryLock() { // Lock would make all readers wait for those that wait for the disk.
-		return
-	}
-	defer f.mutex.Unlock()
-	if f.descriptors[mode].isOpen {
-		return
-	}
-	if f.owner.openCount.Add(1) <= f.owner.maxOpenCount {
-		f.descriptors[mode], _ = f.openDescriptorLocked(mode) // The read meets the error too.
-	}
-	if !f.descriptors[mode].isOpen {
+// keepDescriptor reports whether d stays open for later reads. It does not if too many are open, or a concurrent read has kept its own.
+// The caller holds mutex for reading: Lock would make all readers wait for those that wait for the disk.
+func (f *tableFile) keepDescriptor(mode readMode, d *descriptor) bool {
+	isKept := f.owner.openCount.Add(1) <= f.owner.maxOpenCount && f.descriptors[mode].CompareAndSwap(nil, d)
+	if !isKept {
 		f.owner.openCount.Add(-1)
 	}
+	return isKept
 }
 
 func (f *tableFile) closeDescriptorsLocked() {
-	for _, d := range f.descriptors {
-		if d.isOpen {
+	for mode := range modeCount {
+		if d := f.descriptors[mode].Swap(nil); d != nil {
 			d.closeDescriptor()
 			f.owner.openCount.Add(-1)
 		}
 	}
-	clear(f.descriptors[:])
 }
 
 func (f *tableFile) fillBuffer(buffer *blockBuffer, start, end uint64) error {
@@ -99,18 +90,16 @@ func (f *tableFile) fillBuffer(buffer *blockBuffer, start, end uint64) error {
 }
 
 func (f *tableFile) fillBufferIn(mode readMode, buffer *blockBuffer, start, end uint64) (err error) {
-	if f.mutex.RLock(); !f.descriptors[mode].isOpen && f.owner.openCount.Load() < f.owner.maxOpenCount {
-		f.mutex.RUnlock()
-		f.keepDescriptor(mode)
-		f.mutex.RLock()
-	}
+	f.mutex.RLock()
 	defer f.mutex.RUnlock()
-	d := f.descriptors[mode]
-	if !d.isOpen {
+	d := f.descriptors[mode].Load()
+	if d == nil {
 		if d, err = f.openDescriptorLocked(mode); err != nil {
 			return err
 		}
-		defer d.closeDescriptor()
+		if !f.keepDescriptor(mode, d) {
+			defer d.closeDescriptor()
+		}
 	}
 	if d.file != nil {
 		return d.fillBuffer(buffer, start, end)
