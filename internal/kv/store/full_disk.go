@@ -56,6 +56,19 @@ func (ps *peerSet) hasQuorumWithout(descriptor *meta.Descriptor, nodeID meta.Nod
 	})
 }
 
+// isNeededForQuorum reports whether r cannot commit without target. For a first copy, a full follower counts until it lacks a withheld put.
+// Otherwise one disk that is full for a moment would make the other scarce disks take a copy of each of its ranges.
+func (ss *snapshotSource) isNeededForQuorum(r *localReplica, target meta.Replica) bool {
+	if !target.IsVoter() || ss.peers.hasQuorumWithout(r.state.Descriptor, target.NodeID) {
+		return false
+	}
+	return !r.isEmptyFollower(target.ID) || !r.state.Descriptor.HasQuorum(func(member meta.Replica) bool {
+		follower := r.findFollower(member.ID)
+		isCurrent := follower != nil && follower.Applied != 0 && follower.Applied >= follower.WithheldIndex
+		return member.ID != target.ID && ss.peers.isReplicaLive(member.NodeID, r.getRangeID()) && (isCurrent || !ss.peers.isDiskFull(member.NodeID))
+	})
+}
+
 // recordFullDisk precedes the update of p.Status.
 func (rp *replicator) recordFullDisk(p *peer, isFull bool) {
 	if isFull != p.Status.IsDiskFull {

@@ -47,9 +47,9 @@ func (sd *snapshotDestination) ReviewOffer(header *snapshot.Offer) (after hlc.Ti
 	if r := sd.replicas.GetReplica(header.State.Descriptor.RangeID); sd.health.isDiskFull || sd.health.detector.IsDiskLow && r == nil {
 		after, isNeeded = sd.reviewOfferOnFullDisk(header)
 	} else {
-		after, isNeeded = r.getIncrementStart(&header.State), sd.admitReplica(header)
+		after, isNeeded = r.getIncrementStart(&header.State), true
 	}
-	return after, isNeeded && (after != 0 || sd.admitReplacement(header) && sd.admitShorterSpan(header) && sd.chooseSender(header))
+	return after, isNeeded && sd.admitReplica(header) && (after != 0 || sd.admitReplacement(header) && sd.admitShorterSpan(header) && sd.chooseSender(header))
 }
 
 func (sd *snapshotDestination) HasReplica(header *snapshot.Offer) bool {

@@ -92,7 +92,7 @@ func (ss *snapshotSource) OpenSnapshot(request snapshot.Request) (snapshot.Offer
 	}
 	ss.splitter.pruneSplitRecords(r)
 	offer := snapshot.Offer{From: request.From, To: request.Target.ID, State: *r.state, Closed: r.getClosed()}
-	offer.IsNeededForQuorum = request.Target.IsVoter() && !ss.peers.hasQuorumWithout(r.state.Descriptor, request.Target.NodeID)
+	offer.IsNeededForQuorum = ss.isNeededForQuorum(r, request.Target)
 	offer.IsHedge = ss.IsSecondCopy(request) && ss.outgoing.IsSending(request.RangeID)
 	exporter, err := snapshot.NewExporter(&r.machine, ss.storage.data, ss.storage.requests)
 	if ss.recordFatalError(err); err != nil {

@@ -1,0 +1,28 @@
+# After `recover`, third copies filled disks that had been low for a moment
+
+Found by an independent tester (a model). Case: `recover-fills-surviving-disks`.
+
+## How it showed
+
+Three survivors had space for two copies of all rows. They made three, until 17 to 48 of 680 MiB were free, and every put failed.
+
+## The cause
+
+The receiver's [limit on third copies](repair-fills-disks.md) had two gaps. A log of the accepted offers showed both.
+
+- Only a disk that was not low checked it. After the second copies, a merge's scratch space made one disk low for a second, and it then accepted all its third copies.
+- Once that disk was full, every range with a copy on it marked its third copy as needed for the majority, which is exempt. So the other disks filled too.
+
+## The fix
+
+A low disk checks the limit too. With that alone, one of seven runs still filled the disks.
+So a full follower now counts for the majority until a put has been withheld from it. The planner is unchanged.
+
+## The cost
+
+A range with two copies, one on a full disk, gets its third only after its next put, which waits for that snapshot.
+So puts to many ranges during such a moment can still fill the scarce disks. And if two copies do not fit, puts fail until there are new nodes.
+
+## Tests
+
+`TestLowDiskTakesNoThirdCopyAfterARecovery` and `TestFullDiskNeedsAThirdCopyOnlyForAWithheldPut`.
