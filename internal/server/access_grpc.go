@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/cluster/collection"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 	"github.com/tidemark-db/tidemark/internal/net/commandticket"
 	"github.com/tidemark-db/tidemark/internal/net/security"
@@ -56,15 +55,15 @@ func isAdministrativeAction(method string, request any) bool {
 }
 
 // auditCall is the interceptor that logs an administrative action on the node that its client has called.
-// The release of a hold that the cluster has created is one, although its method needs only the reader role.
+// An administrator's release of a hold is one, although its method needs only the reader role.
 func (f *frontend) auditCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	if err := f.applyHoldOwner(ctx, request, info.FullMethod); err != nil {
+		return nil, apiconvert.ToStatus(err)
+	}
 	if strings.HasPrefix(info.FullMethod, kvService) || !isAdministrativeAction(info.FullMethod, request) {
 		return handler(ctx, request)
 	}
 	caller, requestErr := f.guard.AuthorizeContext(ctx, grpcPolicy, info.FullMethod)
-	if release, isRelease := request.(*tidemarkv1.ReleaseHoldRequest); requestErr == nil && isRelease && release.GetHoldId() < collection.MinClientHoldID {
-		requestErr = caller.CheckRole(security.RoleAdmin, info.FullMethod)
-	}
 	if requestErr != nil {
 		return nil, apiconvert.ToStatus(requestErr)
 	} else if caller.Role < security.RoleAdmin || caller.Role == security.RoleNode && forward.IsForwarded(ctx) {

@@ -37,6 +37,8 @@ const (
 	CursorTimeMarks Version = 8
 	// LastingStepHolds lets the hold of a step of the cluster time last for the rows that outlive the step.
 	LastingStepHolds Version = 8
+	// HoldOwners lets a node rely on the name that starts the label of each hold of a reader or writer.
+	HoldOwners Version = 8
 
 	// Oldest is the lowest version that this binary can write. It is at most the Latest of the previous release.
 	Oldest = First

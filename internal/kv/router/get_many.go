@@ -69,7 +69,6 @@ func (r *singleResult) getResult() ReadResult {
 type keyRead struct {
 	*multiRead
 	// sortedKeys[i] is a copy of the key at requestIndexes[i] of the request.
-	sortedKeys     [][]byte
 	requestIndexes []int32
 	// result.Items is indexed like the request until the absent keys are removed.
 	result        ReadResult

@@ -45,6 +45,8 @@ type multiRead struct {
 	isRetried bool
 	// resolved merges the timestamps that ranges have proposed so far, and is zero before the first.
 	resolved Timestamp
+	// sortedKeys are the keys of a get, and nil for an interval.
+	sortedKeys [][]byte
 	// checksRanges makes resolveByRange ask for the current descriptor of each range.
 	checksRanges bool
 	// mayBeGathered lets the requests wait for others on a busy connection. Scans have no asynchronous form.

@@ -2,6 +2,7 @@ package router
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
@@ -65,6 +66,9 @@ func (m *multiRead) resolveByRange(spans []meta.Span) *Error {
 		if spans = rest; err != nil {
 			return err
 		}
+		if batchSpans = m.alignSpansToKeys(batchSpans); len(batchSpans) == 0 {
+			continue
+		}
 		parts := newScanParts(batchSpans, 0, 0)
 		for i := range parts {
 			parts[i].mayBeOutdated = m.checksRanges
@@ -82,6 +86,21 @@ func (m *multiRead) resolveByRange(spans []meta.Span) *Error {
 		}
 	}
 	return nil
+}
+
+// alignSpansToKeys moves the start of each span of a get to its first key, and drops a span that has none.
+// A client with prefixes sees range bounds between them, where a node neither finds the right range nor permits a read.
+func (m *multiRead) alignSpansToKeys(spans []meta.Span) []meta.Span {
+	if m.sortedKeys == nil {
+		return spans
+	}
+	aligned := spans[:0]
+	for _, span := range spans {
+		if index, _ := slices.BinarySearchFunc(m.sortedKeys, span.Start, bytes.Compare); index < len(m.sortedKeys) && span.EndsAfter(m.sortedKeys[index]) {
+			aligned = append(aligned, meta.Span{Start: m.sortedKeys[index], End: span.End})
+		}
+	}
+	return aligned
 }
 
 // resolveByNode asks each node about many of its ranges at once, and returns the parts of spans that this has not covered.

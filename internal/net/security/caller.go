@@ -124,6 +124,19 @@ func (c *Caller) ChargeRate(itemCount int) *meta.Error {
 	if itemCount == 0 || !c.HasLimits() || c.identity.limiter == nil || c.identity.limiter.tryCharge(itemCount) {
 		return nil
 	}
+	return c.denyRate()
+}
+
+// ChargeRange is ChargeRate for one interval that has exactly the keys of a range. A client divides a long interval into such parts,
+// so one key of the rate pays for one of them in each range. That is the work of one interval through a gateway.
+func (c *Caller) ChargeRange(rangeID meta.RangeID) *meta.Error {
+	if !c.HasLimits() || c.identity.limiter == nil || c.identity.limiter.tryChargeRange(rangeID) {
+		return nil
+	}
+	return c.denyRate()
+}
+
+func (c *Caller) denyRate() *meta.Error {
 	return c.recordDenial(meta.NewError(meta.CodeOverloaded, "%s has exceeded its rate of %d keys per second", c.Name, c.identity.limits.Rate))
 }
 

@@ -38,6 +38,13 @@ func (s *Scope) ContainsSpan(other meta.Span) bool {
 	return slices.ContainsFunc(s.spans, func(span meta.Span) bool { return span.ContainsSpan(other) })
 }
 
+// ContainsBounds reports whether the first and the last key of other are in the scope.
+func (s *Scope) ContainsBounds(other meta.Span) bool {
+	return s.ContainsKey(other.Start) && slices.ContainsFunc(s.spans, func(span meta.Span) bool {
+		return other.EndsAfter(span.Start) && span.ContainsSpan(meta.Span{Start: span.Start, End: other.End})
+	})
+}
+
 // MaskSpan returns the bounds of a range as the identity sees them, because a bound is a part of a stored key.
 // A bound that divides no prefix moves down to the end of the preceding prefix, and a range that becomes empty is not visible.
 // The visible ranges still cover the keyspace, so a client routes every key to a node, which serves or denies it.

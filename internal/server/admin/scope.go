@@ -4,7 +4,6 @@ import (
 	"context"
 	"regexp"
 	"slices"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protopath"
@@ -12,7 +11,6 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/cluster/collection"
 	"github.com/tidemark-db/tidemark/internal/net/security"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -40,10 +38,7 @@ func CallInScope[Request, Response proto.Message](
 func limitRequest(caller *security.Caller, request proto.Message) *meta.Error {
 	switch request := request.(type) {
 	case *tidemarkv1.GetTopologyRequest, *tidemarkv1.GetClusterStatusRequest, *tidemarkv1.GetNodeStatusRequest, *tidemarkv1.ListSettingsRequest:
-	case *tidemarkv1.RenewHoldRequest, *tidemarkv1.ReleaseHoldRequest: // Only a hold's creator and administrators know its random ID.
-	case *tidemarkv1.CreateHoldRequest:
-		label := strings.TrimSuffix(caller.Name+": "+request.GetLabel(), ": ")
-		request.Label = strings.ToValidUTF8(label[:min(len(label), collection.MaxLabelBytes)], "")
+	case *tidemarkv1.CreateHoldRequest, *tidemarkv1.RenewHoldRequest, *tidemarkv1.ReleaseHoldRequest: // They name no key.
 	case *tidemarkv1.ListRangesRequest:
 		request.StartKey = caller.GetScope().GetRoutingKey(request.GetStartKey())
 	case *tidemarkv1.ListReplicasRequest:

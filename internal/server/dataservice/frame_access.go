@@ -1,6 +1,7 @@
 package dataservice
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -11,8 +12,10 @@ import (
 type frameAccess struct {
 	keys  [][]byte
 	spans []meta.Span
-	// chargedCount is its cost in the caller's rate.
+	// chargedCount is the number of its keys and intervals that count in the caller's rate.
 	chargedCount int
+	// isProbe is true for a scan without rows, which returns only a timestamp.
+	isProbe bool
 }
 
 // accessDecoders add the keys of each kind of request to access. A caller with limits is denied every other kind.
@@ -61,13 +64,31 @@ func (c *connection) checkLimits(frame dataprotocol.Frame) *meta.Error {
 	if requestErr := c.caller.CheckKeys(access.keys...); requestErr != nil {
 		return requestErr
 	}
-	if requestErr := c.caller.CheckSpans(access.spans...); requestErr != nil {
-		return requestErr
+	// The probe of a get may cross the gap between two prefixes. A bound within the gap would let it search for the range's bound.
+	if scope := c.caller.GetScope(); !access.isProbe || scope == nil || !scope.ContainsBounds(access.spans[0]) {
+		if requestErr := c.caller.CheckSpans(access.spans...); requestErr != nil {
+			return requestErr
+		}
 	}
-	if requestErr := c.caller.ChargeRate(access.chargedCount); requestErr != nil {
+	if requestErr := c.chargeAccess(access); requestErr != nil {
 		return &meta.Error{Code: meta.CodeRateExceeded, Message: requestErr.Message}
 	}
 	return nil
+}
+
+// chargeAccess takes the bounds of a range from the store, so that a client cannot declare a request to be part of a longer interval.
+func (c *connection) chargeAccess(access *frameAccess) *meta.Error {
+	if len(access.spans) > 0 {
+		span := access.spans[0]
+		info, isLocal := c.service.FindRange(span.Start)
+		if isLocal && bytes.Equal(info.Descriptor.Span.Start, span.Start) && bytes.Equal(info.Descriptor.Span.End, span.End) {
+			if requestErr := c.caller.ChargeRange(info.Descriptor.RangeID); requestErr != nil {
+				return requestErr
+			}
+			return c.caller.ChargeRate(access.chargedCount - 1)
+		}
+	}
+	return c.caller.ChargeRate(access.chargedCount)
 }
 
 func decodeNoAccess(*connection, []byte, *frameAccess) error { return nil }
@@ -81,7 +102,7 @@ func decodeResolveAccess(_ *connection, _ []byte, access *frameAccess) error {
 func decodeReadAccess(c *connection, body []byte, access *frameAccess) error {
 	err := c.request.Decode(body)
 	if access.keys, access.chargedCount = c.request.Keys, max(len(c.request.Keys), 1); c.request.IsScan {
-		access.spans = []meta.Span{c.request.Span}
+		access.spans, access.isProbe = []meta.Span{c.request.Span}, c.request.RowLimit == 0
 	}
 	return err
 }

@@ -1,0 +1,61 @@
+package server
+
+import (
+	"context"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/collection"
+	"github.com/tidemark-db/tidemark/internal/net/security"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+// applyHoldOwner starts the label of a reader's or writer's hold with its name, and denies it the release of any other hold.
+func (f *frontend) applyHoldOwner(ctx context.Context, request any, method string) error {
+	creation, isCreation := request.(*tidemarkv1.CreateHoldRequest)
+	release, isRelease := request.(*tidemarkv1.ReleaseHoldRequest)
+	if !isCreation && !isRelease {
+		return nil
+	}
+	caller, requestErr := f.guard.AuthorizeContext(ctx, grpcPolicy, method)
+	switch {
+	case requestErr != nil:
+		return requestErr
+	case caller.Role >= security.RoleAdmin, isCreation && !utf8.ValidString(creation.GetLabel()): // applyScope refuses that label.
+		return nil
+	case isCreation:
+		creation.Label = formatOwnedLabel(caller.Name, creation.GetLabel())
+		return nil
+	}
+	return f.checkHoldOwner(ctx, &caller, release.GetHoldId())
+}
+
+func formatOwnedLabel(owner, label string) string {
+	label = strings.TrimSuffix(owner+": "+label, ": ")
+	return strings.ToValidUTF8(label[:min(len(label), collection.MaxLabelBytes)], "")
+}
+
+// checkHoldOwner may precede the release by any time, because a label never changes.
+func (f *frontend) checkHoldOwner(ctx context.Context, caller *security.Caller, holdID uint64) error {
+	denyRelease := func() error {
+		return caller.DenyRequest("hold %d does not belong to %s, so its release needs the role admin", holdID, caller.Name)
+	}
+	running := f.running.Load()
+	switch {
+	case holdID < collection.MinClientHoldID:
+		return denyRelease()
+	case running == nil:
+		return meta.NewError(meta.CodeUnavailable, "the node cannot look up hold %d before it has joined a cluster", holdID)
+	case !running.monitor.versions.IsActive(clusterversion.HoldOwners):
+		return nil
+	}
+	response, err := running.admin.ListHolds(ctx, &tidemarkv1.ListHoldsRequest{})
+	for _, hold := range response.GetHolds() {
+		if owner, _, _ := strings.Cut(hold.GetLabel(), ": "); hold.GetId() == holdID && owner != formatOwnedLabel(caller.Name, "") {
+			return denyRelease()
+		}
+	}
+	return err
+}
