@@ -132,6 +132,7 @@ func fillKeys(message protoreflect.Message) {
 			message.Mutable(field).List().Append(key)
 		case isBytes && field.Name() != "start" && field.Name() != "end":
 			message.Set(field, key)
+		case field.Name() == "get_topology": // It has no key, and would replace the call in its oneof that has one.
 		case field.Message() == nil || field.IsMap() || field.Message().FullName().Parent() != "tidemark.v1":
 		case field.IsList():
 			fillKeys(message.Mutable(field).List().AppendMutable().Message())
