@@ -23,6 +23,11 @@ So a full follower now counts for the majority until a put has been withheld fro
 A range with two copies, one on a full disk, gets its third only after its next put, which waits for that snapshot.
 So puts to many ranges during such a moment can still fill the scarce disks. And if two copies do not fit, puts fail until there are new nodes.
 
+## What remains
+
+The first link to offer a range gets its second copy. In one run, the survivors got 23, 24 and 13. Two of them then stayed low, with 175 and 185 MiB free, since that state ends only at 204 MiB, and all puts failed.
+A fix needs the sender to know each target's free space. Test: `TestKnownIssueSecondCopyIgnoresFreeSpace`.
+
 ## Tests
 
 `TestLowDiskTakesNoThirdCopyAfterARecovery` and `TestFullDiskNeedsAThirdCopyOnlyForAWithheldPut`.

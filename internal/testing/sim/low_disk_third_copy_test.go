@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 func TestLowDiskTakesNoThirdCopyAfterARecovery(t *testing.T) {
@@ -39,4 +42,24 @@ func TestFullDiskNeedsAThirdCopyOnlyForAWithheldPut(t *testing.T) {
 		s.requireWriteOfSize(0, 100)
 		oracle.Require(s.countCopies(0) == 3, "the range has %d copies after a put, expected 3", s.countCopies(0))
 	})
+}
+
+// The first link to offer a range gets its second copy. So two of three survivors can become low while the third has space.
+func TestKnownIssueSecondCopyIgnoresFreeSpace(t *testing.T) {
+	t.Parallel()
+	var violation error
+	for scarceIndex := range 2 {
+		runScenario(t, newParameters(5), func(s *scenario) {
+			s.requirePut(s.holder)
+			targets := slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m.process == nil || m.hasReplica(0) })
+			s.recoverFromTheHolder()
+			s.runFor(time.Second)
+			s.setFreeBytesOfSurvivors(2 * belowReserveFreeBytes)
+			targets[scarceIndex].disk.engine.SetFreeBytes(belowReserveFreeBytes - 1)
+			if s.runFor(40 * time.Second); targets[scarceIndex].hasReplica(0) {
+				violation = errors.New("the scarce disk has taken the second copy, although another survivor has space")
+			}
+		})
+	}
+	testkit.RequireKnownIssue(t, violation)
 }
