@@ -23,16 +23,18 @@ import (
 // installDirectoryVariable names the directory in which clients/check has installed the packages and their tests.
 const installDirectoryVariable = "CLIENTS_INSTALL_DIRECTORY"
 
-type language struct{ testCommand, workloadCommand []string }
+type language struct{ testCommand, workloadCommand, actionCommand []string }
 
 var languages = map[string]language{
 	"python": {
 		testCommand:     []string{"venv/bin/python", "-m", "pytest", "-q", "tests"},
 		workloadCommand: []string{"venv/bin/python", "tests/workload.py"},
+		actionCommand:   []string{"venv/bin/python", "tests/action.py"},
 	},
 	"nodejs": {
 		testCommand:     []string{"node", "--test", "--test-reporter=spec", "test/client.test.js", "test/writes.test.js"},
 		workloadCommand: []string{"node", "test/workload.js"},
+		actionCommand:   []string{"node", "test/action.js"},
 	},
 }
 

@@ -1,4 +1,11 @@
+import { BinaryReader, WireType } from "@bufbuild/protobuf/wire";
 import type { StatusObject } from "@grpc/grpc-js";
+import { Error as ErrorDetail } from "./generated/tidemark/v1/types.js";
+
+export const denialCodes = ["unauthenticated", "permission_denied"];
+// The fields of google.rpc.Status and google.protobuf.Any, whose definitions are in none of the client's dependencies.
+const statusDetailsField = 3;
+const [anyTypeField, anyValueField] = [1, 2];
 
 const errorCodes = [
   "invalid_argument",
@@ -66,11 +73,27 @@ export function isRecordedFailure({ code, timestamp }: Failure): boolean {
   return code === "condition_failed" || (code === "timestamp_refused" && Boolean(timestamp));
 }
 
-/** The message of a node's status starts with its code. Any other status is a transport failure. */
-export function convertStatus(address: string, { details }: StatusObject): Failure {
+/** A node's status has its error as a detail. Any other status is a transport failure. */
+export function convertStatus(address: string, { details, metadata }: StatusObject): Failure {
+  const [encodedStatus = Buffer.alloc(0)] = metadata.get("grpc-status-details-bin") as Buffer[];
+  const encodedAny = findField(encodedStatus, statusDetailsField);
+  if (Buffer.from(findField(encodedAny, anyTypeField)).toString().endsWith("/tidemark.v1.Error")) {
+    return ErrorDetail.decode(findField(encodedAny, anyValueField));
+  }
+  // A proxy may pass only the message, which starts with the code.
   const code = errorCodes.find((code) => details.startsWith(`${code}: `));
   if (code) return { code, message: details.slice(code.length + 2) };
   return createUnavailable(`${address}: ${details || "the stream has ended"}`);
+}
+
+/** Returns the first occurrence of a length-delimited field, or no bytes. */
+function findField(encoded: Uint8Array, fieldNumber: number): Uint8Array {
+  for (const reader = new BinaryReader(encoded); reader.pos < reader.len; ) {
+    const [number, wireType] = reader.tag();
+    if (number === fieldNumber && wireType === WireType.LengthDelimited) return reader.bytes();
+    reader.skip(wireType);
+  }
+  return new Uint8Array();
 }
 
 /** Rethrows a programming error. */

@@ -4,7 +4,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
 import type * as grpc from "@grpc/grpc-js";
 import { encodeRequest, type Call } from "./call.js";
-import { convertStatus, createError, createUnavailable, requireTidemarkError, type Failure } from "./errors.js";
+import { maxStreamsPerConnection, WatchChannels } from "./channel.js";
+import { convertStatus, createError, createUnavailable, denialCodes, requireTidemarkError, type Failure } from "./errors.js";
 import { GetTopologyResponse } from "./generated/tidemark/v1/directory.js";
 import * as kv from "./generated/tidemark/v1/kv.js";
 import type { Node, Topology } from "./generated/tidemark/v1/types.js";
@@ -16,7 +17,14 @@ export const tickMs = 50;
 // Time without a response is counted in ticks, so that a stall of this process is not attributed to the node.
 const probeAfterTicks = 4;
 const probeTimeoutMs = 500;
-const directoryTimeoutMs = 3000;
+// Between the fragments of a response, a slow link may be retransmitting.
+const fragmentGraceTicks = 20;
+// A large call is repeated once its stream has been silent during this many probes of the shared one.
+const maxSilentProbeCount = 5;
+const maxBlockedWriteMs = 30_000;
+export const directoryTimeoutMs = 3000;
+/** TCP, TLS, HTTP/2 and the first request. */
+export const handshakeRoundTrips = 4;
 // The node's own timeout error names the cause, so a call waits this much longer for it.
 const replyGraceMs = 100;
 const deadlineStepMs = 10;
@@ -25,8 +33,20 @@ const maxBatchKeyCount = 128;
 const maxSharedMessageBytes = 32 << 10;
 const callHeaderBytes = 32;
 const callsFieldNumber = 1;
+// A node ends a stream with one of these codes only instead of starting the calls of a message.
+const refusalCodes = [...denialCodes, "overloaded", "invalid_argument"];
+// The status of a stream that no server has processed, as after a proxy's GOAWAY. grpc-js keeps only its text.
+const unprocessedStreamPattern = /^(Stream refused by server$|Failed to start HTTP\/2 stream)/;
 
-type Stream = grpc.ClientDuplexStream<BinaryWriter, kv.PipelineResponse>;
+interface Stream {
+  rpc: grpc.ClientDuplexStream<BinaryWriter, kv.PipelineResponse>;
+  /** Empty for the shared stream. */
+  callIds: number[];
+  fragments: Buffer[];
+  silentProbeCount: number;
+  /** The silence that a blocked write of the stream's request can explain. */
+  maxBlockedMs: number;
+}
 
 export interface Decoder<Message> {
   decode(encoded: Uint8Array): Message;
@@ -49,6 +69,18 @@ export class Gateway {
   #resolveClosed!: (cause: Failure) => void;
   readonly closed = new Promise<Failure>((resolve) => (this.#resolveClosed = resolve));
   #pipeline?: Stream;
+  #pipelineFailure?: Failure;
+  /** Oldest first. */
+  readonly #largeStreams = new Set<Stream>();
+  /** The messages that wait for the pipeline's capacity, each with the latest deadline of its calls. */
+  readonly #outbox = new Map<BinaryWriter, number>();
+  readonly #probes = new Map<number, (result: kv.Reply | Error) => void>();
+  readonly #channel: grpc.Client;
+  readonly #watchChannels: WatchChannels;
+  #onStateChange?: () => void;
+  #hasProgressReports = false;
+  #tickCount = 0;
+  #oldestCallId?: number;
   readonly #rpcs = new Set<{ cancel(): void }>();
   #nextId = 1;
   #silentTicks = 0;
@@ -58,8 +90,11 @@ export class Gateway {
   constructor(
     private readonly owner: GatewayOwner,
     readonly address: string,
-    private readonly channel: grpc.Client,
-  ) {}
+    createChannel: () => grpc.Client,
+  ) {
+    this.#channel = createChannel();
+    this.#watchChannels = new WatchChannels(createChannel);
+  }
 
   callDirectory<Response>(
     method: string,
@@ -69,7 +104,7 @@ export class Gateway {
   ): Promise<Response> {
     return new Promise((resolve, reject) => {
       if (this.isClosed) throw createError(createUnavailable(`the connection to ${this.address} is closed`));
-      const rpc = this.channel.makeUnaryRequest(
+      const rpc = this.#channel.makeUnaryRequest(
         `/tidemark.v1.Directory/${method}`,
         finishMessage,
         (encoded) => decoder.decode(encoded),
@@ -88,12 +123,14 @@ export class Gateway {
 
   /** Ends only by throwing a TidemarkError. */
   async *receiveChanges(request: WatchRequest, timeout: ReceiveTimeout): AsyncGenerator<WatchResponse, void> {
+    if (this.isClosed) throw createError(createUnavailable(`the connection to ${this.address} is closed`));
+    const entry = this.#watchChannels.acquireChannel();
     const decode = (encoded: Buffer) => WatchResponse.decode(encoded);
     const [method, encoded] = ["/tidemark.v1.Changes/Watch", WatchRequest.encode(request)];
-    const rpc = this.channel.makeServerStreamRequest(method, finishMessage, decode, encoded, this.owner.metadata);
+    const rpc = entry.channel.makeServerStreamRequest(method, finishMessage, decode, encoded, this.owner.metadata);
     rpc.on("error", () => undefined); // A cancellation emits an error after the iteration has ended.
     this.#rpcs.add(rpc);
-    let [startTime, hasHeaders] = [0, false];
+    let [startTime, hasHeaders, hasFailed] = [0, false, false];
     rpc.on("metadata", () => (hasHeaders = true));
     const endWait = () => timeout.recordWait(performance.now() - startTime);
     const startTimer = () => {
@@ -101,7 +138,7 @@ export class Gateway {
       return setTimeout(() => {
         if (hasHeaders) endWait();
         rpc.cancel();
-      }, timeout.durationMs);
+      }, timeout.durationMs + (hasHeaders ? 0 : handshakeRoundTrips * this.roundTripMs));
     };
     let timer = startTimer();
     try {
@@ -112,65 +149,116 @@ export class Gateway {
         timer = startTimer();
       }
     } catch (error) {
+      hasFailed = true;
       throw createError(convertStatus(this.address, error as grpc.ServiceError));
     } finally {
       clearTimeout(timer);
       this.#rpcs.delete(rpc);
       rpc.cancel();
+      this.#watchChannels.releaseChannel(entry, hasFailed);
     }
     throw createError(createUnavailable(`${this.address} ended the watch`));
   }
 
-  async fetchTopology(): Promise<Topology> {
-    const startTime = performance.now();
-    const response = await this.callDirectory("GetTopology", new BinaryWriter(), GetTopologyResponse);
+  /** Asks on the pipeline if possible, because a proxy can send each stream to another node. */
+  async fetchTopology(timeoutMs = directoryTimeoutMs): Promise<Topology> {
+    let startTime = performance.now();
+    let response = this.#pipeline && this.isUsable() ? (await this.#probePipeline(timeoutMs)).getTopology : undefined;
+    if (response) {
+      this.#hasProgressReports = true;
+    } else {
+      startTime = performance.now();
+      response = await this.callDirectory("GetTopology", new BinaryWriter(), GetTopologyResponse, timeoutMs);
+    }
     const topology = response.topology!;
     this.roundTripMs = Math.min(this.roundTripMs, performance.now() - startTime);
     this.node = topology.nodes.find((node) => node.id === topology.nodeId);
     this.isOutdated = response.isOutdated;
     this.#silentTicks = 0;
-    this.owner.rankGateways();
+    // An outdated gateway gets no more calls, so nothing else would start a probe.
+    if (this.isOutdated && this.#pipeline) void this.#probeUntilCurrent();
+    this.#reportState();
     return topology;
   }
 
-  openPipeline(): void {
-    this.#pipeline = this.#openStream((cause) => this.closeConnection(cause));
-    void this.#probeUntilCurrent(); // The first round trip included the handshake.
+  /** Returns the topology of the pipeline's node, once that has answered on it. */
+  async openPipeline(timeoutMs: number): Promise<Topology> {
+    if (this.isClosed) throw createError(await this.closed);
+    this.#pipeline = this.#openStream([], (cause) => {
+      this.#pipelineFailure = cause;
+      this.#outbox.clear();
+      this.startDraining();
+      const largeIds = new Set([...this.#largeStreams].flatMap(({ callIds }) => callIds));
+      this.#abandonCalls([...this.pending.keys()].filter((id) => !largeIds.has(id)), createUnavailable(cause.message));
+    });
+    this.#pipeline.rpc.on("drain", () => this.#flushOutbox());
+    if (this.roundTripMs === Infinity) await this.fetchTopology(timeoutMs); // The first round trip includes the handshake.
+    return this.fetchTopology(timeoutMs);
+  }
+
+  isUsable(): boolean {
+    return !this.isClosed && !this.isDraining;
+  }
+
+  /** Returns whether a new connection may reach a better node. An address that the node does not advertise may be a load balancer. */
+  needsReplacement(): boolean {
+    return !this.isUsable() || (this.isOutdated && this.address !== this.node?.address);
+  }
+
+  /** It has one caller at a time. */
+  async waitUntilNeedsReplacement(): Promise<void> {
+    while (!this.needsReplacement()) await new Promise<void>((resolve) => (this.#onStateChange = resolve));
+  }
+
+  /** Takes the gateway out of service, and closes it after the replies to its calls. */
+  startDraining(): void {
+    this.isDraining = true;
+    this.#flushOutbox();
+    this.#reportState();
   }
 
   /** Takes the gateway out of service, and retries its calls on others. */
   closeConnection(cause: Failure): void {
     if (this.isClosed) return;
     this.isClosed = true;
-    this.owner.rankGateways();
+    this.#reportState();
     this.#abandonCalls([...this.pending.keys()], createUnavailable(cause.message));
+    for (const settleProbe of this.#probes.values()) settleProbe(createError(cause));
     for (const rpc of this.#rpcs) rpc.cancel();
-    this.channel.close();
+    this.#channel.close();
+    this.#watchChannels.closeChannels();
     this.#resolveClosed(cause);
   }
 
   sendCalls(calls: Call[]): void {
-    let message = new BinaryWriter();
-    let messageBytes = 0;
+    let [message, messageBytes, messageDeadline] = [new BinaryWriter(), 0, 0];
     for (const { request, deadline, members } of groupCalls(calls)) {
       const firstId = this.#nextId;
       for (const call of members) this.pending.set(this.#nextId++, call);
       const requestBytes = request.length + callHeaderBytes;
       if (requestBytes > maxSharedMessageBytes) {
         const callIds = members.map((_, index) => firstId + index);
-        const stream = this.#openStream((cause) => this.#abandonCalls(callIds, cause));
-        stream.end(appendCall(new BinaryWriter(), firstId, deadline, request));
+        const stream = this.#openStream(callIds, (cause, isRefused) => this.#abandonCalls(callIds, cause, isRefused));
+        this.#largeStreams.add(stream);
+        stream.maxBlockedMs = Math.min((deadline - performance.now()) / 2, maxBlockedWriteMs);
+        stream.rpc.end(appendCall(new BinaryWriter(), firstId, deadline, request));
+        stream.rpc.on("finish", () => {
+          stream.maxBlockedMs = 0;
+          // The client has yet to read what has arrived during a blocked write.
+          if (this.#silentTicks > probeAfterTicks) this.#silentTicks = 0;
+        });
         continue;
       }
       if (messageBytes + requestBytes > maxSharedMessageBytes) {
-        this.#pipeline!.write(message);
-        message = new BinaryWriter();
-        messageBytes = 0;
+        this.#outbox.set(message, messageDeadline);
+        [message, messageBytes, messageDeadline] = [new BinaryWriter(), 0, 0];
       }
       appendCall(message, firstId, deadline, request);
       messageBytes += requestBytes;
+      messageDeadline = Math.max(messageDeadline, deadline);
     }
-    if (messageBytes > 0) this.#pipeline!.write(message);
+    if (messageBytes > 0) this.#outbox.set(message, messageDeadline);
+    this.#flushOutbox();
   }
 
   /** Runs once per tick while the client has calls. */
@@ -183,14 +271,73 @@ export class Gateway {
       uploadBytes += call.request?.length ?? 0;
     });
     this.#abandonCalls(expiredIds, createUnavailable(`${this.address} did not reply in time`));
+    for (const { rpc, callIds } of expiredIds.length > 0 ? this.#largeStreams : []) {
+      if (!callIds.some((id) => this.pending.has(id))) rpc.cancel(); // Its transfer would delay later calls.
+    }
+    if (++this.#tickCount % probeAfterTicks === 0 && this.#probes.size === 0) this.#checkSlowCalls();
     if (++this.#silentTicks === probeAfterTicks) {
       // The probe can queue behind large requests, which get 1 s per MiB, up to 2 s.
       const timeoutMs = probeTimeoutMs + 2 * this.roundTripMs + 1000 * Math.min(uploadBytes / 2 ** 20, 2);
       this.#maxSilentTicks = probeAfterTicks + timeoutMs / tickMs;
       void this.#probeUntilCurrent();
     } else if (this.#silentTicks > this.#maxSilentTicks) {
-      this.closeConnection(createUnavailable(`${this.address} is unresponsive`));
+      const hasFragments = [this.#pipeline!, ...this.#largeStreams].some(({ fragments }) => fragments.length > 0);
+      if (this.#silentTicks <= this.#maxSilentTicks + (hasFragments ? fragmentGraceTicks : 0)) return;
+      // Node.js reads nothing from a socket while a write to it is blocked, so a slow upload hides the node's reports.
+      // The large calls then wait, and only the others leave.
+      if ([...this.#largeStreams].some(({ maxBlockedMs }) => this.#silentTicks * tickMs < maxBlockedMs)) this.#pipeline!.rpc.cancel();
+      else this.closeConnection(createUnavailable(`${this.address} is unresponsive`));
     }
+  }
+
+  /**
+   * Probes while a call is slow and the connection is not silent. The node of that call may be cut off or paused.
+   * A stream's silence is counted in probes, because on a congested link both take equally long.
+   */
+  #checkSlowCalls(): void {
+    const previousId = this.#oldestCallId;
+    [this.#oldestCallId] = this.pending.keys();
+    if (previousId !== this.#oldestCallId) return;
+    void this.#probeUntilCurrent();
+    if (this.isDraining || !this.#hasProgressReports) return;
+    // Later streams may be waiting for the connection's limit.
+    for (const stream of [...this.#largeStreams].slice(0, maxStreamsPerConnection)) {
+      const call = this.pending.get(stream.callIds.at(-1)!);
+      if (++stream.silentProbeCount > maxSilentProbeCount && (call?.plan ?? call?.requestId)) stream.rpc.cancel();
+    }
+  }
+
+  #reportState(): void {
+    this.#onStateChange?.();
+    this.owner.rankGateways();
+  }
+
+  /** Drops the messages whose calls have timed out, because on a slow link they would delay later calls. */
+  #flushOutbox(): void {
+    const { rpc } = this.#pipeline!;
+    for (const [message, deadline] of this.#outbox) {
+      if (rpc.writableNeedDrain) return;
+      this.#outbox.delete(message);
+      if (performance.now() < deadline + replyGraceMs) rpc.write(message);
+    }
+    if (this.isDraining) rpc.end();
+  }
+
+  #probePipeline(timeoutMs: number): Promise<kv.Reply> {
+    return new Promise((resolve, reject) => {
+      const id = this.#nextId++;
+      const settleProbe = (result: kv.Reply | Error) => {
+        clearTimeout(timer);
+        this.#probes.delete(id);
+        if (result instanceof Error) reject(result);
+        else resolve(result);
+      };
+      const message = `${this.address} did not answer within ${Math.round(timeoutMs)} ms`;
+      const timer = setTimeout(() => settleProbe(createError(createUnavailable(message))), timeoutMs);
+      this.#probes.set(id, settleProbe);
+      this.#outbox.set(kv.PipelineRequest.encode({ calls: [{ id: BigInt(id), getTopology: {} }] }), Infinity);
+      this.#flushOutbox();
+    });
   }
 
   async #probeUntilCurrent(): Promise<void> {
@@ -198,36 +345,57 @@ export class Gateway {
     this.#isProbing = true;
     try {
       await this.fetchTopology();
-      while (this.isOutdated) {
+      while (this.isOutdated && !this.isDraining) {
         await sleep(probeAfterTicks * tickMs);
         await this.fetchTopology();
       }
     } catch (error) {
-      if (this.isOutdated) this.closeConnection(requireTidemarkError(error)); // No call would start another probe.
+      // No call would start another probe.
+      if (this.isOutdated && !this.isDraining) this.closeConnection(requireTidemarkError(error));
     } finally {
       this.#isProbing = false;
     }
   }
 
-  #openStream(handleEnd: (cause: Failure) => void): Stream {
+  /** isRefused means that no call of the stream's last message has started. */
+  #openStream(callIds: number[], handleEnd: (cause: Failure, isRefused: boolean) => void): Stream {
     const decodeResponse = (encoded: Buffer) => kv.PipelineResponse.decode(encoded);
-    const method = "/tidemark.v1.KV/Pipeline";
-    const stream = this.channel.makeBidiStreamRequest(method, finishMessage, decodeResponse, this.owner.metadata);
-    this.#rpcs.add(stream);
-    stream.on("data", (response: kv.PipelineResponse) => this.#handleResponse(response));
-    stream.on("error", () => undefined); // The status event follows.
-    stream.on("status", (status) => {
-      this.#rpcs.delete(stream);
-      setImmediate(handleEnd, convertStatus(this.address, status)); // Buffered data events come first.
+    const metadata = this.owner.metadata.clone();
+    metadata.set("tidemark-report-progress", "1");
+    const rpc = this.#channel.makeBidiStreamRequest("/tidemark.v1.KV/Pipeline", finishMessage, decodeResponse, metadata);
+    const stream: Stream = { rpc, callIds, fragments: [], silentProbeCount: 0, maxBlockedMs: 0 };
+    this.#rpcs.add(rpc);
+    rpc.on("data", (response: kv.PipelineResponse) => {
+      this.#silentTicks = stream.silentProbeCount = 0;
+      if (response.fragment.length > 0) {
+        stream.fragments.push(response.fragment);
+        if (!response.isLastFragment) return;
+        response = decodeResponse(Buffer.concat(stream.fragments.splice(0)));
+      }
+      this.#handleResponse(response);
+      if (response.isDraining && stream === this.#pipeline) this.startDraining();
+    });
+    rpc.on("error", () => undefined); // The status event follows.
+    rpc.on("status", (status) => {
+      this.#rpcs.delete(rpc);
+      // Buffered data events come first.
+      setImmediate(() => {
+        const cause = convertStatus(this.address, status);
+        this.#largeStreams.delete(stream);
+        handleEnd(cause, refusalCodes.includes(cause.code) || unprocessedStreamPattern.test(status.details));
+        if (this.#pipelineFailure && this.#largeStreams.size === 0) this.closeConnection(this.#pipelineFailure);
+      });
     });
     return stream;
   }
 
   #handleResponse(response: kv.PipelineResponse): void {
-    this.#silentTicks = 0;
     for (const reply of response.replies) {
       const call = this.#takeCall(Number(reply.id));
-      if (!call) continue;
+      if (!call) {
+        this.#probes.get(Number(reply.id))?.(reply);
+        continue;
+      }
       if (reply.error) {
         this.#handleFailure(call, reply.error);
         continue;
@@ -235,11 +403,6 @@ export class Gateway {
       call.resolveReply(reply);
       const nodeId = call.request ? undefined : reply.get?.servedBy[0]?.nodeId;
       if (nodeId && nodeId !== this.node?.id) this.owner.reportForwarding(call.key, nodeId);
-    }
-    if (response.isDraining) {
-      this.isDraining = true;
-      this.#pipeline!.end();
-      this.owner.rankGateways();
     }
   }
 
@@ -254,11 +417,11 @@ export class Gateway {
     this.owner.retryCall(call, this.address, failure);
   }
 
-  #abandonCalls(callIds: number[], failure: Failure): void {
+  #abandonCalls(callIds: number[], failure: Failure, isRefused = false): void {
     for (const id of callIds) {
       const call = this.#takeCall(id);
       if (!call) continue;
-      call.recordLostReply();
+      if (!isRefused) call.recordLostReply();
       this.owner.retryCall(call, this.address, failure);
     }
   }

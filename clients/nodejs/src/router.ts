@@ -6,8 +6,8 @@ import { BinaryWriter } from "@bufbuild/protobuf/wire";
 import { Metadata } from "@grpc/grpc-js";
 import type { Call } from "./call.js";
 import { openChannel } from "./channel.js";
-import { createError, createUnavailable, requireTidemarkError, TidemarkError, type Failure } from "./errors.js";
-import { appendToGroup, Gateway, tickMs, type Decoder, type GatewayOwner } from "./gateway.js";
+import { createError, createUnavailable, denialCodes, requireTidemarkError, TidemarkError, type Failure } from "./errors.js";
+import { appendToGroup, directoryTimeoutMs, Gateway, handshakeRoundTrips, tickMs, type Decoder, type GatewayOwner } from "./gateway.js";
 import { ListRangesRequest, ListRangesResponse } from "./generated/tidemark/v1/directory.js";
 import { Route, type Reply } from "./generated/tidemark/v1/kv.js";
 import { Membership, type Topology } from "./generated/tidemark/v1/types.js";
@@ -17,8 +17,13 @@ import type { ClientOptions, TlsOptions } from "./types.js";
 
 const reconnectMs = 250;
 const maxReconnectMs = 2000;
+// A new connection has this long for its first answer. A load balancer may have chosen a paused node.
+const [minConnectMs, maxConnectMs] = [1000, 6000];
 const topologyRefreshMs = 5000;
 const rangeLookupIntervalMs = 100;
+// A page of ranges delays the replies on its connection, so the pages grow only while they arrive within this time.
+const maxRangeLookupMs = 250;
+const [minPageRanges, firstPageRanges, maxPageRanges] = [32, 128, 1000];
 const maxBackoffMs = 1000;
 const regionWaitMs = 1000;
 const maxRegionAttempts = 3;
@@ -44,6 +49,7 @@ export class Router implements GatewayOwner {
   #preferred = new Map<number, Gateway>();
   readonly #ranges = new RangeCache();
   #isLoadingRanges = false;
+  #pageRangeCount = firstPageRanges;
   // #queued calls are sent in this iteration of the event loop, and #delayed ones at a later tick.
   #queued: Call[] = [];
   #delayed: Call[] = [];
@@ -140,6 +146,7 @@ export class Router implements GatewayOwner {
 
   /** Returns the best gateway that has not failed, or else the one that failed longest ago. */
   chooseWatchGateway(failureTimes: ReadonlyMap<string, number>): Gateway | undefined {
+    if (this.#isDenied()) throw createError(this.#connectionFailure);
     if (this.#ranked.length === 0 && this.#refusal && performance.now() >= this.#refusal.time + this.#timeoutMs) {
       throw createError(this.#refusal);
     }
@@ -151,13 +158,13 @@ export class Router implements GatewayOwner {
   }
 
   reportForwarding(key: Buffer, servingNodeId: number): void {
-    if (!this.#isLoadingRanges && this.#preferred.has(servingNodeId)) void this.#loadRanges(key, 32);
+    if (!this.#isLoadingRanges && this.#preferred.has(servingNodeId)) void this.#loadRanges(key, minPageRanges);
   }
 
   rankGateways(): void {
     const getTier = (gateway: Gateway) => 2 * Number(gateway.isOutdated) + Number(!this.#isInRegion(gateway));
     this.#ranked = [...this.#gateways]
-      .filter((gateway) => !gateway.isClosed && !gateway.isDraining)
+      .filter((gateway) => gateway.isUsable())
       .sort((first, second) => getTier(first) - getTier(second) || first.roundTripMs - second.roundTripMs);
     const preferred = this.#ranked.filter((gateway) => getTier(gateway) === 0).reverse();
     this.#preferred = new Map(preferred.map((gateway) => [gateway.node?.id ?? 0, gateway]));
@@ -179,6 +186,8 @@ export class Router implements GatewayOwner {
         call.setFailure(call.lastFailure ?? createUnavailable("the call timed out before it was sent"));
       } else if ((gateway = this.#chooseGateway(call))) {
         appendToGroup(batches, gateway, call);
+      } else if (this.#isDenied()) {
+        call.setFailure(this.#connectionFailure);
       } else {
         call.lastFailure = this.#connectionFailure;
         this.#delayed.push(call);
@@ -188,6 +197,11 @@ export class Router implements GatewayOwner {
     if (!this.#tick && (this.#delayed.length > 0 || [...this.#gateways].some((gateway) => gateway.pending.size > 0))) {
       this.#tick = setTimeout(() => this.#runTick(), tickMs);
     }
+  }
+
+  /** Returns whether the client has no gateway because its token or certificate is refused. */
+  #isDenied(): boolean {
+    return this.#ranked.length === 0 && denialCodes.includes(this.#connectionFailure.code);
   }
 
   #runTick(): void {
@@ -208,7 +222,7 @@ export class Router implements GatewayOwner {
         for (const nodeId of location.nodeIds) gateway ??= this.#preferred.get(nodeId);
         if (gateway) return gateway;
       } else if (!this.#isLoadingRanges) {
-        void this.#loadRanges(key, 1000);
+        void this.#loadRanges(key, this.#pageRangeCount);
       }
       return chooseRandomly([...this.#preferred.values()]);
     }
@@ -221,10 +235,13 @@ export class Router implements GatewayOwner {
 
   async #loadRanges(startKey: Buffer, limit: number): Promise<void> {
     this.#isLoadingRanges = true;
+    const deadline = performance.now() + maxRangeLookupMs + Math.max(0, ...this.#ranked.map(({ roundTripMs }) => roundTripMs));
     await this.callDirectory("ListRanges", ListRangesRequest.encode({ startKey, limit }), ListRangesResponse).then(
       (response) => this.#ranges.insertRanges(response.ranges),
       requireTidemarkError, // Gateways forward the calls until a later lookup succeeds.
     );
+    if (performance.now() > deadline) this.#pageRangeCount = Math.max(Math.floor(limit / 4), minPageRanges);
+    else if (limit === this.#pageRangeCount) this.#pageRangeCount = Math.min(2 * limit, maxPageRanges);
     await this.sleepWhileOpen(rangeLookupIntervalMs);
     this.#isLoadingRanges = false;
   }
@@ -257,30 +274,47 @@ export class Router implements GatewayOwner {
   /** A gateway gets calls only after it has answered, so an unreachable node makes no write ambiguous. */
   async #maintainConnection(address: string): Promise<void> {
     this.#maintainedAddresses.add(address);
-    let delayMs = reconnectMs;
+    let [delayMs, timeoutMs] = [reconnectMs, directoryTimeoutMs];
+    let current: Gateway | undefined;
     while (this.#addresses.has(address) && !this.#lifetime.signal.aborted) {
       let gateway: Gateway | undefined;
       try {
-        gateway = new Gateway(this, address, openChannel(address, this.#tls));
+        gateway = new Gateway(this, address, () => openChannel(address, this.#tls));
         this.#connections.add(gateway);
-        this.#addGateway(gateway, await gateway.fetchTopology());
-        delayMs = reconnectMs;
-        this.#connectionFailure = await gateway.closed;
+        void this.#removeWhenClosed(gateway);
+        if (!this.#topology) this.#checkCluster(gateway, await gateway.fetchTopology(timeoutMs));
+        this.#addGateway(gateway, await gateway.openPipeline(timeoutMs));
+        timeoutMs = minConnectMs + handshakeRoundTrips * gateway.roundTripMs;
+        // An outdated gateway stays for bounded reads until there is a better one.
+        if (current?.isUsable() && (gateway.needsReplacement() || !current.isOutdated)) {
+          gateway.startDraining();
+        } else {
+          current?.startDraining();
+          current = gateway;
+        }
       } catch (error) {
         // grpc-js throws for a malformed address or certificate.
         this.#connectionFailure =
           error instanceof TidemarkError ? error : { code: "invalid_argument", message: `${address}: ${String(error)}` };
         if (this.#ranked.length === 0) this.#refusal ??= this.#findLastingRefusal(address, this.#connectionFailure.message);
+        gateway?.closeConnection(this.#connectionFailure);
+        timeoutMs = Math.min(2 * timeoutMs, maxConnectMs);
       }
-      if (gateway) {
-        gateway.closeConnection(this.#connectionFailure);
-        this.#connections.delete(gateway);
-        this.#gateways.delete(gateway);
+      if (current && !current.needsReplacement()) {
+        await current.waitUntilNeedsReplacement();
+        delayMs = reconnectMs;
       }
       await this.sleepWhileOpen(addJitter(delayMs));
       delayMs = Math.min(2 * delayMs, maxReconnectMs);
     }
+    current?.startDraining();
     this.#maintainedAddresses.delete(address);
+  }
+
+  async #removeWhenClosed(gateway: Gateway): Promise<void> {
+    this.#connectionFailure = await gateway.closed;
+    this.#connections.delete(gateway);
+    this.#gateways.delete(gateway);
   }
 
   /** Returns the final error of a watch for a failure that only a new client can overcome. gRPC keeps only its text. */
@@ -294,7 +328,7 @@ export class Router implements GatewayOwner {
     return /certificate/i.test(cause) ? { code: "unauthenticated", message, time } : undefined;
   }
 
-  #addGateway(gateway: Gateway, topology: Topology): void {
+  #checkCluster(gateway: Gateway, topology: Topology): void {
     if (!this.#topology) {
       this.#region ??= gateway.node?.region;
       this.metadata.set("tidemark-cluster-id", topology.clusterId);
@@ -303,8 +337,11 @@ export class Router implements GatewayOwner {
       const message = `${gateway.address} is in cluster ${topology.clusterId}, expected ${this.#topology.clusterId}`;
       throw new TidemarkError("unavailable", message);
     }
+  }
+
+  #addGateway(gateway: Gateway, topology: Topology): void {
+    this.#checkCluster(gateway, topology);
     this.#refusal = undefined;
-    gateway.openPipeline();
     this.#gateways.add(gateway);
     this.rankGateways();
   }

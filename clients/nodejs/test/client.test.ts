@@ -5,6 +5,7 @@ import { connect, createServer, type AddressInfo } from "node:net";
 import { pipeline } from "node:stream";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { BinaryWriter } from "@bufbuild/protobuf/wire";
 import * as grpc from "@grpc/grpc-js";
 import { Client, OutcomeUnknownError, type TidemarkError, type Transaction } from "@tidemark-db/client";
 import { addresses, tls } from "./cluster.js";
@@ -22,6 +23,19 @@ function interceptStreams(t: TestContext, observeStream: (stream: grpc.ClientDup
     return stream;
   }
   t.mock.method(grpc.Client.prototype, "makeBidiStreamRequest", openStream);
+}
+
+/** Calls isLost for each message of a pipeline, except for the client's probes. */
+function dropMessages(t: TestContext, isLost: () => boolean) {
+  const emptyGetTopology = Buffer.from([0x6a, 0]);
+  interceptStreams(t, (stream) => {
+    const write = stream.write.bind(stream) as (message: unknown) => boolean;
+    t.mock.method(stream, "write", (message: BinaryWriter) => {
+      const encoded = message.finish();
+      const isProbe = emptyGetTopology.equals(encoded.subarray(-2));
+      return (!isProbe && isLost()) || write(new BinaryWriter().raw(encoded));
+    });
+  });
 }
 
 async function connectForTest(t: TestContext, ...[seeds, options]: Parameters<typeof Client.connect>): Promise<Client> {
@@ -49,10 +63,7 @@ await test("ttlMs and deleteRange", async () => {
 await test("a write commits above a deletion whose outcome is unknown", async (t) => {
   // The gateway receives the read that precedes the deletion, and not the deletion.
   let messagesUntilLoss = -1;
-  interceptStreams(t, (stream) => {
-    const write = stream.write.bind(stream) as (...parameters: unknown[]) => boolean;
-    t.mock.method(stream, "write", (...parameters: unknown[]) => messagesUntilLoss-- === 0 || write(...parameters));
-  });
+  dropMessages(t, () => messagesUntilLoss-- === 0);
   const writer = await connectForTest(t, plaintextAddresses);
   const { readTimestamp } = await writer.get("unsettled/1");
   messagesUntilLoss = 1;
@@ -131,11 +142,14 @@ await test("keys go to their replicas in the region", async (t) => {
   while (routes.size !== 2) {
     assert.ok(performance.now() < deadline, `the routes are ${[...routes].join(", ")}`);
     routes.clear();
-    const checks = items.map(async ({ key, value }) => {
-      const result = await reader.get(key, { maxStalenessMs: 60_000, route: "nearest_only" });
-      assert.deepEqual([result.value, result.servedBy.region], [value, "eu-west"]);
-    });
-    await Promise.all(checks);
+    // The replies to 100 gets are too small for fragments, which the listener would miss.
+    for (let index = 0; index < items.length; index += 100) {
+      const checks = items.slice(index, index + 100).map(async ({ key, value }) => {
+        const result = await reader.get(key, { maxStalenessMs: 60_000, route: "nearest_only" });
+        assert.deepEqual([result.value, result.servedBy.region], [value, "eu-west"]);
+      });
+      await Promise.all(checks);
+    }
   }
 });
 
@@ -171,8 +185,8 @@ await test("a lost reply is settled", async (t) => {
   let dropsNextResponse = true;
   interceptStreams(t, (stream) => {
     const pushResponse = stream.push.bind(stream);
-    stream.push = (response: unknown) => {
-      if (!dropsNextResponse || !response) return pushResponse(response);
+    stream.push = (response: { replies: { put?: unknown }[] } | null) => {
+      if (!dropsNextResponse || !response?.replies.some(({ put }) => put)) return pushResponse(response);
       dropsNextResponse = false;
       stream.cancel();
       return false;
@@ -184,8 +198,22 @@ await test("a lost reply is settled", async (t) => {
   await assert.rejects(writer.put("settled", "2", { skipRequestId: true }), OutcomeUnknownError);
 });
 
+await test("a large write is repeated after a proxy has refused its stream", async (t) => {
+  const writer = await connectForTest(t, plaintextAddresses);
+  let refusalCount = 0;
+  interceptStreams(t, (stream) => {
+    if (refusalCount++ > 0) return;
+    // grpc-js leaves a stream open if it is cancelled in the tick of its creation.
+    const refuseStream = () => stream.call!.cancelWithStatus(grpc.status.UNAVAILABLE, "Stream refused by server");
+    t.mock.method(stream, "end", () => setImmediate(refuseStream));
+  });
+  const timestamp = await writer.put("refused", Buffer.alloc(40_000), { skipRequestId: true });
+  assert.equal((await writer.get("refused")).timestamp, timestamp);
+});
+
 await test("a delayed write cannot overwrite the next", async (t) => {
-  interceptStreams(t, (stream) => t.mock.method(stream, "write", () => true, { times: 1 }));
+  let messageCount = 0;
+  dropMessages(t, () => messageCount++ === 0);
   const writer = await connectForTest(t, plaintextAddresses);
   const error = await writer.put("fenced", "old", { timeoutMs: 500 }).catch((error: unknown) => error);
   assert.ok(error instanceof OutcomeUnknownError);
@@ -297,7 +325,8 @@ await test("concurrent transactions lose no update", async () => {
 });
 
 await test("a delayed commit cannot overwrite the next write", async (t) => {
-  interceptStreams(t, (stream) => t.mock.method(stream, "write", () => true, { times: 1 }));
+  let messageCount = 0;
+  dropMessages(t, () => messageCount++ === 0);
   const writer = await connectForTest(t, plaintextAddresses);
   const writes = ["z/fenced", "a/fenced"].map((key) => ({ key, value: "old" }));
   const error = await writer.commit(writes, { timeoutMs: 500 }).catch((error: unknown) => error);

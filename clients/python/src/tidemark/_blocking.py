@@ -4,6 +4,7 @@ import asyncio
 import functools
 import inspect
 import os
+import sys
 import threading
 from collections.abc import Callable, Coroutine, Generator, Iterator, Sequence
 from typing import Any, Concatenate, ParamSpec, Self, Unpack
@@ -30,18 +31,23 @@ class _LoopThread:
     """The event loop of all blocking clients in the process. It starts at the first call."""
 
     def __init__(self) -> None:
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()  # A finalizer can make a call while its thread holds the lock.
         self._loop: asyncio.AbstractEventLoop | None = None
         self._process_id = 0
+        self._thread: threading.Thread | None = None
 
     def run_coroutine(self, coroutine: Coroutine[Any, Any, Result]) -> Result:
         if self._process_id not in (0, os.getpid()):
             coroutine.close()
             raise RuntimeError("gRPC does not survive a fork: call Client.connect only after it, or use spawn")
+        if not self._can_wait():
+            coroutine.close()
+            raise RuntimeError("a finalizer cannot call the client on the client's own thread, or at interpreter exit")
         with self._lock:
             if self._loop is None:
                 self._loop, self._process_id = asyncio.new_event_loop(), os.getpid()
-                threading.Thread(target=self._loop.run_forever, name="tidemark", daemon=True).start()
+                self._thread = threading.Thread(target=self._loop.run_forever, name="tidemark", daemon=True)
+                self._thread.start()
         future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
         try:
             return future.result()
@@ -49,8 +55,23 @@ class _LoopThread:
             future.cancel()  # After KeyboardInterrupt, the call must not be retried.
             raise
 
+    def run_cleanup(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        """Like run_coroutine, but only schedules coroutine where waiting is impossible."""
+        if self._loop and not self._can_wait():
+            if sys.is_finalizing():
+                coroutine.close()
+            else:
+                asyncio.run_coroutine_threadsafe(coroutine, self._loop)
+        else:
+            self.run_coroutine(coroutine)
 
-_run_coroutine = _LoopThread().run_coroutine
+    def _can_wait(self) -> bool:
+        """The cycle collector runs finalizers on any thread, and at interpreter exit a daemon thread has stopped."""
+        return not sys.is_finalizing() and not (self._thread and self._thread.ident == threading.get_ident())
+
+
+_loop_thread = _LoopThread()
+_run_coroutine = _loop_thread.run_coroutine
 
 
 def _make_blocking(
@@ -196,7 +217,7 @@ class Client(Operations):
 
     def close(self) -> None:
         """Fails the calls in progress, and closes the connections."""
-        _run_coroutine(self._operations.close())
+        _loop_thread.run_cleanup(self._operations.close())
 
     def __enter__(self) -> Self:
         return self

@@ -3,6 +3,14 @@
 import re
 
 import grpc
+from google.protobuf import any_pb2, empty_pb2
+from google.protobuf.unknown_fields import UnknownFieldSet
+
+from .v1 import types_pb2
+
+DENIAL_CODES = ("unauthenticated", "permission_denied")
+# The field of google.rpc.Status, whose definition is in none of the client's dependencies.
+_STATUS_DETAILS_FIELD = 3
 
 
 class TidemarkError(Exception):
@@ -49,5 +57,15 @@ def convert_rpc_error(address: str, error: grpc.aio.AioRpcError) -> TidemarkErro
     """The message of a node's status starts with its code. Any other status is a transport failure."""
     details = error.details() or error.code().name
     if match := re.fullmatch(r"([a-z]+_[a-z_]+|unavailable|overloaded|unauthenticated): (.*)", details, re.DOTALL):
-        return create_error(match[1], match[2])
+        detail = _decode_error_detail((error.trailing_metadata() or {}).get("grpc-status-details-bin") or b"")
+        return create_error(match[1], match[2], detail.timestamp, detail.key)
     return TidemarkError("unavailable", f"{address}: {details}")
+
+
+def _decode_error_detail(encoded_status: bytes) -> types_pb2.Error:
+    detail = types_pb2.Error()
+    fields = UnknownFieldSet(empty_pb2.Empty.FromString(encoded_status))
+    for field in (fields[index] for index in range(len(fields))):
+        if field.field_number == _STATUS_DETAILS_FIELD:
+            any_pb2.Any.FromString(field.data).Unpack(detail)
+    return detail

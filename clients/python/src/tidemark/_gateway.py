@@ -5,13 +5,17 @@ import math
 import time
 from collections import defaultdict
 from collections.abc import AsyncGenerator, AsyncIterator, Coroutine, Iterable, Iterator
+from contextlib import aclosing, suppress
+from dataclasses import dataclass, field
+from itertools import islice
 from typing import Any, Protocol, TypeVar
 
 import grpc
 from google.protobuf.message import Message
 
 from ._call import Call
-from ._errors import TidemarkError, convert_rpc_error, create_error
+from ._channel import MAX_STREAMS_PER_CONNECTION, WatchChannels, open_channel
+from ._errors import DENIAL_CODES, TidemarkError, convert_rpc_error, create_error
 from ._messages import ReadPlan, encode_duration
 from ._receive_timeout import ReceiveTimeout
 from ._types import TLS
@@ -21,15 +25,24 @@ TICK_SECONDS = 0.05
 # Time without a response is counted in ticks, so that a stall of this process is not attributed to the node.
 _PROBE_AFTER_TICKS = 4
 _PROBE_TIMEOUT_SECONDS = 0.5
+# Between the fragments of a response, a slow link may be retransmitting.
+_FRAGMENT_GRACE_TICKS = 20
+# A large call is repeated once its stream has been silent during this many probes of the shared one.
+_MAX_SILENT_PROBE_COUNT = 5
+DIRECTORY_TIMEOUT_SECONDS = 3.0
+# TCP, TLS, HTTP/2 and the first request.
+HANDSHAKE_ROUND_TRIPS = 4
 # The node's own timeout error names the cause, so a call waits this much longer for it.
 _REPLY_GRACE_SECONDS = 0.1
 _DEADLINE_STEP_SECONDS = 0.01
-# A watch has a response every second.
+_STATUS_POLL_COUNT, _STATUS_POLL_SECONDS = 50, 0.005
 _MAX_BATCH_KEYS = 128
 # A node that refuses a message for its size ends the stream. So a larger call gets a stream of its own.
 _MAX_SHARED_MESSAGE_BYTES = 32 << 10
 _CALL_HEADER_BYTES = 32
-_CHANNEL_OPTIONS = [("grpc.max_receive_message_length", -1), ("grpc.use_local_subchannel_pool", 1)]
+_PROGRESS_METADATA = (("tidemark-report-progress", "1"),)
+# A node ends a stream with one of these codes only instead of starting the calls of a message.
+_REFUSAL_CODES = (*DENIAL_CODES, "overloaded", "invalid_argument")
 
 Response = TypeVar("Response", bound=Message)
 
@@ -37,10 +50,19 @@ Response = TypeVar("Response", bound=Message)
 class GatewayOwner(Protocol):
     metadata: tuple[tuple[str, str], ...]
 
-    def start_task(self, coroutine: Coroutine[Any, Any, object]) -> object: ...
+    def start_task(self, coroutine: Coroutine[Any, Any, object]) -> asyncio.Task[object]: ...
     def retry_call(self, call: Call, address: str, error: TidemarkError) -> None: ...
     def report_forwarding(self, key: bytes, serving_node_id: int) -> None: ...
     def rank_gateways(self) -> None: ...
+
+
+@dataclass(slots=True, eq=False)
+class _Stream:
+    rpc: grpc.aio.StreamStreamCall
+    call_ids: range
+    """Empty for the shared stream."""
+    fragments: list[bytes] = field(default_factory=list)
+    silent_probe_count: int = 0
 
 
 class Gateway:
@@ -51,21 +73,31 @@ class Gateway:
         self.is_outdated = False
         self.is_draining = False
         self.closed: asyncio.Future[TidemarkError] = asyncio.Future()
+        self.needs_replacement = asyncio.Event()
+        """Is set while a new connection to address may reach a better node."""
         self.pending: dict[int, Call] = {}
         self._owner = owner
         self._next_id = 1
         self._silent_ticks = 0
         self._max_silent_ticks = math.inf
         self._is_probing = False
-        self._outbox: asyncio.Queue[bytes] = asyncio.Queue()  # An empty message ends the stream.
-        if tls:
-            credentials = grpc.ssl_channel_credentials(tls.ca, tls.key, tls.certificate)
-            self._channel = grpc.aio.secure_channel(address, credentials, _CHANNEL_OPTIONS)
-        else:
-            self._channel = grpc.aio.insecure_channel(address, _CHANNEL_OPTIONS)
+        self._probes: dict[int, asyncio.Future[kv_pb2.Reply]] = {}
+        self._has_progress_reports = False
+        self._tick_count = self._oldest_call_id = 0
+        self._pipeline: _Stream | None = None
+        self._pipeline_error: TidemarkError | None = None
+        self._large_streams: dict[_Stream, None] = {}  # Oldest first.
+        # Each message with the latest deadline of its calls. An empty message ends the stream.
+        self._outbox: asyncio.Queue[tuple[bytes, float]] = asyncio.Queue()
+        self._channel = open_channel(address, tls)
+        self._watch_channels = WatchChannels(address, tls)
 
     async def call_directory(
-        self, method: str, request: Message, response_type: type[Response], timeout_seconds: float = 3
+        self,
+        method: str,
+        request: Message,
+        response_type: type[Response],
+        timeout_seconds: float = DIRECTORY_TIMEOUT_SECONDS,
     ) -> Response:
         if self.closed.done():
             raise TidemarkError("unavailable", f"the connection to {self.address} is closed")
@@ -85,13 +117,26 @@ class Gateway:
         self, request: watch_pb2.WatchRequest, receive_timeout: ReceiveTimeout
     ) -> AsyncGenerator[watch_pb2.WatchResponse, None]:
         """Ends only by raising TidemarkError."""
-        stub = self._channel.unary_stream("/tidemark.v1.Changes/Watch")
+        if self.closed.done():
+            raise TidemarkError("unavailable", f"the connection to {self.address} is closed")
+        async with (
+            self._watch_channels.acquire_channel() as channel,
+            aclosing(self._read_watch(channel, request, receive_timeout)) as responses,
+        ):
+            async for response in responses:
+                yield response
+
+    async def _read_watch(
+        self, channel: grpc.aio.Channel, request: watch_pb2.WatchRequest, receive_timeout: ReceiveTimeout
+    ) -> AsyncGenerator[watch_pb2.WatchResponse, None]:
+        stub = channel.unary_stream("/tidemark.v1.Changes/Watch")
         rpc = stub(request.SerializeToString(), metadata=self._owner.metadata)
         headers = asyncio.ensure_future(rpc.initial_metadata())
         try:
             while not self.closed.done():  # On a closed channel, a read neither ends nor can be cancelled.
                 read, start_time = asyncio.ensure_future(rpc.read()), time.monotonic()
-                await asyncio.wait([read], timeout=receive_timeout.seconds)
+                handshake_seconds = 0 if headers.done() else HANDSHAKE_ROUND_TRIPS * self.round_trip
+                await asyncio.wait([read], timeout=receive_timeout.seconds + handshake_seconds)
                 if read.done() or headers.done():
                     receive_timeout.record_wait(time.monotonic() - start_time)
                 if not read.done() or not isinstance(encoded := read.result(), bytes):
@@ -107,48 +152,81 @@ class Gateway:
             headers.cancel()
         raise TidemarkError("unavailable", f"{self.address} has stopped sending changes")
 
-    async def fetch_topology(self) -> types_pb2.Topology:
-        start_time = time.monotonic()
-        request = directory_pb2.GetTopologyRequest()
-        response = await self.call_directory("GetTopology", request, directory_pb2.GetTopologyResponse)
+    async def fetch_topology(self, timeout_seconds: float = DIRECTORY_TIMEOUT_SECONDS) -> types_pb2.Topology:
+        """Asks on the pipeline if possible, because a proxy can send each stream to another node."""
+        start_time, request = time.monotonic(), directory_pb2.GetTopologyRequest()
+        reply = await self._probe_pipeline(timeout_seconds) if self._pipeline and not self.is_draining else None
+        if reply and reply.HasField("get_topology"):
+            response, self._has_progress_reports = reply.get_topology, True
+        else:
+            start_time, response_type = time.monotonic(), directory_pb2.GetTopologyResponse
+            response = await self.call_directory("GetTopology", request, response_type, timeout_seconds)
         topology = response.topology
         self.round_trip = min(self.round_trip, time.monotonic() - start_time)
         self.node = next((node for node in topology.nodes if node.id == topology.node_id), self.node)
         self.is_outdated, self._silent_ticks = response.is_outdated, 0
-        self._owner.rank_gateways()
+        if self.is_outdated and self._pipeline:  # The gateway gets no more calls, so nothing else would start a probe.
+            self._start_probe()
+        self._report_state()
         return topology
 
-    def open_pipeline(self) -> None:
+    async def open_pipeline(self, timeout_seconds: float) -> types_pb2.Topology:
+        """Returns the topology of the pipeline's node, once that has answered on it."""
+
         async def iterate_messages() -> AsyncIterator[bytes]:
-            while message := await self._outbox.get():
+            is_last = False
+            while not is_last:
                 # A write costs as much as 20 gets, so the messages that have queued behind the last one are merged.
-                is_last = False
-                while not is_last and not self._outbox.empty() and len(message) < _MAX_SHARED_MESSAGE_BYTES:
-                    part = self._outbox.get_nowait()
-                    message, is_last = message + part, not part
-                yield message
-                if is_last:
-                    return
+                message = b""
+                while not is_last and len(message) < _MAX_SHARED_MESSAGE_BYTES:
+                    if message and self._outbox.empty():
+                        break
+                    part, deadline = await self._outbox.get()
+                    is_last = not part
+                    if time.monotonic() < deadline + _REPLY_GRACE_SECONDS:
+                        message += part
+                if message:
+                    yield message
 
-        async def run_pipeline() -> None:
-            self.fail_calls(await self._run_stream(iterate_messages()))
+        async def run_pipeline(stream: _Stream) -> None:
+            self._pipeline_error = error = await self._read_stream(stream)
+            self.start_draining()
+            large_ids = {call_id for each in self._large_streams for call_id in each.call_ids}
+            shared_ids = [call_id for call_id in self.pending if call_id not in large_ids]
+            self._abandon_calls(shared_ids, TidemarkError("unavailable", error.message))
+            self._close_if_drained()
 
-        self._owner.start_task(run_pipeline())
-        self._start_probe()  # The first round trip included the handshake.
+        self._pipeline = self._open_stream(iterate_messages(), range(0))
+        self._owner.start_task(run_pipeline(self._pipeline))
+        if self.round_trip == math.inf:  # The first round trip includes the handshake.
+            await self.fetch_topology(timeout_seconds)
+        return await self.fetch_topology(timeout_seconds)
+
+    def is_usable(self) -> bool:
+        return not self.closed.done() and not self.is_draining
+
+    def start_draining(self) -> None:
+        """Takes the gateway out of service, and closes it after the replies to its calls."""
+        self.is_draining = True
+        self._outbox.put_nowait((b"", math.inf))
+        self._report_state()
 
     def fail_calls(self, cause: TidemarkError) -> None:
         """Takes the gateway out of service, and retries its calls on others."""
         if not self.closed.done():
             self.closed.set_result(cause)
-        self._owner.rank_gateways()
+        self._report_state()
         self._abandon_calls(list(self.pending), TidemarkError("unavailable", cause.message))
 
     async def close_channel(self) -> None:
-        self._outbox.put_nowait(b"")
+        self._outbox.put_nowait((b"", math.inf))
+        for stream in self._list_streams():
+            stream.rpc.cancel()
         await self._channel.close()
+        await self._watch_channels.close_channels()
 
     def send_calls(self, calls: list[Call]) -> None:
-        message, message_bytes = kv_pb2.PipelineRequest(), 0
+        message, message_bytes, message_deadline = kv_pb2.PipelineRequest(), 0, 0.0
         for request, deadline, members in _group_calls(calls):
             call_ids = range(self._next_id, self._next_id + len(members))
             self._next_id = call_ids.stop
@@ -158,15 +236,17 @@ class Gateway:
             request_bytes = request.ByteSize() + _CALL_HEADER_BYTES
             if request_bytes > _MAX_SHARED_MESSAGE_BYTES:
                 encoded = kv_pb2.PipelineRequest(calls=[request]).SerializeToString()
-                self._owner.start_task(self._send_large_call(encoded, call_ids))
+                stream = self._open_stream(None, call_ids)
+                self._large_streams[stream] = None
+                self._owner.start_task(self._run_large_call(stream, encoded))
                 continue
             if message_bytes + request_bytes > _MAX_SHARED_MESSAGE_BYTES:
-                self._outbox.put_nowait(message.SerializeToString())
-                message, message_bytes = kv_pb2.PipelineRequest(), 0
+                self._outbox.put_nowait((message.SerializeToString(), message_deadline))
+                message, message_bytes, message_deadline = kv_pb2.PipelineRequest(), 0, 0.0
             message.calls.append(request)
-            message_bytes += request_bytes
+            message_bytes, message_deadline = message_bytes + request_bytes, max(message_deadline, deadline)
         if message_bytes:
-            self._outbox.put_nowait(message.SerializeToString())
+            self._outbox.put_nowait((message.SerializeToString(), message_deadline))
 
     def check_timeouts(self, now: float) -> None:
         """Runs once per tick while the client has calls."""
@@ -174,6 +254,12 @@ class Gateway:
             return
         expired_ids = [call_id for call_id, call in self.pending.items() if call.deadline + _REPLY_GRACE_SECONDS < now]
         self._abandon_calls(expired_ids, TidemarkError("unavailable", f"{self.address} did not reply in time"))
+        for stream in self._large_streams if expired_ids else ():
+            if not any(call_id in self.pending for call_id in stream.call_ids):
+                stream.rpc.cancel()  # Its transfer would delay later calls.
+        self._tick_count += 1
+        if self._tick_count % _PROBE_AFTER_TICKS == 0 and not self._probes:
+            self._check_slow_calls()
         self._silent_ticks += 1
         if self._silent_ticks == _PROBE_AFTER_TICKS:
             # The probe can queue behind large requests, which get 1 s per MiB, up to 2 s.
@@ -182,17 +268,68 @@ class Gateway:
             self._max_silent_ticks = _PROBE_AFTER_TICKS + timeout / TICK_SECONDS
             self._start_probe()
         elif self._silent_ticks > self._max_silent_ticks:
-            self.fail_calls(TidemarkError("unavailable", f"{self.address} is unresponsive"))
+            has_fragments = any(stream.fragments for stream in self._list_streams())
+            if self._silent_ticks > self._max_silent_ticks + has_fragments * _FRAGMENT_GRACE_TICKS:
+                self.fail_calls(TidemarkError("unavailable", f"{self.address} is unresponsive"))
+
+    def _check_slow_calls(self) -> None:
+        """Probes while a call is slow and the connection is not silent. The node of that call may be cut off or paused.
+
+        A stream's silence is counted in probes, because on a congested link both take equally long.
+        """
+        previous_id, self._oldest_call_id = self._oldest_call_id, next(iter(self.pending), 0)
+        if previous_id != self._oldest_call_id:
+            return
+        self._start_probe()
+        if self.is_draining or not self._has_progress_reports:
+            return
+        # Later streams may be waiting for the connection's limit.
+        for stream in islice(self._large_streams, MAX_STREAMS_PER_CONNECTION):
+            stream.silent_probe_count += 1
+            call = self.pending.get(stream.call_ids[-1])
+            if stream.silent_probe_count > _MAX_SILENT_PROBE_COUNT and call and (call.plan or call.request_id):
+                stream.rpc.cancel()
+
+    def _list_streams(self) -> list[_Stream]:
+        return [self._pipeline, *self._large_streams] if self._pipeline else []
+
+    def _report_state(self) -> None:
+        # An address that the node does not advertise may be that of a load balancer.
+        if not self.is_usable() or (self.is_outdated and self.address != self.node.address):
+            self.needs_replacement.set()
+        else:
+            self.needs_replacement.clear()
+        self._owner.rank_gateways()
+
+    def _close_if_drained(self) -> None:
+        if self._pipeline_error and not self._large_streams:
+            self.fail_calls(self._pipeline_error)
+
+    async def _probe_pipeline(self, timeout_seconds: float) -> kv_pb2.Reply:
+        request = kv_pb2.Call(id=self._next_id, get_topology=directory_pb2.GetTopologyRequest())
+        self._next_id += 1
+        reply = self._probes[request.id] = asyncio.Future()
+        self._outbox.put_nowait((kv_pb2.PipelineRequest(calls=[request]).SerializeToString(), math.inf))
+        awaited: list[asyncio.Future[Any]] = [reply, self.closed]
+        try:
+            await asyncio.wait(awaited, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            del self._probes[request.id]
+        if self.closed.done():
+            raise TidemarkError(self.closed.result().code, self.closed.result().message)
+        if not reply.done():
+            raise TidemarkError("unavailable", f"{self.address} did not answer within {timeout_seconds:.1f} s")
+        return reply.result()
 
     def _start_probe(self) -> None:
         async def probe_until_current() -> None:
             try:
                 await self.fetch_topology()
-                while self.is_outdated:
+                while self.is_outdated and not self.is_draining:
                     await asyncio.sleep(_PROBE_AFTER_TICKS * TICK_SECONDS)
                     await self.fetch_topology()
             except TidemarkError as error:
-                if self.is_outdated:  # No call would start another probe.
+                if self.is_outdated and not self.is_draining:  # No call would start another probe.
                     self.fail_calls(error)
             finally:
                 self._is_probing = False
@@ -201,28 +338,51 @@ class Gateway:
             self._is_probing = True
             self._owner.start_task(probe_until_current())
 
-    async def _send_large_call(self, message: bytes, call_ids: range) -> None:
-        if not self.closed.done():
-            self._abandon_calls(call_ids, await self._run_stream(iter([message])))
+    async def _run_large_call(self, stream: _Stream, message: bytes) -> None:
+        async def write_message() -> None:
+            with suppress(grpc.aio.BaseError, asyncio.InvalidStateError):  # The stream's status has the cause.
+                await stream.rpc.write(message)
+                await stream.rpc.done_writing()
 
-    async def _run_stream(self, messages: AsyncIterator[bytes] | Iterator[bytes]) -> TidemarkError:
-        """Returns the reason why the stream ended."""
+        write = self._owner.start_task(write_message())
+        stream.rpc.add_done_callback(lambda _: write.cancel())  # A failed write would overwrite the status.
+        error = await self._read_stream(stream)
+        del self._large_streams[stream]
+        self._abandon_calls(stream.call_ids, error, is_refused=error.code in _REFUSAL_CODES)
+        self._close_if_drained()
+
+    def _open_stream(self, messages: AsyncIterator[bytes] | None, call_ids: range) -> _Stream:
         stub = self._channel.stream_stream("/tidemark.v1.KV/Pipeline")
+        return _Stream(stub(messages, metadata=self._owner.metadata + _PROGRESS_METADATA), call_ids)
+
+    async def _read_stream(self, stream: _Stream) -> TidemarkError:
+        """Returns the reason why the stream ended."""
         try:
-            async for encoded in stub(messages, metadata=self._owner.metadata):
-                self._handle_response(kv_pb2.PipelineResponse.FromString(encoded))
-        except grpc.aio.AioRpcError as error:
-            return convert_rpc_error(self.address, error)
+            async for encoded in stream.rpc:
+                self._silent_ticks = stream.silent_probe_count = 0
+                response = kv_pb2.PipelineResponse.FromString(encoded)
+                if fragment := response.fragment:
+                    stream.fragments.append(fragment)
+                    if not response.is_last_fragment:
+                        continue
+                    response, stream.fragments = kv_pb2.PipelineResponse.FromString(b"".join(stream.fragments)), []
+                if response.replies:
+                    self._handle_response(response)
+                if response.is_draining and stream is self._pipeline:
+                    self.start_draining()
+        except grpc.aio.AioRpcError:
+            return convert_rpc_error(self.address, await _wait_for_status(stream.rpc))
         except asyncio.CancelledError:  # grpc.aio also cancels a stream whose write has failed.
             if (task := asyncio.current_task()) and task.cancelling():
                 raise
         return TidemarkError("unavailable", f"{self.address} ended the stream")
 
     def _handle_response(self, response: kv_pb2.PipelineResponse) -> None:
-        self._silent_ticks = 0
         is_route_checked = False
         for reply in response.replies:
             call = self.pending.pop(reply.id, None)
+            if call is None and (probe := self._probes.get(reply.id)):
+                probe.set_result(reply)
             if call is None or call.future.done():
                 continue
             if reply.HasField("error"):
@@ -233,10 +393,6 @@ class Gateway:
                 is_route_checked = True
                 if (node_id := reply.get.served_by[0].node_id) != self.node.id:
                     self._owner.report_forwarding(call.key, node_id)
-        if response.is_draining:
-            self.is_draining = True
-            self._outbox.put_nowait(b"")
-            self._owner.rank_gateways()
 
     def _handle_error(self, call: Call, error: types_pb2.Error) -> None:
         if error.code == "outcome_unknown":
@@ -246,11 +402,23 @@ class Gateway:
             self._start_probe()  # The node may be partitioned from its cluster.
         self._owner.retry_call(call, self.address, create_error(error.code, error.message, error.timestamp, error.key))
 
-    def _abandon_calls(self, call_ids: Iterable[int], error: TidemarkError) -> None:
+    def _abandon_calls(self, call_ids: Iterable[int], error: TidemarkError, is_refused: bool = False) -> None:
         for call_id in call_ids:
             if call := self.pending.pop(call_id, None):
-                call.record_lost_reply()
+                if not is_refused:
+                    call.record_lost_reply()
                 self._owner.retry_call(call, self.address, error)
+
+
+async def _wait_for_status(rpc: grpc.aio.StreamStreamCall) -> grpc.aio.AioRpcError:
+    """After a failed write, grpc.aio reports INTERNAL until it has processed the status that had ended the stream."""
+    for _ in range(_STATUS_POLL_COUNT):
+        if await rpc.code() != grpc.StatusCode.INTERNAL:
+            break
+        await asyncio.sleep(_STATUS_POLL_SECONDS)
+    return grpc.aio.AioRpcError(
+        await rpc.code(), grpc.aio.Metadata(), await rpc.trailing_metadata(), await rpc.details()
+    )
 
 
 def _group_calls(calls: list[Call]) -> Iterator[tuple[kv_pb2.Call, float, list[Call]]]:

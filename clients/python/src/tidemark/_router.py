@@ -11,8 +11,8 @@ from typing import Any
 from google.protobuf.message import Message
 
 from ._call import Call
-from ._errors import TidemarkError
-from ._gateway import TICK_SECONDS, Gateway, Response
+from ._errors import DENIAL_CODES, TidemarkError
+from ._gateway import DIRECTORY_TIMEOUT_SECONDS, HANDSHAKE_ROUND_TRIPS, TICK_SECONDS, Gateway, Response
 from ._messages import check_timeout, create_argument_error
 from ._ranges import RangeCache
 from ._types import TLS
@@ -20,8 +20,13 @@ from .v1 import directory_pb2, types_pb2
 
 _RECONNECT_SECONDS = 0.25
 _MAX_RECONNECT_SECONDS = 2
+# A new connection has this long for its first answer. A load balancer may have chosen a paused node.
+_MIN_CONNECT_SECONDS, _MAX_CONNECT_SECONDS = 1, 6
 _TOPOLOGY_REFRESH_SECONDS = 5
 _RANGE_LOOKUP_INTERVAL_SECONDS = 0.1
+# A page of ranges delays the replies on its connection, so the pages grow only while they arrive within this time.
+_MAX_RANGE_LOOKUP_SECONDS = 0.25
+_MIN_PAGE_RANGES, _FIRST_PAGE_RANGES, _MAX_PAGE_RANGES = 32, 128, 1000
 _MAX_BACKOFF_SECONDS = 1
 _REGION_WAIT_SECONDS = 1
 _MAX_REGION_ATTEMPTS = 3
@@ -54,6 +59,7 @@ class Router:
         self._ranked: list[Gateway] = []
         self._preferred: dict[int, Gateway] = {}
         self._ranges = RangeCache()
+        self._page_range_count = _FIRST_PAGE_RANGES
         self._range_lookup: asyncio.Task[object] | None = None
         # _queued calls are sent in the next iteration of the event loop, and _delayed ones at a later tick.
         self._queued: list[Call] = []
@@ -135,6 +141,8 @@ class Router:
         """Returns the best gateway that has not failed, or else the one that failed longest ago."""
         if self._is_closed:
             raise TidemarkError(_CLOSED_ERROR.code, _CLOSED_ERROR.message)
+        if denial := self._get_denial():
+            raise denial
         if not self._ranked and self._refusal and time.monotonic() >= self._refusal[0] + self.timeout:
             raise TidemarkError(self._refusal[1].code, self._refusal[1].message)
         candidates = random.sample(list(self._preferred.values()), len(self._preferred)) + self._ranked
@@ -144,11 +152,11 @@ class Router:
 
     def report_forwarding(self, key: bytes, serving_node_id: int) -> None:
         if serving_node_id in self._preferred:
-            self._start_range_lookup(key, range_count=32)
+            self._start_range_lookup(key, range_count=_MIN_PAGE_RANGES)
 
     def rank_gateways(self) -> None:
         self._ranked = sorted(
-            (gateway for gateway in self._gateways if not gateway.closed.done() and not gateway.is_draining),
+            (gateway for gateway in self._gateways if gateway.is_usable()),
             key=lambda gateway: (gateway.is_outdated, gateway.node.region != self._region, gateway.round_trip),
         )
         self._preferred = {
@@ -170,6 +178,8 @@ class Router:
                 call.set_error(call.last_error or TidemarkError("unavailable", "the call timed out before it was sent"))
             elif gateway := self._choose_gateway(call):
                 batches[gateway].append(call)
+            elif denial := self._get_denial():
+                call.set_error(denial)
             else:
                 call.last_error = self._connection_error
                 self._delayed.append(call)
@@ -177,6 +187,11 @@ class Router:
             gateway.send_calls(batch)
         if self._tick is None and (self._delayed or any(gateway.pending for gateway in self._gateways)):
             self._tick = self.loop.call_later(TICK_SECONDS, self._run_tick)
+
+    def _get_denial(self) -> TidemarkError | None:
+        """Returns the error of all calls if the client has no gateway because its token or certificate is refused."""
+        error = self._connection_error
+        return TidemarkError(error.code, error.message) if not self._ranked and error.code in DENIAL_CODES else None
 
     def _run_tick(self) -> None:
         now = time.monotonic()
@@ -197,7 +212,7 @@ class Router:
                     if node_id in preferred:
                         return preferred[node_id]
             else:
-                self._start_range_lookup(call.key, range_count=1000)
+                self._start_range_lookup(call.key, range_count=self._page_range_count)
             return random.choice(list(preferred.values()))
         candidates = self._ranked
         if plan and plan.is_region_only:
@@ -207,9 +222,15 @@ class Router:
     def _start_range_lookup(self, key: bytes, range_count: int) -> None:
         async def load_ranges() -> None:
             request = directory_pb2.ListRangesRequest(start_key=key, limit=range_count)
+            round_trip = max((gateway.round_trip for gateway in self._ranked), default=0)
+            deadline = time.monotonic() + _MAX_RANGE_LOOKUP_SECONDS + round_trip
             with suppress(TidemarkError):  # Gateways forward the calls until a later lookup succeeds.
                 response = await self.call_directory("ListRanges", request, directory_pb2.ListRangesResponse)
                 self._ranges.insert_ranges(response.ranges)
+            if time.monotonic() > deadline:
+                self._page_range_count = max(range_count // 4, _MIN_PAGE_RANGES)
+            elif range_count == self._page_range_count:
+                self._page_range_count = min(2 * range_count, _MAX_PAGE_RANGES)
             await asyncio.sleep(_RANGE_LOOKUP_INTERVAL_SECONDS)
 
         if self._range_lookup is None or self._range_lookup.done():
@@ -243,22 +264,43 @@ class Router:
     async def _maintain_connection(self, address: str) -> None:
         """A gateway gets calls only after it has answered, so an unreachable node makes no write ambiguous."""
         delay: float = _RECONNECT_SECONDS
+        timeout, current = DIRECTORY_TIMEOUT_SECONDS, None
         while address in self._addresses:
             gateway = Gateway(self, address, self._tls)
+            self.start_task(self._remove_when_closed(gateway))
             try:
-                self._add_gateway(gateway, await gateway.fetch_topology())
-                delay = _RECONNECT_SECONDS
-                self._connection_error = await asyncio.shield(gateway.closed)
+                if self._topology is None:
+                    self._check_cluster(gateway, await gateway.fetch_topology(timeout))
+                self._add_gateway(gateway, await gateway.open_pipeline(timeout))
             except TidemarkError as error:
-                self._connection_error = error
+                gateway.fail_calls(error)
+                timeout = min(2 * timeout, _MAX_CONNECT_SECONDS)
                 if not self._ranked and not self._refusal:
                     self._record_refusal(address, error.message)
-            finally:
-                self._gateways.discard(gateway)
-                await gateway.close_channel()
+            else:
+                timeout = _MIN_CONNECT_SECONDS + HANDSHAKE_ROUND_TRIPS * gateway.round_trip
+                # An outdated gateway stays for bounded reads until there is a better one.
+                if current and current.is_usable() and (gateway.needs_replacement.is_set() or not current.is_outdated):
+                    gateway.start_draining()
+                else:
+                    if current:
+                        current.start_draining()
+                    current = gateway
+            if current and not current.needs_replacement.is_set():
+                await current.needs_replacement.wait()
+                delay = _RECONNECT_SECONDS
             await asyncio.sleep(delay * random.uniform(0.5, 1))
             delay = min(2 * delay, _MAX_RECONNECT_SECONDS)
+        if current:
+            current.start_draining()
         del self._connectors[address]
+
+    async def _remove_when_closed(self, gateway: Gateway) -> None:
+        try:
+            self._connection_error = await asyncio.shield(gateway.closed)
+        finally:
+            self._gateways.discard(gateway)
+            await gateway.close_channel()
 
     def _record_refusal(self, address: str, cause: str) -> None:
         if address in self._seeds and " is in cluster " in cause:
@@ -271,7 +313,7 @@ class Router:
             return
         self._refusal = (time.monotonic(), error)
 
-    def _add_gateway(self, gateway: Gateway, topology: types_pb2.Topology) -> None:
+    def _check_cluster(self, gateway: Gateway, topology: types_pb2.Topology) -> None:
         if self._topology is None:
             self._region = self._region or gateway.node.region
             self.metadata += (("tidemark-cluster-id", topology.cluster_id),)
@@ -279,7 +321,9 @@ class Router:
         elif topology.cluster_id != self._topology.cluster_id:
             message = f"{gateway.address} is in cluster {topology.cluster_id}, expected {self._topology.cluster_id}"
             raise TidemarkError("unavailable", message)
+
+    def _add_gateway(self, gateway: Gateway, topology: types_pb2.Topology) -> None:
+        self._check_cluster(gateway, topology)
         self._refusal = None
-        gateway.open_pipeline()
         self._gateways.add(gateway)
         self.rank_gateways()
