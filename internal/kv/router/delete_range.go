@@ -4,12 +4,16 @@ import (
 	"context"
 	"errors"
 
+	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
 // maxDeletionWidth is the number of ranges in which one DeleteRange writes at a time.
 const maxDeletionWidth = 1024
+
+// deletionWriteBytes is the charge for each of those writes, as for one of a gRPC batch.
+const deletionWriteBytes = 384
 
 // DeleteRangeRequest selects the keys with Prefix, or those in [Start, End). An empty End is the end of the keyspace.
 type DeleteRangeRequest struct {
@@ -59,6 +63,8 @@ type rangeDeletion struct {
 	lastCommit Timestamp
 	// hasConfirmedRanges is true once confirmRanges has covered remaining.
 	hasConfirmedRanges bool
+	// reservedCount is the number of writes for which a gateway's caller is charged.
+	reservedCount int
 }
 
 // DeleteRange implements client.Client.DeleteRange.
@@ -79,6 +85,9 @@ func (c *Client) DeleteRange(ctx context.Context, request DeleteRangeRequest) (T
 			err = c.checkSpanAccess(withRemainingTime(), span)
 		}
 		if err == nil {
+			err = d.reserveWrites(ctx, len(writes))
+		}
+		if err == nil {
 			err = d.recordResults(writes, c.runWrites(withRemainingTime(), writes))
 		}
 		if err != nil {
@@ -86,6 +95,17 @@ func (c *Client) DeleteRange(ctx context.Context, request DeleteRangeRequest) (T
 		}
 	}
 	return d.lastCommit, nil
+}
+
+// reserveWrites charges a gateway's caller for writeCount writes at a time, until its request ends.
+func (d *rangeDeletion) reserveWrites(ctx context.Context, writeCount int) *Error {
+	if caller := d.client.findReservation(ctx); caller != nil && writeCount > d.reservedCount {
+		if !caller.Reserve((writeCount - d.reservedCount) * deletionWriteBytes) {
+			return budget.ErrExhausted
+		}
+		d.reservedCount = writeCount
+	}
+	return nil
 }
 
 // checkSpanAccess asks a node whether all of span is within the client's prefixes, because a leaseholder checks only its own part.

@@ -77,15 +77,11 @@ func (w *writeCall) dispatchFirstAttempt(now hlc.Instant) {
 		w.dispatchAttempt(now)
 		return
 	}
-	go func() {
-		if err := w.waitForFences(&w.request.Write, fences); err != nil {
-			w.failCall(err)
-		} else if !w.waitUntil(startAt, nil) {
-			w.failCall(errMinTimestampNotReached)
-		} else {
-			w.retryAttempt()
-		}
-	}()
+	if delayed := (delayedWrite{w, fences, startAt}); w.group != nil {
+		w.group.delayed = append(w.group.delayed, delayed)
+	} else {
+		w.client.startDelayedWrites([]delayedWrite{delayed})
+	}
 }
 
 // getEarliestStart returns when the cluster time reaches the MinTimestamp of write, or now if the call is not to wait.
@@ -108,11 +104,10 @@ func (c *call) waitForFences(write *meta.Write, fences []*writeFence) *Error {
 	now := c.client.time.ReadMonotonic()
 	present := c.client.getReading(now).Time
 	for _, fence := range fences {
-		if write.HasRequestID() && write.RequestID == fence.requestID {
-			continue // A repeat is the same write.
+		if !fence.delaysWrite(write) {
+			continue
 		}
-		// A step of the cluster time can have passed the expiration early.
-		if expiresAt := min(fence.expiresAt, now.Add(fence.expiration.Sub(present))); expiresAt > now && !fence.isSettled() {
+		if expiresAt := fence.getExpiry(now, present); expiresAt > now {
 			if !c.waitUntil(expiresAt, fence.settled) {
 				return meta.NewError(meta.CodeUnavailable,
 					"an earlier write of key %.64q has an unknown outcome, and can commit until %d", fence.key, fence.expiration)

@@ -15,6 +15,8 @@ type writeGroup struct {
 	members        []groupMember
 	remainingCount int
 	finished       chan struct{}
+	// delayed collects the writes that must wait, while runGroup begins them. Only its goroutine uses it.
+	delayed []delayedWrite
 }
 
 // groupMember is the state of one write of a group.
@@ -49,6 +51,7 @@ func (c *Client) runGroup(ctx context.Context, group *writeGroup, writes []Write
 		pending.group, pending.groupIndex = group, i
 		pending.beginCall(c, &writes[i], now, deadline, canceled, isBulk)
 	}
+	c.startDelayedWrites(group.delayed)
 	return c.waitForCall(ctx, group.finished)
 }
 
