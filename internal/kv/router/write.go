@@ -117,6 +117,8 @@ type writeCall struct {
 	done          func(WriteResult)
 	group         *writeGroup
 	groupIndex    int
+	// refusal is nil unless a node has refused the write for capacity, or the one behind which it was queued.
+	refusal *Error
 }
 
 func newWriteCall() any { return &writeCall{} }
@@ -130,6 +132,7 @@ func (w *writeCall) beginCall(client *Client, write *Write, now, deadline hlc.In
 		client: client, operation: w, callPolicy: callPolicy{Policy: policy, isBulk: isBulk},
 		startedAt: now, deadline: deadline, canceled: canceled,
 	}
+	w.refusal = nil
 	if err := w.buildRequest(write); err != nil {
 		w.failCall(err)
 		return
@@ -179,6 +182,9 @@ func generateNonce() meta.Nonce { return meta.Nonce(max(rand.Uint64(), 1)) }
 func (w *writeCall) prepareAttempt() *Error {
 	if last := w.retry.LastError; w.retry.IsAmbiguous && last.Code == meta.CodeWriteExpired && last.Timestamp > w.request.Expiration {
 		return last
+	}
+	if w.isTooLateToResend() {
+		return w.refusal
 	}
 	w.request.RangeID = w.entry.RangeID
 	return nil

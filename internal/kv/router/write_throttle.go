@@ -21,6 +21,10 @@ const (
 	sheddingDuration  = 2 * time.Second
 	// Each check of the monitor adds probeBytes of credit, or halves the debt that a large write has left.
 	probeBytes = 2 << 10
+	// largeWriteLatency is how long an overloaded node may take for a large write that it has admitted: 2 s in its queue, and then its replication.
+	largeWriteLatency = 3 * time.Second
+	// maxProbeDelay bounds the time between two probes with large writes.
+	maxProbeDelay = time.Second
 	// maxSmallWriteBytes of key and value are admitted by a node that refuses larger writes, so they do not queue behind those.
 	maxSmallWriteBytes = 16<<10 - 512
 )
@@ -71,6 +75,8 @@ type writeThrottle struct {
 	// refusal is the node's latest, and arrived at refusedAt.
 	refusal   *Error
 	refusedAt hlc.Instant
+	// firstRefusedAt is the start of the refusals since the last answered write, or zero. No credit is added before nextProbeAt.
+	firstRefusedAt, nextProbeAt hlc.Instant
 	// nextExpiry is at or before the getThrottleDeadline of every queued write.
 	nextExpiry hlc.Instant
 }
@@ -79,6 +85,7 @@ func (t *writeThrottle) countWrites() int { return len(t.queue) }
 
 func (t *writeThrottle) queueWrite(slots []slot, callID dataprotocol.CallID) {
 	write := slots[callID].getWrite()
+	write.refusal = t.refusal
 	index := sort.Search(len(t.queue), func(i int) bool {
 		queued := slots[t.queue[i]].getWrite()
 		return cmp.Or(cmp.Compare(queued.startedAt, write.startedAt), cmp.Compare(queued.groupIndex, write.groupIndex)) > 0
@@ -96,16 +103,28 @@ func (s *slot) getWrite() *writeCall { return s.call.(*call).operation.(*writeCa
 func (w *writeCall) isInBatch() bool { return w.group != nil && len(w.group.members) > 1 }
 
 // getThrottleDeadline leaves half of the timeout for the last attempt, so that its outcome does not become unknown.
-// A batch leaves a quarter, because its last writes wait for its first.
+// A batch leaves a quarter, because its last writes wait for its first, but a large write up to largeWriteLatency.
 func (w *writeCall) getThrottleDeadline() hlc.Instant {
-	if w.isInBatch() {
-		return w.deadline.Add(-w.deadline.Sub(w.startedAt) / 4)
+	switch timeout := w.deadline.Sub(w.startedAt); {
+	case !w.isInBatch():
+		return w.startedAt.Add(timeout / 2)
+	case w.isLarge():
+		return w.deadline.Add(-min(max(timeout/4, largeWriteLatency), timeout/2))
+	default:
+		return w.deadline.Add(-timeout / 4)
 	}
-	return w.startedAt.Add(w.deadline.Sub(w.startedAt) / 2)
+}
+
+func (w *writeCall) isLarge() bool { return w.reservedBytes > callOverheadBytes+maxSmallWriteBytes }
+
+// isTooLateToResend reports whether a large write that has had no effect must end with its refusal, although the lease may have moved.
+// All queued writes would otherwise go to the new leaseholder at once, past any throttle, and time out there.
+func (w *writeCall) isTooLateToResend() bool {
+	return w.refusal != nil && w.isLarge() && !w.retry.IsAmbiguous && w.client.time.ReadMonotonic() >= w.getThrottleDeadline()
 }
 
 func (c *connection) getThrottle(write *writeCall) *writeThrottle {
-	if write.reservedBytes > callOverheadBytes+maxSmallWriteBytes {
+	if write.isLarge() {
 		return &c.throttles[1]
 	}
 	return &c.throttles[0]
@@ -134,7 +153,7 @@ func (c *connection) throttleWriteLocked(frame dataprotocol.Frame, now hlc.Insta
 	}
 	throttle, refusal := c.getThrottle(request.getWrite()), decodeCapacityError(frame)
 	if refusal == nil || namesOtherLeaseholder(refusal, c.node) {
-		if throttle.countWrites() > 0 {
+		if throttle.firstRefusedAt, throttle.nextProbeAt = 0, 0; throttle.countWrites() > 0 {
 			creditBytes := request.getWrite().reservedBytes
 			if request.timing.SentAt > throttle.refusedAt {
 				creditBytes *= 2 // The node has refused nothing for a round trip.
@@ -143,7 +162,10 @@ func (c *connection) throttleWriteLocked(frame dataprotocol.Frame, now hlc.Insta
 		}
 		return false
 	}
-	throttle.refusal, throttle.refusedAt = refusal, now
+	if throttle.firstRefusedAt == 0 || now.Sub(throttle.refusedAt) > 2*maxProbeDelay {
+		throttle.firstRefusedAt = now
+	}
+	throttle.refusal, throttle.refusedAt, request.getWrite().refusal = refusal, now, refusal
 	throttle.isBulk = throttle.isBulk || c.node.connections[bulkConnectionIndex].Load() == c
 	if shedding := c.getSheddingState(throttle); shedding.isShedding(now) {
 		shedding.extendShedding(now)
@@ -219,11 +241,24 @@ func (c *connection) checkQueuedWrites(throttle *writeThrottle, now hlc.Instant)
 		failed = c.expireWritesLocked(throttle, now)
 	}
 	c.getSheddingState(throttle).queuedCount += throttle.countWrites()
-	c.releaseWritesLocked(throttle, max(probeBytes, -throttle.creditBytes/2), now)
+	c.probeCapacityLocked(throttle, now)
 	refusal := throttle.refusal
 	c.mutex.Unlock()
 	for _, request := range failed {
 		request.failAttempt(refusal)
+	}
+}
+
+// probeCapacityLocked adds the credit of one check. A node must receive a large write to refuse it, which takes the processor time
+// of the writes that it has admitted. So those probes back off, by half of the time for which the node has refused all.
+func (c *connection) probeCapacityLocked(throttle *writeThrottle, now hlc.Instant) {
+	if now < throttle.nextProbeAt {
+		return
+	}
+	queuedCount := throttle.countWrites()
+	c.releaseWritesLocked(throttle, max(probeBytes, -throttle.creditBytes/2), now)
+	if throttle == &c.throttles[1] && throttle.countWrites() < queuedCount && throttle.firstRefusedAt != 0 {
+		throttle.nextProbeAt = now.Add(min(now.Sub(throttle.firstRefusedAt)/2, maxProbeDelay))
 	}
 }
 

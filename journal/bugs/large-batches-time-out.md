@@ -1,0 +1,15 @@
+# Large batches get outcome_unknown instead of overloaded
+
+**Found by** the fault scenario `client-limits`, in which 50 Go clients send batches of 15 MB. An independent tester (a model) found that it fails when short of processor time.
+
+**Causes.** A trace of each write's attempts showed the third.
+
+1. A refused write of 1 MiB was uploaded again about five times a second by each client, which took the processors from the admitted ones.
+2. A batch resent writes until 1.25 s of 5 were left, but an overloaded node queues a write for up to 2 s.
+3. The load made the leaseholder degraded. After its lease had moved, the queued writes went from node to node until their timeout, past the throttle.
+
+**Fix.** Probes with large writes back off, up to a second. A batch leaves a large write 3 s, but at most half of its timeout. After that time, a large write that was refused goes to no other node. The first two alone failed 3 of 6 runs on two cores.
+
+**Cost.** Under overload, a batch of large values gets `overloaded` after half of a 5 s timeout instead of three quarters.
+
+**Tests.** `TestRefusedLargeWritesBackOff`, `TestLargeWriteOfABatchIsNotResentTooLateForTheQueueOfItsNode`, `TestThrottledLargeWriteDoesNotGoToANewLeaseholderAfterItsDeadline`.
