@@ -132,7 +132,7 @@ func (l *heapLimiter) limitRequestsLocked(neededBytes int64) {
 	capacityBytes := l.budgetBytes - neededBytes
 	// The requests in progress are part of neededBytes, with their copies.
 	for _, pool := range l.requestPools {
-		pool.SetSoftLimit(max(int(capacityBytes-l.loan.lentBytes)/requestCopyCount+pool.GetUsedBytes(), minRequestBytes))
+		pool.SetSoftLimit(max(int(capacityBytes-l.loan.lentBytes)/requestCopyCount+pool.GetLimitedBytes(), minRequestBytes))
 	}
 	l.isShort.Store(capacityBytes < l.getRecordReserveBytes())
 	if capacityBytes < 0 && !l.hasWarned {

@@ -47,6 +47,8 @@ type Pool struct {
 	// largeBytes is the part of usedBytes that is not in small requests.
 	largeBytes     [classCount]atomic.Int64
 	oversizedBytes atomic.Int64
+	// oversizedWaitingBytes is the part of oversizedBytes that is in classWaiting.
+	oversizedWaitingBytes atomic.Int64
 	// oversizedMutex serializes the growth of oversizedBytes.
 	oversizedMutex sync.Mutex
 	hasOversized   atomic.Bool
@@ -69,7 +71,7 @@ func NewPool(limitBytes int) *Pool {
 	return p
 }
 
-// SetSoftLimit lowers the limit of each class to byteCount. It does not affect the oversized requests.
+// SetSoftLimit lowers the limit of each class to byteCount. Only one oversized request that waits for a leaseholder may exceed it.
 func (p *Pool) SetSoftLimit(byteCount int) {
 	p.softLimitBytes.Store(min(int64(byteCount), p.limitBytes))
 }
@@ -78,6 +80,9 @@ func (p *Pool) SetSoftLimit(byteCount int) {
 func (p *Pool) GetUsedBytes() int {
 	return int(p.usedBytes[classImmediate].Load() + p.usedBytes[classWaiting].Load() + p.oversizedBytes.Load())
 }
+
+// GetLimitedBytes returns GetUsedBytes, less the oversized requests that wait for a leaseholder, which may be beyond the soft limit.
+func (p *Pool) GetLimitedBytes() int { return p.GetUsedBytes() - int(p.oversizedWaitingBytes.Load()) }
 
 // TakeContention reports whether, since the previous call, a request was refused because of other connections.
 func (p *Pool) TakeContention() bool { return p.isContended.Swap(false) }

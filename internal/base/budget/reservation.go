@@ -82,6 +82,10 @@ func (r *Reservation) reserveOversizedLocked(byteCount int64) bool {
 	if r.isOversized {
 		freeBytes += r.heldBytes
 	}
+	if r.class == classWaiting && !r.fitsHeadroomLocked(sizeBytes) {
+		pool.isContended.Store(true)
+		return false
+	}
 	if freeBytes >= 0 && sizeBytes > freeBytes/oversizedDivisor && !r.isUnrestricted {
 		r.isUnrestricted = pool.hasOversized.CompareAndSwap(false, true)
 	}
@@ -93,6 +97,20 @@ func (r *Reservation) reserveOversizedLocked(byteCount int64) bool {
 	r.isOversized = true
 	r.addLocked(sizeBytes)
 	return true
+}
+
+// fitsHeadroomLocked reports whether an oversized waiting request of sizeBytes is within the soft limit, or larger than all other large ones
+// together and the only oversized one. A write is copied about ten times on its way to the log, so a small heap holds only one.
+func (r *Reservation) fitsHeadroomLocked(sizeBytes int64) bool {
+	pool := r.share.pool
+	otherOversizedBytes, otherLargeBytes := pool.oversizedWaitingBytes.Load(), pool.largeBytes[classWaiting].Load()
+	if r.isOversized {
+		otherOversizedBytes -= r.heldBytes
+	} else if r.heldBytes > GuaranteedBytes {
+		otherLargeBytes -= r.heldBytes
+	}
+	isAlone := otherOversizedBytes == 0 && (r.isOversized || otherLargeBytes < sizeBytes/2)
+	return isAlone || otherOversizedBytes+otherLargeBytes+sizeBytes <= pool.softLimitBytes.Load()
 }
 
 func (r *Reservation) setHeldLocked(heldBytes int64) {
@@ -114,6 +132,9 @@ func (r *Reservation) addLocked(byteCount int64) {
 	if r.isOversized {
 		r.share.oversizedBytes.Add(byteCount)
 		r.share.pool.oversizedBytes.Add(byteCount)
+		if r.class == classWaiting {
+			r.share.pool.oversizedWaitingBytes.Add(byteCount)
+		}
 	} else {
 		r.share.addBytes(r.class, byteCount)
 		r.share.pool.usedBytes[r.class].Add(byteCount)
