@@ -46,6 +46,8 @@ type frontend struct {
 	impairment socket.Impairment
 	// gatewayMemory holds the requests and replies of gRPC and HTTP.
 	gatewayMemory *budget.Pool
+	// watchMemory holds the batches of watches and subscriptions until their consumers have taken them.
+	watchMemory *budget.StreamPool
 
 	// streamsEnded is closed in a shutdown, to end the streams of health checks and reflection.
 	streamsEnded chan struct{}
@@ -83,6 +85,7 @@ func (p *process) startFrontend(seedAddresses []string) (*frontend, error) {
 	connectionLimits := p.descriptors.connections
 	connectionLimits.Registerer = f.registry
 	f.connections, f.gatewayMemory = admission.NewLimiter(connectionLimits), budget.NewPool(p.memory.clientBytes)
+	f.watchMemory = budget.NewStreamPool(p.memory.watchBytes)
 	p.registerPool(f.registry, "gateway", f.gatewayMemory)
 	f.discovery = discovery.NewService(discovery.Config{
 		Self:              p.describeSelf(),

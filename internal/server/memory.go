@@ -31,6 +31,8 @@ type memoryPlan struct {
 	clientBytes int
 	// gatewayBytes holds the gateway's writes and retries. It exceeds what its pool admits, so only abandoned calls can fill it.
 	gatewayBytes int
+	// watchBytes holds the batches that watches and subscriptions are sending.
+	watchBytes int
 	// backlogBytes applies to each connection to a peer.
 	backlogBytes int
 }
@@ -88,6 +90,7 @@ func planMemory(totalBytes int64) memoryPlan {
 		intakeBytes:       totalBytes / 32,
 		clientBytes:       clientBytes,
 		gatewayBytes:      4 * clientBytes,
+		watchBytes:        int(totalBytes / 8),
 		backlogBytes:      int(max(totalBytes/64, minBacklogBytes)),
 	}
 }

@@ -56,14 +56,6 @@ func (r *Reservation) EndRead(kind ReplyKind, rowBytes, keptBytes int) {
 	r.limitSpareLocked(keptBytes)
 }
 
-// ReleaseSpare is for a request that outlasts its reply.
-func (r *Reservation) ReleaseSpare() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.limitSpareLocked(0)
-	r.rowBuffers = nil
-}
-
 func (r *Reservation) limitSpareLocked(keptBytes int) {
 	if excessBytes := r.spareBytes - int64(keptBytes); excessBytes > 0 {
 		r.spareBytes -= excessBytes

@@ -121,7 +121,7 @@ func TestRacingHedgesMatchTheLeaseholders(t *testing.T) {
 					// The reservation is not closed, which would hide a leak.
 					reservation := share.NewReservation()
 					f.checkRandomRead(budget.WithReservation(ctx, &reservation))
-					reservation.ReleaseSpare()
+					reservation.EndRead(budget.ReplyToGet, 0, 0) // It releases only the spare bytes.
 				}
 			}()
 		}

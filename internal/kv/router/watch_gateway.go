@@ -7,9 +7,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/retry"
+	"github.com/tidemark-db/tidemark/internal/kv/watch"
 )
 
 const (
@@ -116,16 +118,11 @@ func (c *Client) sendSnapshot(ctx context.Context, position *watchCursor, hasRow
 	if !hasRows {
 		scan.Limit = 1
 	}
-	if caller := c.findReservation(ctx); caller != nil {
-		// The watch outlasts its last page.
-		defer caller.ReleaseSpare()
-	}
+	stream := budget.GetStream(ctx)
+	memory := stream.NewReservation()
+	defer memory.ReleaseBytes()
 	for isDone := false; !isDone; {
-		pageCtx := WithTimeout(ctx, min(c.GetTimeout(ctx, 0), time.Minute))
-		page, err := c.ScanPage(pageCtx, scan, ReadOptions{Timestamp: position.timestamp})
-		if position.timestamp = page.ReadTimestamp; err == nil && !hasRows && page.Cursor != "" {
-			err = c.closeWatchStart(pageCtx, position)
-		}
+		changes, nextCursor, err := c.readSnapshotPage(ctx, position, scan, hasRows)
 		if err != nil {
 			return err
 		}
@@ -135,6 +132,12 @@ func (c *Client) sendSnapshot(ctx context.Context, position *watchCursor, hasRow
 		if !hasRows {
 			break
 		}
+		if sizeBytes := watch.EstimateBatchBytes(stream, changes); !memory.TryReserve(sizeBytes) {
+			if err := memory.WaitForBytes(ctx, sizeBytes); err != nil {
+				return err
+			}
+			continue
+		}
 		if position.snapshotCursor == "" {
 			// A consumer that stops within the first page must resume at the same timestamp, so a cursor precedes the rows.
 			position.snapshotCursor = scanCursor{position.timestamp, position.span, position.generation, position.clusterID, false, position.timeMark}.encodeCursor()
@@ -142,16 +145,37 @@ func (c *Client) sendSnapshot(ctx context.Context, position *watchCursor, hasRow
 				return err
 			}
 		}
-		position.snapshotCursor, scan.Cursor, isDone = page.Cursor, page.Cursor, page.Cursor == ""
-		batch := WatchBatch{Changes: make([]Change, len(page.Items)), IsSnapshot: true, Cursor: position.encodeCursor()}
-		for i, item := range page.Items {
-			batch.Changes[i] = Change{Kind: ChangePut, Key: item.Key, Value: item.Value, Timestamp: item.Timestamp, ExpiresAt: item.ExpiresAt}
-		}
-		if err := send(batch); err != nil {
+		position.snapshotCursor, scan.Cursor, isDone = nextCursor, nextCursor, nextCursor == ""
+		if err := send(WatchBatch{Changes: changes, IsSnapshot: true, Cursor: position.encodeCursor()}); err != nil {
 			return err
 		}
+		memory.ReleaseBytes()
 	}
 	return send(WatchBatch{ResolvedTimestamp: position.timestamp, Cursor: position.encodeCursor()})
+}
+
+// readSnapshotPage sets the timestamp of position. The page is a request of the watch's connection only while it is read,
+// so a consumer that pauses holds none of the memory of requests.
+func (c *Client) readSnapshotPage(ctx context.Context, position *watchCursor, scan ScanRequest, hasRows bool) (_ []Change, nextCursor string, _ error) {
+	ctx = WithTimeout(ctx, min(c.GetTimeout(ctx, 0), time.Minute))
+	if caller := c.findReservation(ctx); caller != nil {
+		share := caller.GetShare()
+		if share == nil {
+			return nil, "", errCanceled
+		}
+		pageMemory := share.NewReservation()
+		defer pageMemory.Close()
+		ctx = budget.WithReservation(ctx, &pageMemory)
+	}
+	page, err := c.ScanPage(ctx, scan, ReadOptions{Timestamp: position.timestamp})
+	if position.timestamp = page.ReadTimestamp; err == nil && !hasRows && page.Cursor != "" {
+		err = c.closeWatchStart(ctx, position)
+	}
+	changes := make([]Change, len(page.Items))
+	for i, item := range page.Items {
+		changes[i] = Change{Kind: ChangePut, Key: item.Key, Value: item.Value, Timestamp: item.Timestamp, ExpiresAt: item.ExpiresAt}
+	}
+	return changes, page.Cursor, err
 }
 
 // closeWatchStart returns once every range of position has closed its timestamp. A strong read closes it only in the ranges

@@ -3,6 +3,7 @@ package router
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -33,6 +34,8 @@ type watchSession struct {
 	// retryDue is nil unless pieces wait for retryDelay.
 	retryDue   <-chan time.Time
 	retryDelay time.Duration
+	// refusedBytes holds the size of the batch that each node's last source had no memory for. The next one reserves that first.
+	refusedBytes map[NodeID]int
 }
 
 // sourceEvent is a batch, or else the end of a source.
@@ -40,6 +43,8 @@ type sourceEvent struct {
 	source *watch.Source
 	batch  *watch.Batch
 	err    error
+	// handled is closed once the event has been handled, so that batch has been sent.
+	handled chan struct{}
 }
 
 // runWatchSession cancels its sources when it returns. The caller waits for them.
@@ -47,6 +52,7 @@ func (c *Client) runWatchSession(ctx context.Context, position watchCursor, isAn
 	s := &watchSession{
 		Session: watch.NewSession(position.span, position.timestamp), client: c,
 		position: position, send: send, isAnnounced: isAnnounced, events: make(chan sourceEvent), sources: sources,
+		refusedBytes: map[NodeID]int{},
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -64,7 +70,8 @@ func (c *Client) runWatchSession(ctx context.Context, position watchCursor, isAn
 		}
 		select {
 		case event := <-s.events:
-			if err := s.handleEvent(event); err != nil {
+			err := s.handleEvent(event)
+			if close(event.handled); err != nil {
 				return err
 			}
 		case <-s.retryDue:
@@ -101,6 +108,11 @@ func (s *watchSession) announcePosition() error {
 }
 
 func (s *watchSession) handleEvent(event sourceEvent) error {
+	if refusal, isRefusal := errors.AsType[refusedBatchError](event.err); isRefusal {
+		s.refusedBytes[event.source.NodeID] = refusal.sizeBytes
+		s.RestartSource(event.source)
+		return nil
+	}
 	if event.batch == nil {
 		if event.err != nil && !isWatchRetryable(apiconvert.FromStatus(event.err)) {
 			return event.err
@@ -146,15 +158,19 @@ func (s *watchSession) startSources(ctx context.Context) {
 		var sourceCtx context.Context
 		sourceCtx, source.Cancel = context.WithCancel(ctx)
 		postEvent := func(event sourceEvent) error {
+			event.handled = make(chan struct{})
 			select {
 			case s.events <- event:
+				<-event.handled // The source holds the memory of the batch.
 				return nil
 			case <-sourceCtx.Done():
 				return sourceCtx.Err()
 			}
 		}
+		refusedBytes := s.refusedBytes[source.NodeID]
+		delete(s.refusedBytes, source.NodeID)
 		s.sources.Go(func() {
-			err := s.runSource(sourceCtx, source, func(batch *watch.Batch) error { return postEvent(sourceEvent{source: source, batch: batch}) })
+			err := s.runSource(sourceCtx, source, refusedBytes, func(batch *watch.Batch) error { return postEvent(sourceEvent{source: source, batch: batch}) })
 			if sourceCtx.Err() == nil {
 				_ = postEvent(sourceEvent{source: source, err: err})
 			}
@@ -162,11 +178,11 @@ func (s *watchSession) startSources(ctx context.Context) {
 	}
 }
 
-func (s *watchSession) runSource(ctx context.Context, source *watch.Source, handle func(*watch.Batch) error) error {
+func (s *watchSession) runSource(ctx context.Context, source *watch.Source, refusedBytes int, handle func(*watch.Batch) error) error {
 	if source.NodeID == s.client.homeNodeID {
 		return s.client.gateway.Feed.Serve(ctx, source.Pieces, handle)
 	}
-	return s.client.subscribeToNode(ctx, source, s.position.generation, handle)
+	return s.client.subscribeToNode(ctx, source, s.position.generation, refusedBytes, handle)
 }
 
 // watchLocator orders the replicas of ranges for one call of AssignPieces.

@@ -58,10 +58,6 @@ func (c *Client) acquireStreamConnection(target directoryTarget) (*streamConnect
 			return conn, nil
 		}
 	}
-	windowBytes := int32(distantWindowBytes)
-	if c.gateway != nil && target.location.isInRegion {
-		windowBytes = nearWindowBytes
-	}
 	conn := &streamConnection{nodeID: target.nodeID, address: target.location.address, streamCount: 1}
 	var err error
 	conn.ClientConn, err = grpc.NewClient("passthrough:///"+resolver.Unpin(target.location.address),
@@ -74,13 +70,20 @@ func (c *Client) acquireStreamConnection(target directoryTarget) (*streamConnect
 		}),
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithPerRPCCredentials(apiconvert.Token(c.config.Token)),
-		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(distantWindowBytes),
+		grpc.WithStaticStreamWindowSize(c.getStreamWindowBytes(target)), grpc.WithStaticConnWindowSize(distantWindowBytes),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(apiconvert.Codec{}), grpc.MaxCallRecvMsgSize(maxDirectoryReplyBytes)))
 	if err != nil {
 		return nil, err
 	}
 	pool.connections = append(pool.connections, conn)
 	return conn, nil
+}
+
+func (c *Client) getStreamWindowBytes(target directoryTarget) int32 {
+	if c.gateway != nil && target.location.isInRegion {
+		return nearWindowBytes
+	}
+	return distantWindowBytes
 }
 
 // releaseConnection closes conn after its last stream. After a failure it gets no new ones, which would wait for gRPC's backoff.

@@ -3,10 +3,12 @@ package router
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"time"
 
 	"google.golang.org/grpc"
 
+	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/watch"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
@@ -16,8 +18,23 @@ import (
 // maxSubscriptionStall ends the keepalives of a subscription without batches, whose disk may not answer.
 const maxSubscriptionStall = 30 * time.Second
 
-// subscribeToNode is Feed.Serve on another node.
-func (c *Client) subscribeToNode(ctx context.Context, source *watch.Source, generation meta.ClusterGeneration, handle func(*watch.Batch) error) error {
+// refusedBatchError ends a subscription whose gateway has no memory for a batch. Waiting would keep the batch, and the stream's window.
+type refusedBatchError struct{ sizeBytes int }
+
+func (e refusedBatchError) Error() string {
+	return fmt.Sprintf("the gateway has no memory for a batch of %d bytes", e.sizeBytes)
+}
+
+// subscribeToNode is Feed.Serve on another node. It begins once it has reserved firstBatchBytes.
+func (c *Client) subscribeToNode(
+	ctx context.Context, source *watch.Source, generation meta.ClusterGeneration, firstBatchBytes int, handle func(*watch.Batch) error,
+) error {
+	stream := budget.GetStream(ctx)
+	memory := stream.NewReservation()
+	defer memory.ReleaseBytes()
+	if err := memory.WaitForBytes(ctx, firstBatchBytes); err != nil {
+		return err
+	}
 	request := &tidemarkv1.SubscribeRequest{Generation: uint32(generation)}
 	for _, piece := range source.Pieces {
 		request.Intervals = append(request.Intervals, &tidemarkv1.WatchedInterval{Start: piece.Start, End: piece.End, After: int64(piece.After)})
@@ -26,12 +43,40 @@ func (c *Client) subscribeToNode(ctx context.Context, source *watch.Source, gene
 		return service.Subscribe(ctx, request)
 	}
 	target := directoryTarget{nodeID: source.NodeID, location: c.nodes.findNode(source.NodeID).location.Load()}
+	var refusal error
 	if requestErr := receiveStream(ctx, c, target, open, func(response *tidemarkv1.SubscribeResponse) bool {
-		return response.GetResolvedTimestamp() == 0 || handle(decodeBatch(response)) == nil
+		if response.GetResolvedTimestamp() == 0 {
+			return true
+		}
+		batch := decodeBatch(response)
+		if sizeBytes := watch.EstimateBatchBytes(stream, batch.Changes); !memory.TryReserve(sizeBytes) {
+			refusal = refusedBatchError{sizeBytes}
+			return false
+		}
+		defer memory.ReleaseBytes()
+		defer reserveWindowIfBlocked(ctx, int(c.getStreamWindowBytes(target)))()
+		return handle(batch) == nil
 	}); requestErr != nil {
 		return requestErr
 	}
-	return nil
+	return refusal
+}
+
+// reserveWindowIfBlocked charges the flow control window of a subscription, which fills while a consumer does not take a batch.
+// It does so from watchKeepaliveInterval after the call until that of release.
+func reserveWindowIfBlocked(ctx context.Context, windowBytes int) (release func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	timer := time.AfterFunc(watchKeepaliveInterval, func() {
+		memory := budget.GetStream(ctx).NewReservation()
+		defer memory.ReleaseBytes()
+		if memory.WaitForBytes(ctx, windowBytes) == nil {
+			<-ctx.Done()
+		}
+	})
+	return func() {
+		timer.Stop()
+		cancel()
+	}
 }
 
 // ServeSubscription serves a part of another gateway's watch from this gateway's node.

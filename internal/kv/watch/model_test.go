@@ -149,6 +149,13 @@ func (m *sessionMachine) PollSources(t *rapid.T) {
 func (m *sessionMachine) pollSources(t *rapid.T, maxCount int) {
 	for _, source := range m.session.sources {
 		for range maxCount {
+			if rapid.Bool().Draw(t, "lacksMemory") {
+				// A batch that releases spans has no changes, and is never refused.
+				if release, _ := m.subscriptions[source].pollIfAdmitted(func(*Batch) bool { return false }); release != nil {
+					m.session.ApplyBatch(source, release)
+					break
+				}
+			}
 			batch, requestErr := m.subscriptions[source].Poll()
 			if requestErr != nil {
 				t.Fatal(requestErr)

@@ -3,24 +3,44 @@ package watch
 import (
 	"context"
 	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/budget"
 )
 
 // Serve passes the batches of a subscription to send, until it has released all its pieces, ctx ends, or either fails.
+// Each batch is charged to the budget.Stream of ctx until send returns.
 func (f *Feed) Serve(ctx context.Context, pieces []Piece, send func(*Batch) error) error {
 	s := f.Subscribe(pieces)
 	defer s.Close()
 	f.startTicker()
+	stream := budget.GetStream(ctx)
+	memory := stream.NewReservation()
+	defer memory.ReleaseBytes()
 	for len(s.pieces) > 0 && ctx.Err() == nil {
-		batch, requestErr := s.Poll()
-		if requestErr != nil {
+		refusedBytes := 0
+		batch, requestErr := s.pollIfAdmitted(func(batch *Batch) bool {
+			if sizeBytes := EstimateBatchBytes(stream, batch.Changes); !memory.TryReserve(sizeBytes) {
+				refusedBytes = sizeBytes
+			}
+			return refusedBytes == 0
+		})
+		var err error
+		switch {
+		case requestErr != nil:
 			return requestErr
-		}
-		if batch == nil {
+		case refusedBytes > 0:
+			err = memory.WaitForBytes(ctx, refusedBytes)
+		case batch != nil:
+			err = send(batch)
+			memory.ReleaseBytes()
+		default:
+			memory.ReleaseBytes()
 			select {
 			case <-s.wakeUp:
 			case <-ctx.Done():
 			}
-		} else if err := send(batch); err != nil {
+		}
+		if err != nil {
 			return err
 		}
 	}

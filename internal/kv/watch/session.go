@@ -131,6 +131,13 @@ func (s *Session) FailSource(source *Source) {
 	}
 }
 
+// RestartSource unassigns the pieces of a source that the gateway has ended, so they may return to the same node.
+func (s *Session) RestartSource(source *Source) {
+	if !source.hasEnded {
+		s.unassignSpans(source, []meta.Span{{}}, false)
+	}
+}
+
 // Rebalance unassigns the pieces that have a nearer replica again, and those of nodes with many sources.
 // A new subscription first reads storage, so it leaves a source that is still catching up to now, which might otherwise never finish.
 func (s *Session) Rebalance(now hlc.Timestamp, locate func(key []byte) Location) {

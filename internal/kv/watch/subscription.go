@@ -48,13 +48,24 @@ func (s *Subscription) Close() { s.feed.removeSubscription(s) }
 
 // Poll returns the next batch, or nil if there is none before the next Dispatch. It may wait for the disk. An error is final.
 func (s *Subscription) Poll() (*Batch, *meta.Error) {
+	return s.pollIfAdmitted(func(*Batch) bool { return true })
+}
+
+// pollIfAdmitted is Poll, but discards a batch that admit refuses, and returns nil. The next call reads its changes again.
+func (s *Subscription) pollIfAdmitted(admit func(*Batch) bool) (*Batch, *meta.Error) {
 	closed, batch, requestErr := s.beginBatch()
 	if batch != nil || requestErr != nil || closed <= s.Resolved || closed < s.Through {
 		return batch, requestErr
 	}
+	windowLength, windowBytes := s.windowLength, s.windowBytes
 	batch, err := s.readBatch(closed)
 	if err != nil {
 		return nil, meta.NewError(meta.CodeUnavailable, "reading changes from storage: %v", err)
+	}
+	if !admit(batch) {
+		s.windowLength, s.windowBytes = windowLength, windowBytes
+		s.discardLoadedExpiries()
+		return nil, nil
 	}
 	return s.finishBatch(batch)
 }

@@ -132,6 +132,7 @@ func (c *conn) serveBatch() error {
 	for err == nil && c.hasBufferedFrame() && c.replies.Len()+c.forwarded.Len() < maxBatchBytes {
 		err = c.handleFrame()
 	}
+	c.applyResets()
 	if increment := c.output.window.grantServerCredit(); increment > 0 {
 		_ = c.forwarded.frames.WriteWindowUpdate(0, increment)
 	}

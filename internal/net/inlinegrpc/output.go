@@ -3,6 +3,8 @@ package inlinegrpc
 import (
 	"context"
 	"io"
+	"sync"
+	"sync/atomic"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/sync/semaphore"
@@ -26,6 +28,9 @@ type output struct {
 	// incomplete is the start of a frame or header block of grpc-go. It belongs to grpc-go's writing goroutine.
 	// It is nil between frames, because no budget counts it.
 	incomplete []byte
+	// resetStreamIDs holds the streams of ResetCall that the reading goroutine has yet to reset. hasResets is set after each addition.
+	resetStreamIDs sync.Map
+	hasResets      atomic.Bool
 }
 
 func newOutput(client io.Writer, calls *callTable) *output {

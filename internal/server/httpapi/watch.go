@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"slices"
@@ -8,14 +9,37 @@ import (
 	"strconv"
 	"unicode/utf8"
 
+	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/bufferpool"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
+	"github.com/tidemark-db/tidemark/internal/net/socket"
 )
 
 // WatchPath is the endpoint whose requests need a context of gateway.WithAuthorizer.
 const WatchPath = "/v1/watch"
 
 var watchParameters = slices.Concat([]string{"prefix", "start", "end", "timestamp", "cursor", "snapshot"}, writeParameters)
+
+type watchMemoryKey struct{}
+
+// WithWatchMemory returns the context of a request whose watch is charged to pool. The server must use EnableAdmission.
+func WithWatchMemory(ctx context.Context, pool *budget.StreamPool) context.Context {
+	return context.WithValue(ctx, watchMemoryKey{}, pool)
+}
+
+// newStreamMemory returns nil without WithWatchMemory.
+func newStreamMemory(ctx context.Context, encoding Encoding) *budget.Stream {
+	pool, hasPool := ctx.Value(watchMemoryKey{}).(*budget.StreamPool)
+	if !hasPool {
+		return nil
+	}
+	client := ctx.Value(connKey{}).(*clientConn).client
+	return pool.NewStream(budget.Consumer{
+		GetProgress:       func() int64 { return socket.GetAcknowledgedBytes(client) },
+		Disconnect:        func() { _ = client.Close() },
+		CountEncodedBytes: encoding.countEncodedBytes,
+	})
+}
 
 // serveWatch streams JSON lines. An error after the first line is the last line.
 func (h *handler) serveWatch(w http.ResponseWriter, r *http.Request) error {
@@ -28,7 +52,10 @@ func (h *handler) serveWatch(w http.ResponseWriter, r *http.Request) error {
 		return q.err
 	}
 	stream := watchStream{writer: w, encoding: q.encoding, isHeaderOnly: r.Method == http.MethodHead}
-	err := h.gateway.ServeWatch(q.newContext(r), request, stream.sendBatch)
+	memory := newStreamMemory(r.Context(), q.encoding)
+	err := h.gateway.ServeWatch(budget.WithStream(q.newContext(r), memory), request, func(batch router.WatchBatch) error {
+		return memory.RunSend(func() error { return stream.sendBatch(batch) })
+	})
 	if !stream.hasStarted {
 		return err
 	}
@@ -55,7 +82,7 @@ func (s *watchStream) sendBatch(batch router.WatchBatch) error {
 	}
 	sizeBytes := 2 * len(batch.Cursor)
 	for i := range batch.Changes {
-		sizeBytes += batch.Changes[i].GetSizeBytes() * 4 / 3
+		sizeBytes += (batch.Changes[i].GetSizeBytes()-len(batch.Changes[i].Value))*4/3 + s.encoding.countEncodedBytes(batch.Changes[i].Value)
 	}
 	buffer := bufferpool.TakeBuffer(bufferpool.RoundSize(sizeBytes))
 	defer bufferpool.RecycleBuffer(buffer)

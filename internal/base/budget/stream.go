@@ -1,0 +1,199 @@
+package budget
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// maxUnreservedStreamBytes is the largest message that needs no StreamReservation. The limit on the number of streams covers it.
+	maxUnreservedStreamBytes = 64 << 10
+	// While a stream waits for memory, a consumer that holds some is disconnected after stalledSweepCount sweeps without progress.
+	// The timeout counts sweeps, so a pause of the node itself disconnects no consumer.
+	streamSweepInterval = 500 * time.Millisecond
+	stalledSweepCount   = 4
+)
+
+// StreamPool bounds the messages that a node holds for the consumers of its streams. It is safe for concurrent use.
+//
+// It is separate from the Pool of requests, because a consumer decides how long it holds a message, and must delay no request.
+// A stream waits for memory in the order of arrival, where a request would be refused.
+type StreamPool struct {
+	limitBytes int64
+	memory     *semaphore.Weighted
+
+	mutex sync.Mutex
+	// users counts the reservations of each stream that hold memory or wait for it.
+	users       map[*Stream]int
+	waiterCount int
+	isSweeping  bool
+}
+
+// NewStreamPool returns a pool of limitBytes. A larger message takes the whole pool.
+func NewStreamPool(limitBytes int) *StreamPool {
+	return &StreamPool{limitBytes: int64(limitBytes), memory: semaphore.NewWeighted(int64(limitBytes)), users: map[*Stream]int{}}
+}
+
+// Consumer is the receiving end of a Stream. Its functions must not block.
+type Consumer struct {
+	// GetProgress returns a number that changes when the consumer takes a part of a message.
+	GetProgress func() int64
+	// Disconnect makes the send in progress fail, and frees its message.
+	Disconnect func()
+	// CountEncodedBytes returns the size of data in a message. If it is nil, that is len(data).
+	CountEncodedBytes func(data []byte) int
+}
+
+// Stream is the part of one consumer in a StreamPool. It is safe for concurrent use. A nil Stream has no limit.
+type Stream struct {
+	pool     *StreamPool
+	consumer Consumer
+
+	mutex           sync.Mutex
+	isSending       bool
+	sampledProgress int64
+	// idleSweepCount counts the sweeps since the send in progress began, or since sampledProgress changed.
+	idleSweepCount int
+}
+
+// NewStream returns a stream that holds nothing.
+func (p *StreamPool) NewStream(consumer Consumer) *Stream {
+	return &Stream{pool: p, consumer: consumer}
+}
+
+// CountEncodedBytes returns the size of data in a message of the stream.
+func (s *Stream) CountEncodedBytes(data []byte) int {
+	if s == nil || s.consumer.CountEncodedBytes == nil {
+		return len(data)
+	}
+	return s.consumer.CountEncodedBytes(data)
+}
+
+// RunSend calls send, which waits for the consumer. The Consumer is disconnected only during such a call. Calls must not overlap.
+func (s *Stream) RunSend(send func() error) error {
+	if s != nil {
+		s.setSending(true)
+		defer s.setSending(false)
+	}
+	return send()
+}
+
+func (s *Stream) setSending(isSending bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isSending, s.idleSweepCount = isSending, 0
+}
+
+func (s *Stream) disconnectIfStalled() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isSending {
+		return
+	}
+	if progress := s.consumer.GetProgress(); progress != s.sampledProgress {
+		s.sampledProgress, s.idleSweepCount = progress, 0
+	} else if s.idleSweepCount++; s.idleSweepCount == stalledSweepCount {
+		s.consumer.Disconnect()
+	}
+}
+
+// addUsers changes the number of the reservations of stream, and the number of those that wait.
+func (p *StreamPool) addUsers(stream *Stream, userCount, waiterCount int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.users[stream] += userCount; p.users[stream] == 0 {
+		delete(p.users, stream)
+	}
+	if p.waiterCount += waiterCount; p.waiterCount > 0 && !p.isSweeping {
+		p.isSweeping = true
+		time.AfterFunc(streamSweepInterval, p.sweepStreams)
+	}
+}
+
+func (p *StreamPool) sweepStreams() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isSweeping = p.waiterCount > 0; !p.isSweeping {
+		return
+	}
+	for stream := range p.users {
+		stream.disconnectIfStalled()
+	}
+	time.AfterFunc(streamSweepInterval, p.sweepStreams)
+}
+
+// StreamReservation is the memory of one message at a time. One goroutine at a time may use it.
+type StreamReservation struct {
+	stream    *Stream
+	heldBytes int64
+}
+
+// NewReservation returns an empty reservation.
+func (s *Stream) NewReservation() *StreamReservation { return &StreamReservation{stream: s} }
+
+// getMissingBytes returns what the reservation lacks for a message of byteCount.
+func (r *StreamReservation) getMissingBytes(byteCount int) int64 {
+	if r.stream == nil || byteCount <= maxUnreservedStreamBytes {
+		return 0
+	}
+	return max(min(int64(byteCount), r.stream.pool.limitBytes)-r.heldBytes, 0)
+}
+
+// TryReserve makes the reservation hold at least byteCount bytes, or returns false. The caller then discards its message, and calls WaitForBytes.
+func (r *StreamReservation) TryReserve(byteCount int) bool {
+	missingBytes := r.getMissingBytes(byteCount)
+	if missingBytes == 0 {
+		return true
+	}
+	if !r.stream.pool.memory.TryAcquire(missingBytes) {
+		return false
+	}
+	if r.heldBytes == 0 {
+		r.stream.pool.addUsers(r.stream, 1, 0)
+	}
+	r.heldBytes += missingBytes
+	return true
+}
+
+// WaitForBytes returns once the reservation holds byteCount bytes, or ctx has ended. It holds nothing while it waits, so no wait is circular.
+func (r *StreamReservation) WaitForBytes(ctx context.Context, byteCount int) error {
+	r.ReleaseBytes()
+	missingBytes := r.getMissingBytes(byteCount)
+	if missingBytes == 0 {
+		return nil
+	}
+	pool := r.stream.pool
+	pool.addUsers(r.stream, 1, 1)
+	if err := pool.memory.Acquire(ctx, missingBytes); err != nil {
+		pool.addUsers(r.stream, -1, -1)
+		return err
+	}
+	pool.addUsers(r.stream, 0, -1)
+	r.heldBytes = missingBytes
+	return nil
+}
+
+// ReleaseBytes empties the reservation.
+func (r *StreamReservation) ReleaseBytes() {
+	if r.heldBytes > 0 {
+		r.stream.pool.addUsers(r.stream, -1, 0)
+		r.stream.pool.memory.Release(r.heldBytes)
+		r.heldBytes = 0
+	}
+}
+
+type streamKey struct{}
+
+// WithStream returns a context whose watch is charged to stream.
+func WithStream(ctx context.Context, stream *Stream) context.Context {
+	return context.WithValue(ctx, streamKey{}, stream)
+}
+
+// GetStream returns the stream of WithStream, or nil.
+func GetStream(ctx context.Context) *Stream {
+	stream, _ := ctx.Value(streamKey{}).(*Stream)
+	return stream
+}
