@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"math"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -74,13 +75,14 @@ func (ap *applier) applyAllCommitted(r *localReplica) {
 	ap.views.publishView(r)
 }
 
-// applyThrough is applyEntries without applyInputs, so it may wait for the disk. It serves recovery and delayed applies.
+// applyThrough is applyEntries without applyInputs, so it may wait for the disk. It serves recovery and applyAllCommitted.
 func (ap *applier) applyThrough(r *localReplica, index meta.LogIndex) {
-	ap.applyEntries(r, index, &ap.storage.batch)
+	ap.applyEntries(r, index, &ap.storage.batch, math.MaxInt)
 }
 
-// applyEntries applies the entries through index into the batch. The caller commits the batch, then publishes a view.
-func (ap *applier) applyEntries(r *localReplica, index meta.LogIndex, data replica.Data) {
+// applyEntries applies the entries through index into the batch, but no further one after maxRowCount rows.
+// The caller commits the batch, then publishes a view.
+func (ap *applier) applyEntries(r *localReplica, index meta.LogIndex, data replica.Data, maxRowCount int) {
 	if index <= r.state.AppliedIndex {
 		return
 	}
@@ -89,7 +91,7 @@ func (ap *applier) applyEntries(r *localReplica, index meta.LogIndex, data repli
 		return
 	}
 	entries := r.group.Log.GetEntriesAfter(r.state.AppliedIndex)[:index-r.state.AppliedIndex]
-	for i := 0; i < len(entries) && ap.err == nil; i++ {
+	for i, startCount := 0, ap.appliedRowCount; i < len(entries) && ap.err == nil && ap.appliedRowCount-startCount < maxRowCount; i++ {
 		if err := ap.applyEntry(r, &entries[i], data); err != nil {
 			ap.recordFatalError(fmt.Errorf("applying entry %d of range %d: %w", entries[i].Index, r.getRangeID(), err))
 		}

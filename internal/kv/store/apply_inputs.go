@@ -24,6 +24,8 @@ type applyInputs struct {
 	// counters is nil without an increment.
 	counters map[string]*counterInput
 	records  map[requestInputKey]requestInput
+	// sortedKeys has the keys of versions and counters, from the first deletion of an interval on.
+	sortedKeys []string
 	// needsLoad is true until the inputLoader releases the Ready. Its worker owns the maps and err until it sets isLoaded.
 	needsLoad bool
 	queuedAt  hlc.Instant
@@ -162,13 +164,19 @@ func (in *applyInputs) WriteVersion(write *replica.StampedWrite) int64 {
 }
 
 func (in *applyInputs) deleteInputs(span meta.Span) {
-	for key := range in.versions {
-		if span.ContainsKey([]byte(key)) {
+	if in.sortedKeys == nil {
+		in.sortedKeys = slices.AppendSeq(slices.Collect(maps.Keys(in.versions)), maps.Keys(in.counters))
+		slices.Sort(in.sortedKeys)
+	}
+	index, _ := slices.BinarySearch(in.sortedKeys, string(span.Start))
+	for _, key := range in.sortedKeys[index:] {
+		if !span.EndsAfter([]byte(key)) {
+			break
+		}
+		if _, hasCondition := in.versions[key]; hasCondition {
 			in.versions[key] = versionInput{}
 		}
-	}
-	for key, counter := range in.counters {
-		if span.ContainsKey([]byte(key)) {
+		if counter := in.counters[key]; counter != nil {
 			counter.Counter = replica.Counter{}
 		}
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -9,6 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
+	"github.com/tidemark-db/tidemark/internal/kv/replica"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
 )
 
@@ -18,6 +20,10 @@ const maxReplicasPerPass = 4096
 
 // maxReadiesPerBatch keeps the replicas of an apply batch in the processor's cache until their Readies are finished.
 const maxReadiesPerBatch = 256
+
+// maxPassesPerApply is the number of rows, in units of Config.MaxWritesPerPass, after which the rest of a Ready waits for
+// the next pass. Only a catch-up has that many. It may have hundreds of thousands of deletions of intervals, which take seconds.
+const maxPassesPerApply = 8
 
 // pipeline moves the ranges that have work through three stages:
 //
@@ -50,7 +56,7 @@ type pipeline struct {
 
 	// passStartCount is applier.appliedRowCount at the start of this pass.
 	passStartCount int
-	// delayed holds the applies that Faults.ApplyDelay has postponed, in order.
+	// delayed holds the applies that Faults.ApplyDelay or maxPassesPerApply has postponed, in order.
 	delayed []delayedApply
 	ready   raftdriver.Ready
 	message raftpb.Message
@@ -76,6 +82,7 @@ type delayedApply struct {
 	replica *localReplica
 	index   meta.LogIndex
 	dueAt   hlc.Instant
+	inputs  *applyInputs
 }
 
 // runStages advances all stages until nothing more can be done without a sync.
@@ -124,7 +131,7 @@ func (pl *pipeline) processQueued(r *localReplica) {
 	pl.confirmer.serveConfirmations(r)
 	if pl.now < r.heldUntil {
 		pl.scheduler.scheduleWake(r, r.heldUntil)
-	} else if !r.isPersisting() && r.group.HasReady() {
+	} else if !r.isPersisting() && !r.hasPartialApply && r.group.HasReady() {
 		r.group.TakeReady(&pl.ready)
 		pl.persistReady(r, &pl.ready, nil)
 	}
@@ -196,7 +203,7 @@ func (pl *pipeline) applyCommitted(p *pendingReady) {
 	if r.isDestroyed() {
 		return // A merge does not wait for the Ready of the frozen replica.
 	}
-	p.appliedBefore = r.state.AppliedIndex
+	p.appliedBefore, r.hasPartialApply = r.state.AppliedIndex, false
 	if p.snapshot != nil {
 		pl.lifecycle.installSnapshot(r, p.snapshot)
 	}
@@ -206,10 +213,20 @@ func (pl *pipeline) applyCommitted(p *pendingReady) {
 		return
 	}
 	// A delayed apply outdates the inputs.
+	var data replica.Data = &pl.storage.batch
+	var inputs *applyInputs
 	if p.inputs != nil && p.inputs.appliedIndex == r.state.AppliedIndex {
-		pl.applier.applyEntries(r, p.commitIndex, p.inputs)
-	} else {
-		pl.applier.applyThrough(r, p.commitIndex)
+		data, inputs = p.inputs, p.inputs
+	}
+	maxRowCount := maxPassesPerApply * pl.config.MaxWritesPerPass
+	if p.commitIndex > r.state.AppliedIndex+1 && r.group.HasPendingConfigChange() {
+		maxRowCount = math.MaxInt
+	}
+	if pl.applier.applyEntries(r, p.commitIndex, data, maxRowCount); r.state.AppliedIndex < p.commitIndex && !r.isDestroyed() {
+		if inputs != nil {
+			inputs.appliedIndex = r.state.AppliedIndex // They reflect the entries that were applied with them.
+		}
+		pl.delayed, r.hasPartialApply = append(pl.delayed, delayedApply{replica: r, index: p.commitIndex, dueAt: pl.now, inputs: inputs}), true
 	}
 }
 
@@ -244,12 +261,16 @@ func (pl *pipeline) finishReady(p *pendingReady) {
 	}
 }
 
+func (pl *pipeline) hasDueApply() bool {
+	return len(pl.delayed) > 0 && (pl.delayed[0].dueAt <= pl.now || pl.faults.ApplyDelay == 0)
+}
+
 func (pl *pipeline) releaseDelayedApplies() {
-	for len(pl.delayed) > 0 && (pl.delayed[0].dueAt <= pl.now || pl.faults.ApplyDelay == 0) {
+	for pl.hasDueApply() {
 		if due := pl.delayed[0]; !due.replica.isDestroyed() {
-			pl.log.durable.readies = append(pl.log.durable.readies, pendingReady{replica: due.replica, commitIndex: due.index})
+			pl.log.durable.readies = append(pl.log.durable.readies, pendingReady{replica: due.replica, commitIndex: due.index, inputs: due.inputs})
 		}
-		pl.delayed = pl.delayed[1:]
+		pl.delayed[0], pl.delayed = delayedApply{}, pl.delayed[1:]
 	}
 }
 

@@ -46,8 +46,10 @@ type localReplica struct {
 	isQueued, isChanged, isDirty, isRetaining, isMaintained, isThrottled bool
 
 	needsReconcile bool
-	phase          readyPhase
-	membership     membership
+	// hasPartialApply is true until pipeline.delayed has applied the rest of a Ready. The replica takes no other, so it acknowledges no further entries.
+	hasPartialApply bool
+	phase           readyPhase
+	membership      membership
 	sizeState
 
 	state *replica.State // &machine.State

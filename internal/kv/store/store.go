@@ -110,7 +110,7 @@ func (s *Store) Process() (hlc.Instant, error) {
 	nextChunkAt := s.outgoing.AdvanceTransfers()
 	nextCommitAt := s.results.finishCommitWaits()
 	nextLoadAt := s.applier.loader.startWorkers(s.deps.Executor, s.now)
-	if s.scheduler.hasWork() || len(s.log.durable.readies) > 0 {
+	if s.scheduler.hasWork() || len(s.log.durable.readies) > 0 || s.pipeline.hasDueApply() {
 		s.postTask(func() {})
 	}
 	deadline := min(s.scheduler.getNext(s.closing.nextAt), nextLoadAt, nextSyncAt, s.pacer.getDeadline(s.now), nextFlushAt, nextChunkAt, nextCommitAt)

@@ -1,0 +1,35 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
+)
+
+func TestCatchUpIsAppliedInSeveralPasses(t *testing.T) {
+	t.Parallel()
+	const missedCount, maxCountPerPass = 200, 20
+	p := newParameters(3)
+	p.node.Store.MaxWritesPerPass = 1
+	runScenario(t, p, func(s *scenario) {
+		isolationDuration := missedCount*s.parameters.regionLatency*4 + time.Second
+		healedAt := s.now + isolationDuration
+		s.isolateMachine(s.follower, raftChannel|snapshotChannel, isolationDuration)
+		for range missedCount {
+			write := s.makePut(0)
+			replaceNonce(&write, 0)
+			w := s.newWriter(0, write)
+			w.sendAttempt(s.holder, 0, func() {})
+			s.requireEvent(progressTimeout, "the acknowledgement of a write", func() bool { return w.acknowledgedAt != 0 })
+		}
+		index, lastIndex := s.follower.getReplicaStatus(0).AppliedIndex, s.holder.getReplicaStatus(0).AppliedIndex
+		oracle.Require(lastIndex-index >= missedCount, "%v has missed %d entries, expected %d", s.follower, lastIndex-index, missedCount)
+		s.requireEvent(healedAt-s.now+progressTimeout, "the catch-up", func() bool {
+			previous := index
+			index = s.follower.getReplicaStatus(0).AppliedIndex
+			oracle.Require(index-previous <= maxCountPerPass, "one pass has applied %d entries, expected at most %d", index-previous, maxCountPerPass)
+			return index >= lastIndex
+		})
+	})
+}
