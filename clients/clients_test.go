@@ -32,7 +32,7 @@ var languages = map[string]language{
 		actionCommand:   []string{"venv/bin/python", "tests/action.py"},
 	},
 	"nodejs": {
-		testCommand:     []string{"node", "--test", "--test-reporter=spec", "test/client.test.js", "test/writes.test.js"},
+		testCommand:     []string{"node", "--test", "--test-reporter=spec", "test/client.test.js", "test/writes.test.js", "test/cluster_clock.test.js"},
 		workloadCommand: []string{"node", "test/workload.js"},
 		actionCommand:   []string{"node", "test/action.js"},
 	},

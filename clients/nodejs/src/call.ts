@@ -21,6 +21,7 @@ export class Call {
   failedAddresses?: string[];
   lastFailure?: Failure;
   retryTime = 0;
+  readonly startTime = performance.now();
 
   constructor(
     /** In the time of performance.now. */

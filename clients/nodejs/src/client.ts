@@ -108,7 +108,8 @@ export abstract class Operations {
     };
     let key = scan.prefix.length > 0 ? scan.prefix : scan.start;
     do {
-      const page = (await this.#runRead(key, { scan }, plan, options.timeoutMs)).scan!;
+      const pagePlan = scan.cursor ? { ...plan, stalenessMs: undefined } : plan;
+      const page = (await this.#runRead(key, { scan }, pagePlan, options.timeoutMs)).scan!;
       scan.cursor = page.cursor;
       key = page.items.at(-1)?.key ?? key;
       yield page;

@@ -4,6 +4,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
 import type * as grpc from "@grpc/grpc-js";
 import { encodeRequest, type Call } from "./call.js";
+import type { ClusterClock } from "./cluster_clock.js";
 import { maxStreamsPerConnection, WatchChannels } from "./channel.js";
 import { convertStatus, createError, createUnavailable, denialCodes, requireTidemarkError, type Failure } from "./errors.js";
 import { GetTopologyResponse } from "./generated/tidemark/v1/directory.js";
@@ -54,6 +55,7 @@ export interface Decoder<Message> {
 
 export interface GatewayOwner {
   readonly metadata: grpc.Metadata;
+  readonly clock: ClusterClock;
   retryCall(call: Call, address: string, failure: Failure): void;
   reportForwarding(key: Buffer, servingNodeId: number): void;
   rankGateways(): void;
@@ -171,6 +173,7 @@ export class Gateway {
       response = await this.callDirectory("GetTopology", new BinaryWriter(), GetTopologyResponse, timeoutMs);
     }
     const topology = response.topology!;
+    this.owner.clock.recordSample(response, performance.now());
     this.roundTripMs = Math.min(this.roundTripMs, performance.now() - startTime);
     this.node = topology.nodes.find((node) => node.id === topology.nodeId);
     this.isOutdated = response.isOutdated;
@@ -396,8 +399,9 @@ export class Gateway {
         this.#probes.get(Number(reply.id))?.(reply);
         continue;
       }
-      if (reply.error) {
-        this.#handleFailure(call, reply.error);
+      const failure = reply.error ?? this.owner.clock.checkReply(reply, call.plan?.stalenessMs, call.startTime);
+      if (failure) {
+        this.#handleFailure(call, failure);
         continue;
       }
       call.resolveReply(reply);

@@ -109,6 +109,8 @@ export function encodeDuration(durationMs: number): Duration {
 export interface ReadPlan {
   options: kv.ReadOptions;
   needsLeaseholder: boolean;
+  /** The value of stalenessMs or maxStalenessMs, if it chooses the timestamp. */
+  stalenessMs: number | undefined;
 }
 
 const timeOptionNames = ["stalenessMs", "maxStalenessMs", "timestamp", "minTimestamp"] as const;
@@ -135,7 +137,9 @@ export function planRead(options: ReadOptions, sessionTimestamp: bigint): ReadPl
   if (timeName === "stalenessMs") encoded.staleness = encodeDuration(checkDuration(timeName, time));
   else if (timeName === "maxStalenessMs") encoded.maxStaleness = encodeDuration(checkDuration(timeName, time));
   else if (timeName) encoded[timeName] = checkTimestamp(timeName, time);
-  const plan = { options: encoded, needsLeaseholder: !timeName || route === kv.Route.ROUTE_LEASEHOLDER, timeName, time };
+  const needsLeaseholder = !timeName || route === kv.Route.ROUTE_LEASEHOLDER;
+  const stalenessMs = options.stalenessMs ?? options.maxStalenessMs;
+  const plan = { options: encoded, needsLeaseholder, stalenessMs, timeName, time };
   if (recentPlans.unshift(plan) > maxRecentPlanCount) recentPlans.pop();
   return plan;
 }

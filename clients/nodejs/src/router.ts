@@ -6,6 +6,7 @@ import { BinaryWriter } from "@bufbuild/protobuf/wire";
 import { Metadata } from "@grpc/grpc-js";
 import type { Call } from "./call.js";
 import { openChannel } from "./channel.js";
+import { ClusterClock } from "./cluster_clock.js";
 import { createError, createUnavailable, denialCodes, requireTidemarkError, TidemarkError, type Failure } from "./errors.js";
 import { appendToGroup, directoryTimeoutMs, Gateway, handshakeRoundTrips, tickMs, type Decoder, type GatewayOwner } from "./gateway.js";
 import { ListRangesRequest, ListRangesResponse } from "./generated/tidemark/v1/directory.js";
@@ -30,6 +31,7 @@ const maxRegionAttempts = 3;
 const closedFailure = createUnavailable("the client is closed");
 
 export class Router implements GatewayOwner {
+  readonly clock = new ClusterClock();
   readonly metadata = new Metadata();
   readonly #timeoutMs: number;
   readonly #seeds: string[];

@@ -15,6 +15,7 @@ from google.protobuf.message import Message
 
 from ._call import Call
 from ._channel import MAX_STREAMS_PER_CONNECTION, WatchChannels, open_channel
+from ._cluster_clock import ClusterClock
 from ._errors import DENIAL_CODES, TidemarkError, convert_rpc_error, create_error
 from ._messages import ReadPlan, encode_duration
 from ._receive_timeout import ReceiveTimeout
@@ -49,6 +50,7 @@ Response = TypeVar("Response", bound=Message)
 
 class GatewayOwner(Protocol):
     metadata: tuple[tuple[str, str], ...]
+    clock: ClusterClock
 
     def start_task(self, coroutine: Coroutine[Any, Any, object]) -> asyncio.Task[object]: ...
     def retry_call(self, call: Call, address: str, error: TidemarkError) -> None: ...
@@ -162,6 +164,7 @@ class Gateway:
             start_time, response_type = time.monotonic(), directory_pb2.GetTopologyResponse
             response = await self.call_directory("GetTopology", request, response_type, timeout_seconds)
         topology = response.topology
+        self._owner.clock.record_sample(response, time.monotonic())
         self.round_trip = min(self.round_trip, time.monotonic() - start_time)
         self.node = next((node for node in topology.nodes if node.id == topology.node_id), self.node)
         self.is_outdated, self._silent_ticks = response.is_outdated, 0
@@ -385,8 +388,8 @@ class Gateway:
                 probe.set_result(reply)
             if call is None or call.future.done():
                 continue
-            if reply.HasField("error"):
-                self._handle_error(call, reply.error)
+            if error := reply.error if reply.HasField("error") else self._owner.clock.check_call(call, reply):
+                self._handle_error(call, error)
                 continue
             call.future.set_result(reply)
             if not is_route_checked and call.request is None:  # One sample per message finds an outdated location.

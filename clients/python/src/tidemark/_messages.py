@@ -104,16 +104,19 @@ class ReadPlan:
     timeout: float
     needs_leaseholder: bool
     is_region_only: bool
+    staleness_seconds: float | None
+    """The value of staleness or max_staleness."""
 
 
 @lru_cache(maxsize=256, typed=True)
 def plan_read(default_timeout: float, session_timestamp: int, /, **options: object) -> ReadPlan:
     timeout = check_timeout(options.pop("timeout", default_timeout))
     times: dict[str, Any] = {}
-    route, trust_lease = kv_pb2.ROUTE_UNSPECIFIED, False
+    route, trust_lease, staleness_seconds = kv_pb2.ROUTE_UNSPECIFIED, False, None
     for name, value in options.items():
         if name in ("staleness", "max_staleness"):
-            times[name] = encode_duration(check_duration(name, value))
+            staleness_seconds = check_duration(name, value)
+            times[name] = encode_duration(staleness_seconds)
         elif name in ("timestamp", "min_timestamp"):
             times[name] = check_integer(name, value)
         elif name == "route" and value in _ROUTES:
@@ -129,6 +132,7 @@ def plan_read(default_timeout: float, session_timestamp: int, /, **options: obje
         timeout,
         needs_leaseholder=not times or route == kv_pb2.ROUTE_LEASEHOLDER,
         is_region_only=route == kv_pb2.ROUTE_NEAREST_ONLY,
+        staleness_seconds=staleness_seconds,
     )
 
 

@@ -11,6 +11,7 @@ from typing import Any
 from google.protobuf.message import Message
 
 from ._call import Call
+from ._cluster_clock import ClusterClock
 from ._errors import DENIAL_CODES, TidemarkError
 from ._gateway import DIRECTORY_TIMEOUT_SECONDS, HANDSHAKE_ROUND_TRIPS, TICK_SECONDS, Gateway, Response
 from ._messages import check_timeout, create_argument_error
@@ -59,6 +60,7 @@ class Router:
         self._ranked: list[Gateway] = []
         self._preferred: dict[int, Gateway] = {}
         self._ranges = RangeCache()
+        self.clock = ClusterClock()
         self._page_range_count = _FIRST_PAGE_RANGES
         self._range_lookup: asyncio.Task[object] | None = None
         # _queued calls are sent in the next iteration of the event loop, and _delayed ones at a later tick.

@@ -1,0 +1,52 @@
+// The client's own bound for reads with a staleness.
+// A node cannot notice a pause that stops both its clocks, and then measures a staleness from the start of the pause.
+// The client's monotonic clock has run on, so it refuses such an answer.
+
+import { createUnavailable, type Failure } from "./errors.js";
+import type { GetTopologyResponse } from "./generated/tidemark/v1/directory.js";
+import type { Reply } from "./generated/tidemark/v1/kv.js";
+
+// Two nodes' clocks can differ by this much, and the cluster time can run this much slower or faster than the client's.
+const toleranceMs = 1000;
+const rateError = 0.04;
+// A node that is still live this long after a sample has had the time from the system group since.
+const confirmationMs = 4000;
+
+/** A lower bound of the cluster time. All times are milliseconds, and local times are those of performance.now. */
+export class ClusterClock {
+  #sampledTime = 0;
+  #localTime = 0;
+  #ageFloor = -1n;
+  /** The first sample of each node since the last one of any node that agreed with the bound. */
+  readonly #laggingTimes = new Map<number, number>();
+
+  /** Lowers the bound only if the cluster time itself has lost time, as in a downtime of all system voters. */
+  recordSample({ topology, isOutdated }: GetTopologyResponse, localTime: number): void {
+    if (isOutdated || !topology?.ageClock) return;
+    const sampledTime = Number(topology.ageClock) / 1e6;
+    const lagMs = this.#computeBound(localTime) - sampledTime;
+    if (lagMs > toleranceMs && topology.ageFloor <= this.#ageFloor) {
+      const firstTime = this.#laggingTimes.get(topology.nodeId) ?? sampledTime;
+      this.#laggingTimes.set(topology.nodeId, firstTime);
+      if (sampledTime < firstTime + confirmationMs) return;
+    }
+    this.#laggingTimes.clear();
+    if (lagMs <= 0 || lagMs > toleranceMs) [this.#sampledTime, this.#localTime] = [sampledTime, localTime];
+    this.#ageFloor = topology.ageFloor;
+  }
+
+  /** Returns a failure if the read that began at startTime is older than its staleness allows. */
+  checkReply(reply: Reply, stalenessMs: number | undefined, startTime: number): Failure | undefined {
+    if (stalenessMs === undefined) return undefined;
+    const { readTimestamp } = (reply.get ?? reply.scan ?? reply.count)!;
+    const ageMs = this.#computeBound(startTime) - Number(readTimestamp) / 1e6;
+    if (ageMs <= stalenessMs + toleranceMs) return undefined;
+    const message = `a node answered with data from ${Math.round(ageMs)} ms ago, expected at most ${stalenessMs} ms`;
+    return createUnavailable(`${message}; its clocks may have stopped in a pause`);
+  }
+
+  #computeBound(localTime: number): number {
+    const elapsedMs = localTime - this.#localTime;
+    return this.#sampledTime && this.#sampledTime + elapsedMs - rateError * Math.abs(elapsedMs);
+  }
+}

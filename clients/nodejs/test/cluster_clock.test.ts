@@ -1,0 +1,55 @@
+// Tests the client's own bound for reads with a staleness.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { Client } from "@tidemark-db/client";
+
+/** The parts of the client's ClusterClock that the tests use. */
+interface ClusterClock {
+  recordSample(response: object, localTime: number): void;
+  checkReply(reply: object, stalenessMs: number, startTime: number): object | undefined;
+}
+
+async function connectClient(t: TestContext): Promise<{ client: Client; clock: ClusterClock }> {
+  const client = await Client.connect([process.env.PLAINTEXT_ADDRESS!], { timeoutMs: 30_000 });
+  t.after(() => client.close());
+  return { client, clock: (client as unknown as { router: { clock: ClusterClock } }).router.clock };
+}
+
+void test("an answer from before a pause is refused, but a cursor continues", async (t) => {
+  const { client, clock } = await connectClient(t);
+  const session = client.createSession();
+  for (const key of ["aged/1", "aged/2"]) await session.put(key, "");
+  const first = await session.scanPage({ prefix: "aged/", pageSize: 1, stalenessMs: 100 });
+  // The node now seems to have lost an hour. No further sample corrects that.
+  const ageClock = first.readTimestamp + 3600n * 10n ** 9n;
+  clock.recordSample({ topology: { nodeId: 9, ageClock, ageFloor: 0n }, isOutdated: false }, performance.now());
+  t.mock.method(clock, "recordSample", () => undefined);
+  for (const options of [{ stalenessMs: 100, timeoutMs: 300 }, { maxStalenessMs: 100, timeoutMs: 300 }]) {
+    await assert.rejects(client.get("aged/1", options), { code: "unavailable" });
+    await assert.rejects(client.scanPage({ prefix: "aged/", ...options }), { code: "unavailable" });
+    await assert.rejects(client.count({ prefix: "aged/", ...options }), { code: "unavailable" });
+  }
+  const second = await session.scanPage({ prefix: "aged/", cursor: first.cursor, stalenessMs: 100 });
+  assert.equal(second.readTimestamp, first.readTimestamp);
+  t.mock.restoreAll();
+  await client.get("aged/1", { stalenessMs: 100 });
+});
+
+void test("the bound falls only with the cluster time", async (t) => {
+  const clock = new ((await connectClient(t)).clock.constructor as new () => ClusterClock)();
+  for (const [description, localSeconds, nodeId, sampledSeconds, ageFloor, isOutdated, isExpectedRefusal] of [
+    ["the first sample", 0, 1, 1000n, 0n, false, false],
+    ["a node that has lost 60 s", 60, 1, 1000n, 0n, false, true],
+    ["another that has lost 50 s", 60, 2, 1010n, 0n, false, true],
+    ["that node before its expiration", 63, 2, 1013n, 0n, false, true],
+    ["that node, cut off", 70, 2, 1020n, 0n, true, true],
+    ["a node that is still live, so that the cluster has lost the time", 70, 1, 1010n, 0n, false, false],
+    ["a step after a downtime", 200, 1, 1020n, 1n, false, false],
+    ["a resumed node that has missed the step", 210, 2, 1015n, 0n, false, true],
+  ] as const) {
+    clock.recordSample({ topology: { nodeId, ageClock: sampledSeconds * 10n ** 9n, ageFloor }, isOutdated }, localSeconds * 1000);
+    const failure = clock.checkReply({ get: { readTimestamp: (sampledSeconds - 3n) * 10n ** 9n } }, 3000, localSeconds * 1000);
+    assert.equal(Boolean(failure), isExpectedRefusal, description);
+  }
+});

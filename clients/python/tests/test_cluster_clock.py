@@ -1,0 +1,74 @@
+"""Tests the client's own bound for reads with a staleness."""
+
+import asyncio
+import os
+import time
+
+import pytest
+
+from tidemark import AsyncClient, ReadOptions, TidemarkError
+from tidemark._cluster_clock import ClusterClock
+from tidemark._gateway import Gateway
+from tidemark.v1 import directory_pb2, kv_pb2, types_pb2
+
+
+@pytest.mark.parametrize("options", [ReadOptions(staleness=0.1), ReadOptions(max_staleness=0.1)])
+def test_answer_from_before_a_pause_is_refused(monkeypatch: pytest.MonkeyPatch, options: ReadOptions) -> None:
+    handle_response, old_reply_count = Gateway._handle_response, 0
+
+    def age_replies(gateway: Gateway, response: kv_pb2.PipelineResponse) -> None:
+        nonlocal old_reply_count
+        for reply in response.replies:
+            for result in (reply.get, reply.scan, reply.count):
+                if result.read_timestamp and old_reply_count:
+                    result.read_timestamp, old_reply_count = 1, old_reply_count - 1
+        handle_response(gateway, response)
+
+    async def run_test() -> None:
+        nonlocal old_reply_count
+        async with await AsyncClient.connect([os.environ["PLAINTEXT_ADDRESS"]], timeout=30) as client:
+            monkeypatch.setattr(Gateway, "_handle_response", age_replies)
+            for read in (
+                lambda: client.get("paused", **options),
+                lambda: client.scan_page(prefix="paused", **options),
+                lambda: client.count(prefix="paused", **options),
+            ):
+                old_reply_count = 2
+                assert (await read()).read_timestamp > 1
+            old_reply_count = 1000
+            with pytest.raises(TidemarkError, match="unavailable"):
+                await client.get("paused", **(options | ReadOptions(timeout=0.5)))
+
+    asyncio.run(run_test())
+
+
+def test_cursor_continues_at_its_old_timestamp(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def run_test() -> None:
+        async with await AsyncClient.connect([os.environ["PLAINTEXT_ADDRESS"]], timeout=30) as client:
+            session = client.create_session()
+            for key in ("aged/1", "aged/2"):
+                await session.put(key, "")
+            first = await session.scan_page(prefix="aged/", page_size=1, staleness=0.1)
+            monkeypatch.setattr(ClusterClock, "_compute_bound", lambda *_: time.time() + 3600)
+            second = await session.scan_page(prefix="aged/", cursor=first.cursor, staleness=0.1)
+            assert second.read_timestamp == first.read_timestamp
+
+    asyncio.run(run_test())
+
+
+def test_bound_falls_only_with_the_cluster_time() -> None:
+    clock = ClusterClock()
+    for description, local_time, node_id, sampled_time, age_floor, is_outdated, is_expected_refusal in [
+        ("the first sample", 0, 1, 1000, 0, False, False),
+        ("a node that has lost 60 s", 60, 1, 1000, 0, False, True),
+        ("another that has lost 50 s", 60, 2, 1010, 0, False, True),
+        ("that node before its expiration", 63, 2, 1013, 0, False, True),
+        ("that node, cut off", 70, 2, 1020, 0, True, True),
+        ("a node that is still live, so that the cluster has lost the time", 70, 1, 1010, 0, False, False),
+        ("a step after a downtime", 200, 1, 1020, 1, False, False),
+        ("a resumed node that has missed the step", 210, 2, 1015, 0, False, True),
+    ]:
+        topology = types_pb2.Topology(node_id=node_id, age_clock=sampled_time * 10**9, age_floor=age_floor)
+        clock.record_sample(directory_pb2.GetTopologyResponse(topology=topology, is_outdated=is_outdated), local_time)
+        reply = kv_pb2.Reply(get=kv_pb2.GetResponse(read_timestamp=(sampled_time - 3) * 10**9))
+        assert bool(clock.check_reply(reply, 3, local_time)) == is_expected_refusal, description
