@@ -37,7 +37,7 @@ func TestUncertaintyCoversTheDriftAndAShortPause(t *testing.T) {
 	if lag <= MaxSampleError || lag > maxLag || maxLag != drifted+pause {
 		t.Errorf("the lag is %v and MaxLag %v, expected %v, and a lag from %v to that", lag, maxLag, drifted+pause, MaxSampleError)
 	}
-	if forwarded := GetForwardedReading(clock, source.now); !forwarded.IsTrusted() || present.Sub(forwarded.Time) > MaxForwardedLag {
-		t.Errorf("the forwarded reading is %+v, expected a trusted one at most %v behind %d", forwarded, MaxForwardedLag, present)
+	if !clock.GetReading(source.now).IsTrusted() || GetForwardedReading(clock, source.now).IsTrusted() {
+		t.Error("expected a reading that is trusted here, but not by another process")
 	}
 }

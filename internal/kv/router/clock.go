@@ -10,6 +10,9 @@ import (
 // maxStalenessWait is the longest time for which a read retries until its timestamp reaches the MinStalenessTimestamp.
 const maxStalenessWait = 5 * time.Second
 
+// maxGatewayAdvance covers the drift of a node's own clock. A clock that may lag further may lead as far, so the read would be too recent.
+const maxGatewayAdvance = 150 * time.Millisecond
+
 var (
 	errClockCorrected   = meta.NewError(meta.CodeUnavailable, "the cluster time has stepped during the read")
 	errClockUnconfirmed = meta.NewError(meta.CodeUnavailable, "staleness cannot be measured: no node that answers has had the time from the system group recently")
@@ -49,7 +52,7 @@ func (c *Client) getReadingWithLag(now hlc.Instant) (reading hlc.Reading, maxLag
 	if isOwn {
 		return reading, c.gateway.Clock.MeasureUncertainty(now).MaxLag
 	}
-	return reading, c.clock.MeasureUncertainty(now).MaxLag + hlc.MaxForwardedLag
+	return reading, c.clock.MeasureUncertainty(now).MaxLag + hlc.MaxSampleError
 }
 
 // stalenessMeasurement turns a read's staleness into a timestamp. The read does not wait for the clock to be confirmed:
@@ -81,15 +84,22 @@ func (m *stalenessMeasurement) measureTimestamp(client *Client) Timestamp {
 		m.startedAt = client.time.ReadMonotonic()
 		reading, maxLag = client.getReadingWithLag(m.startedAt)
 	}
-	m.present, m.needsSample = reading.Time, !reading.CanMeasure(m.staleness) || m.measureWait(reading) > 0
-	var excessLag time.Duration
-	if reading.CanMeasure(m.staleness) {
-		excessLag = max(maxLag-hlc.MaxSampleError, 0)
-	}
+	excessLag, canMeasure := m.measureExcessLag(client, reading, maxLag)
+	m.present, m.needsSample = reading.Time, !canMeasure || m.measureWait(reading) > 0
 	if m.timestamp = max(m.present.Add(excessLag-m.staleness), m.floor, 1); m.isBound {
 		m.timestamp = max(m.timestamp, reading.MinStalenessTimestamp)
 	}
 	return m.timestamp
+}
+
+// measureExcessLag returns how far the timestamp must advance for the reader's share of the error. It is zero unless canMeasure.
+func (m *stalenessMeasurement) measureExcessLag(client *Client, reading hlc.Reading, maxLag time.Duration) (excessLag time.Duration, canMeasure bool) {
+	// The drift after the expiration uses up part of the tolerance.
+	excessLag = max(maxLag-hlc.GetMaxClockError(m.staleness-max(reading.Time.Sub(reading.Expiration), 0)), 0)
+	if !reading.CanMeasure(m.staleness) || client.gateway != nil && excessLag > maxGatewayAdvance {
+		return 0, false
+	}
+	return excessLag, true
 }
 
 // measureWait returns by how much an exact staleness reaches back below reading.MinStalenessTimestamp.
@@ -108,7 +118,7 @@ func (m *stalenessMeasurement) checkClock(client *Client) *Error {
 	switch reading := client.getReading(m.startedAt); {
 	case reading.Time.Sub(m.present).Abs() > hlc.GetMaxClockError(m.staleness):
 		return errClockCorrected
-	case m.needsSample && !reading.CanMeasure(m.staleness):
+	case m.needsSample && !m.canMeasureStaleness(client):
 		return errClockUnconfirmed
 	case m.needsSample && m.exceedsTolerance(client):
 		return errClockCorrected
@@ -122,6 +132,12 @@ func (m *stalenessMeasurement) checkClock(client *Client) *Error {
 		return errDowntimeRecent
 	}
 	return errClockCorrected // The next measurement is later, or raises the bound.
+}
+
+func (m *stalenessMeasurement) canMeasureStaleness(client *Client) bool {
+	reading, maxLag := client.getReadingWithLag(m.startedAt)
+	_, canMeasure := m.measureExcessLag(client, reading, maxLag)
+	return canMeasure
 }
 
 // exceedsTolerance reports whether the sample that has confirmed the clock may put the timestamp further back than a staleness allows.

@@ -11,18 +11,18 @@ import (
 
 // Each node lags by all that a slow sample and the drift since allow.
 func TestStalenessOnALaggingClockKeepsTheReadersShareOfTheError(t *testing.T) {
-	const lag, staleness = 620 * time.Millisecond, 3 * time.Second
-	runWithBothConnectors(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster, connect func() *router.Client) {
+	const lag = 620 * time.Millisecond
+	runInVirtualTime(t, fakecluster.Config{Regions: fakecluster.ThreeRegions}, func(t *testing.T, cluster *fakecluster.Cluster) {
 		for nodeID := range router.NodeID(3) {
 			cluster.GetNode(nodeID + 1).SetClockOffset(-lag)
 			cluster.GetNode(nodeID + 1).SetMaxClockLag(lag)
 		}
-		db := connect()
 		time.Sleep(time.Minute)
-		for range 2 {
-			expected := hlc.FromTime(time.Now()).Add(-staleness - hlc.MaxSampleError)
-			if actual := getKey(t, db, "a", router.ReadOptions{Staleness: staleness}).ReadTimestamp; actual < expected {
-				t.Errorf("the read timestamp is %v below the lowest that the reader's share allows", expected.Sub(actual))
+		for _, staleness := range []time.Duration{time.Second, 3 * time.Second} {
+			lowest := hlc.FromTime(time.Now()).Add(-staleness - hlc.GetMaxClockError(staleness))
+			actual := getKey(t, cluster.GetNode(1).GetGateway(), "a", router.ReadOptions{Staleness: staleness}).ReadTimestamp
+			if actual != lowest {
+				t.Errorf("with a staleness of %v, the read timestamp is %v from the lowest that the reader's share allows, expected 0", staleness, actual.Sub(lowest))
 			}
 		}
 	})
