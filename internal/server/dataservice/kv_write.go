@@ -2,6 +2,7 @@ package dataservice
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -69,12 +70,20 @@ func (s *kvServer) Write(ctx context.Context, request *tidemarkv1.WriteRequest) 
 	if err != nil {
 		return nil, apiconvert.ToStatus(err)
 	}
+	return encodeWriteResults(results), nil
+}
+
+// encodeWriteResults shortens the messages of many errors, so that the reply stays below gRPC's default limit of 4 MiB.
+func encodeWriteResults(results []router.WriteResult) *tidemarkv1.WriteResponse {
+	const maxTotalMessageBytes = 3 << 20
 	response := &tidemarkv1.WriteResponse{Results: make([]*tidemarkv1.WriteResult, len(results))}
 	for i, result := range results {
 		response.Results[i] = &tidemarkv1.WriteResult{Timestamp: int64(result.Timestamp)}
 		if result.Err != nil {
-			response.Results[i].Error = apiconvert.EncodeError(result.Err)
+			encoded := apiconvert.EncodeError(result.Err)
+			encoded.Message = strings.ToValidUTF8(encoded.GetMessage()[:min(len(encoded.GetMessage()), maxTotalMessageBytes/len(results))], "")
+			response.Results[i].Error = encoded
 		}
 	}
-	return response, nil
+	return response
 }

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
 	"github.com/tidemark-db/tidemark/internal/net/socket"
@@ -107,6 +108,9 @@ func (q *query) getWrite(body *writeBody, isDelete bool) router.Write {
 	if write.TTL = q.parseTTL(body.TTL); body.ExpiresAt != nil {
 		// The Go client would take zero for no expiry.
 		write.ExpiresAt = cmp.Or(q.parseWriteTime("expires_at", *body.ExpiresAt), 1)
+		if hlc.IsTimeOfDay(*body.ExpiresAt) && meta.IsInCoarserUnit(write.ExpiresAt) {
+			write.ExpiresAt = 1 // RFC 3339 has no unit to mistake, and both times have passed.
+		}
 	}
 	return write
 }

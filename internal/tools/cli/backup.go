@@ -155,6 +155,10 @@ func (r *backupRun) repeatBackups(cluster *backup.Cluster, location objectstore.
 			return err
 		}
 		_ = retry.SleepFor(ctx, time.Until(nextRunAt)) // The loop checks ctx.
+		// The CA or all nodes may have been replaced. After an error, the next run uses the old connections, and reports their failure.
+		if config, err := r.host.loadConfig(); err == nil && ctx.Err() == nil {
+			_ = cluster.Reconnect(ctx, config)
+		}
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/tools/backup"
 )
@@ -139,7 +140,12 @@ func (r *restoreRun) verifyBackup(options backup.RestoreOptions) error {
 	}
 	return r.printResult(document, "Verified %s (%s) of cluster %s in generation %d.\nAny timestamp from %s to %s can be restored.",
 		formatQuantity(document.RunCount, "run"), humanize.IBytes(uint64(document.StoredBytes)), escapeText(document.ClusterID),
-		document.Generation, formatTimestamp(document.FirstTimestamp), formatTimestamp(document.Timestamp))
+		document.Generation, formatExactTimestamp(snapshot.FirstTimestamp), formatExactTimestamp(snapshot.Timestamp))
+}
+
+// formatExactTimestamp prints a time of day that is not rounded out of the restorable interval.
+func formatExactTimestamp(timestamp hlc.Timestamp) string {
+	return fmt.Sprintf("%d (%s)", timestamp, timestamp.Time().Format(time.RFC3339Nano))
 }
 
 func (r *restoreRun) restoreRows(cluster *backup.Cluster, options backup.RestoreOptions) error {
