@@ -30,7 +30,7 @@ func (r *Reservation) BeginRead(kind ReplyKind) (rowBytes int) {
 	if r.isReading, r.rowBuffers = r.share != nil, nil; !r.isReading {
 		return 0
 	}
-	if kind == ReplyToScan {
+	if kind == ReplyToScan && r.scanPool == nil { // The concurrent scans of one request count once.
 		r.scanPool = r.share.pool
 		r.scanPool.scanCount.Add(1)
 	}
