@@ -79,7 +79,8 @@ export class Writer {
           this.#unsettledDeletions.add(deleteRange);
           this.#isDeletionPartial = error.timestamp !== 0n;
         }
-        if (requireTidemarkError(error).code !== "timestamp_refused" || lifetimeMs >= remainingMs) throw error;
+        if (requireTidemarkError(error).code !== "timestamp_refused") throw error;
+        if (lifetimeMs >= remainingMs) throw new TidemarkError("unavailable", "the deletion timed out, and had no effect");
       }
     }
   }

@@ -72,6 +72,15 @@ await test("the repeat of a partial deletion has its whole timeout", async (t) =
   await assert.rejects(client.put("partial/1", ""), { code: "unavailable", message: /an earlier write has an unknown outcome/ });
 });
 
+await test("a deletion that is refused at its timeout is unavailable", async (t) => {
+  const client = await connectClient(t);
+  const { takeCall } = interceptWrites(t, client);
+  const rejection = assert.rejects(client.deleteRange({ prefix: "refused/" }), { code: "unavailable", message: /the deletion timed out/ });
+  for (let call; (call = await Promise.race([takeCall(), rejection])); ) {
+    call.setFailure({ code: "timestamp_refused", message: "the deletion passed its max_timestamp" });
+  }
+});
+
 await test("a deletion cancels unknown writes concurrently", { timeout: 60_000 }, async (t) => {
   const client = await connectClient(t);
   const { takeCall, submitCall } = interceptWrites(t, client);

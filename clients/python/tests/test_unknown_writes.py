@@ -97,6 +97,23 @@ def test_repeat_of_a_partial_deletion_has_its_whole_timeout(monkeypatch: pytest.
     asyncio.run(run_test())
 
 
+def test_deletion_that_is_refused_at_its_timeout_is_unavailable(monkeypatch: pytest.MonkeyPatch) -> None:
+    def refuse_writes(router: Router, call: Call) -> None:
+        if call.plan:
+            submit_call(router, call)
+        else:
+            call.set_error(TidemarkError("timestamp_refused", "the deletion passed its max_timestamp"))
+
+    async def run_test() -> None:
+        async with await connect_client() as client:
+            monkeypatch.setattr(Router, "submit_call", refuse_writes)
+            with pytest.raises(TidemarkError, match="unavailable: the deletion timed out"):
+                await client.delete_range(prefix="refused/")
+
+    submit_call = Router.submit_call
+    asyncio.run(run_test())
+
+
 def test_deletion_cancels_unknown_writes_concurrently(monkeypatch: pytest.MonkeyPatch) -> None:
     async def run_test() -> None:
         async with await connect_client() as client, asyncio.timeout(60):

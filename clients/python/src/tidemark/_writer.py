@@ -101,8 +101,10 @@ class Writer:
             try:
                 reply = await self._run_call(first_key, kv_pb2.Call(delete_range=request), "", deadline, add_fence)
             except TidemarkError as error:
-                if error.code != "timestamp_refused" or lifetime >= remaining:
+                if error.code != "timestamp_refused":
                     raise
+                if lifetime >= remaining:
+                    raise TidemarkError("unavailable", "the deletion timed out, and had no effect") from error
                 lifetime *= 2
             else:
                 self._is_deletion_partial = False
