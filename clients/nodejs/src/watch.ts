@@ -92,6 +92,7 @@ export async function* watchChanges(router: Router, options: WatchOptions): Asyn
         if (response.cursor && response.cursor !== request.cursor) {
           [request.cursor, delayMs] = [response.cursor, 0];
           failureTimes.clear();
+          receiveTimeout.recordNewCursor();
         }
         if (groupsTransactions && !response.isSnapshot) {
           for (const change of response.changes.splice(0)) unresolved.push(change);

@@ -121,3 +121,22 @@ def test_watch_ends_once_no_certificate_is_accepted() -> None:
                 _ = [batch async for batch in batches]
 
     asyncio.run(run_test())
+
+
+def test_receive_timeout_returns_to_its_minimum_after_a_pause(monkeypatch: pytest.MonkeyPatch) -> None:
+    timeouts: list[float] = []
+
+    async def pause_after_progress(
+        _gateway: Gateway, _request: WatchRequest, receive_timeout: ReceiveTimeout
+    ) -> AsyncGenerator[WatchResponse, None]:
+        for index in range(5):
+            receive_timeout.record_wait(0.2)
+            yield WatchResponse(cursor=str(index))
+        timeouts.append(receive_timeout.seconds)
+        receive_timeout.record_wait(20)
+        raise TidemarkError("unavailable" if len(timeouts) < 4 else "invalid_argument", "the test ended the stream")
+
+    monkeypatch.setattr(Gateway, "receive_changes", pause_after_progress)
+    with Client.connect(ADDRESSES, tls=TLS, timeout=30) as client, pytest.raises(TidemarkError, match="invalid_arg"):
+        list(client.watch())
+    assert timeouts == [3] * 4

@@ -114,6 +114,7 @@ async def watch_changes(router: Router, options: WatchOptions) -> AsyncGenerator
                     if response.cursor not in ("", request.cursor):
                         request.cursor, delay = response.cursor, 0
                         failure_times.clear()
+                        receive_timeout.record_new_cursor()
                     changes = [_decode_change(change) for change in response.changes]
                     if groups_transactions and not response.is_snapshot:
                         unresolved += changes
