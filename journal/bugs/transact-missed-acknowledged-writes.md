@@ -8,7 +8,7 @@ A function that failed with its own error, such as "not found", had the same gap
 
 **Fix,** in all three clients. After a run that commits nothing, each read after the first is repeated as a strong read.
 If every key still has its row from the snapshot, the run stands. Otherwise all reads are repeated at the highest strong timestamp, and the function runs again if one differs.
-The next snapshot is at or above that timestamp, so keys that have had a strong read need no other. After two stale runs, one strong scan covers the common prefix of their keys,
+The next snapshot is at or above that timestamp, so keys that have had a strong read need no other. After two stale runs, strong scans cover [prefixes of their keys](read-only-transact-never-finished.md),
 because a function that reads new keys each time could otherwise starve.
 
 **Rejected.** Waiting out a new lease's lead leaves the slew. An uncertainty window depends on clocks. Comparing only the later reads misses a key that was put before the call and deleted during it.

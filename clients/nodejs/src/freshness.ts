@@ -6,15 +6,11 @@
 
 import type { Operations } from "./client.js";
 import { requireTidemarkError } from "./errors.js";
+import { convertToInterval, convertToSpan, SpanSet, widenSpan, type Span } from "./spans.js";
 import type { ReadResult } from "./types.js";
 
 const maxConcurrentRepeats = 16;
 const maxPageSize = 10_000;
-/**
- * A function that reads new keys in each run could be stale without end. From this number of stale runs,
- * a strong read covers the common prefix of all such keys. Each further prefix is shorter.
- */
-const maxStaleRunCount = 2;
 
 /** @internal Latin-1 strings have the order and the equality of their bytes. */
 export const convertToText = (key: Buffer) => key.toString("latin1");
@@ -33,14 +29,6 @@ export interface TextInterval {
 /** @internal */
 export function containsKey({ prefix, start, end }: TextInterval, text: string): boolean {
   return text.startsWith(prefix) && start <= text && (!end || text < end);
-}
-
-function getCommonPrefix(texts: readonly string[]): string {
-  return texts.reduce((prefix, text) => {
-    let length = 0;
-    while (length < prefix.length && prefix[length] === text[length]) length++;
-    return prefix.slice(0, length);
-  });
 }
 
 /** @internal Identifies the rows that a read has returned. */
@@ -74,11 +62,6 @@ export class SnapshotRead {
     this.selection = selection;
   }
 
-  getPrefix(): string {
-    const { selection } = this;
-    return Array.isArray(selection) ? getCommonPrefix(selection) : selection.prefix || getCommonPrefix([selection.start, selection.end]);
-  }
-
   /** Only a row shows that its key has had no write. An absent key may have been put and deleted. */
   needsComparison(strongRepeat: RowSummary): boolean {
     const { selection, rows } = this;
@@ -95,9 +78,11 @@ export class Freshness {
   timestamp = 0n;
   readonly #operations: Operations;
   readonly #texts = new Set<string>();
-  readonly #intervals: TextInterval[] = [];
-  /** Has one element for each stale run. */
-  readonly #prefixes: string[] = [];
+  readonly #spans = new SpanSet();
+  /** The starts and ends of the spans that have needed a comparison in stale runs, in order. */
+  #staleBounds: string[] = [];
+  /** Has the JSON of each span that #coverWidenedSpans has tried. */
+  readonly #widenedSpans = new Set<string>();
 
   constructor(operations: Operations) {
     this.#operations = operations;
@@ -106,25 +91,43 @@ export class Freshness {
   addStrongRead({ selection }: SnapshotRead, timestamp: bigint): void {
     this.timestamp = getMaximum(this.timestamp, timestamp);
     if (Array.isArray(selection)) for (const text of selection) this.#texts.add(text);
-    else this.#intervals.push(selection);
+    else this.#spans.addSpan(convertToSpan(selection));
   }
 
   /** Returns a timestamp at which reads hold, and which is strong for all their keys, or undefined if there is none. */
   async confirmSnapshot(reads: SnapshotRead[], readTimestamp: bigint, getTimeout: GetTimeout): Promise<bigint | undefined> {
-    const uncovered = reads.filter((read) => !this.#isCovered(read));
+    const uncovered = reads.filter((read) => this.#listUncoveredSpans(read).length > 0);
     const strongRepeats = await this.#repeatReads(uncovered, 0n, getTimeout);
+    const compared = uncovered.filter((read, index) => read.needsComparison(strongRepeats[index]!));
+    const comparedSpans = compared.flatMap((read) => this.#listUncoveredSpans(read));
     for (const [index, read] of uncovered.entries()) this.addStrongRead(read, strongRepeats[index]!.readTimestamp);
-    const prefixes = uncovered.filter((read, index) => read.needsComparison(strongRepeats[index]!)).map((read) => read.getPrefix());
-    if (prefixes.length === 0) return readTimestamp;
+    if (compared.length === 0) return readTimestamp;
     const repeats = await this.#repeatReads(reads, this.timestamp, getTimeout);
     if (reads.every((read, index) => read.rows.hasSameRows(repeats[index]!))) return this.timestamp;
-    if (this.#prefixes.push(getCommonPrefix(prefixes)) >= maxStaleRunCount) await this.#coverCommonPrefix(getTimeout());
+    if (this.#staleBounds.length > 0) await this.#coverWidenedSpans(comparedSpans, getTimeout);
+    this.#staleBounds = this.#staleBounds.concat(comparedSpans.flat()).sort();
     return undefined;
   }
 
-  /** Ignores errors, because the prefix has keys that the transaction does not need, and may not be allowed to read. */
-  async #coverCommonPrefix({ timeoutMs }: ReturnType<GetTimeout>): Promise<void> {
-    const read = new SnapshotRead({ prefix: getCommonPrefix(this.#prefixes), start: "", end: "" });
+  /**
+   * A function that reads new keys in each run could be stale without end. So each new key or interval is widened to the prefix
+   * that it shares with the nearest one of an earlier stale run. A prefix of all of them could be denied or unavailable.
+   */
+  async #coverWidenedSpans(spans: Span[], getTimeout: GetTimeout): Promise<void> {
+    const remaining = spans.map((span) => widenSpan(span, this.#staleBounds)).values();
+    const coverRemainingSpans = async () => {
+      for (const span of remaining) {
+        if (this.#widenedSpans.has(JSON.stringify(span)) || this.#spans.containsSpan(span)) continue;
+        this.#widenedSpans.add(JSON.stringify(span));
+        await this.#coverSpan(span, getTimeout());
+      }
+    };
+    await Promise.all(Array.from({ length: maxConcurrentRepeats }, coverRemainingSpans));
+  }
+
+  /** Ignores errors, because span has keys that the transaction does not need, and may not be allowed to read. */
+  async #coverSpan(span: Span, { timeoutMs }: ReturnType<GetTimeout>): Promise<void> {
+    const read = new SnapshotRead(convertToInterval(span));
     try {
       const rows = await this.#repeatRead(read, 0n, () => (timeoutMs ? { timeoutMs: timeoutMs / 2 } : {}));
       this.addStrongRead(read, rows.readTimestamp);
@@ -133,15 +136,11 @@ export class Freshness {
     }
   }
 
-  #isCovered(read: SnapshotRead): boolean {
-    const { selection } = read;
-    if (Array.isArray(selection)) {
-      return selection.every((text) => this.#texts.has(text) || this.#intervals.some((interval) => containsKey(interval, text)));
-    }
-    const readPrefix = read.getPrefix();
-    return this.#intervals.some(({ prefix, start, end }) =>
-      start || end ? start === selection.start && end === selection.end : readPrefix.startsWith(prefix),
-    );
+  #listUncoveredSpans({ selection }: SnapshotRead): Span[] {
+    const spans = Array.isArray(selection)
+      ? selection.filter((text) => !this.#texts.has(text)).map((text): Span => [text, `${text}\0`])
+      : [convertToSpan(selection)];
+    return spans.filter((span) => !this.#spans.containsSpan(span));
   }
 
   async #repeatReads(reads: SnapshotRead[], timestamp: bigint, getTimeout: GetTimeout): Promise<RowSummary[]> {

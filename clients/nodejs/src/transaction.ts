@@ -154,7 +154,9 @@ export class Transaction {
   /** @internal Returns false if the function's error may rest on a stale snapshot, so that it must run again. */
   async confirmError(error: unknown): Promise<boolean> {
     this.#isFinished = true;
-    return error instanceof TidemarkError || (await this.#confirmSnapshot()) !== undefined;
+    // A timeout says nothing about the rows, and a write of the function with an unknown outcome must not repeat.
+    const isFinal = error instanceof TidemarkError && ["unavailable", "outcome_unknown"].includes(error.code);
+    return isFinal || (await this.#confirmSnapshot()) !== undefined;
   }
 
   #confirmSnapshot(): Promise<bigint | undefined> {

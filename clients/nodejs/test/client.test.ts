@@ -7,7 +7,7 @@ import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { BinaryWriter } from "@bufbuild/protobuf/wire";
 import * as grpc from "@grpc/grpc-js";
-import { Client, OutcomeUnknownError, type TidemarkError, type Transaction } from "@tidemark-db/client";
+import { Client, OutcomeUnknownError, TidemarkError, type Transaction } from "@tidemark-db/client";
 import { addresses, tls } from "./cluster.js";
 
 const client = await Client.connect(addresses, { tls, region: "eu-west", timeoutMs: 30_000 });
@@ -288,6 +288,10 @@ await test("a run that commits nothing is repeated if its snapshot may lack an a
       if (!(await transaction.get(key))) throw new RangeError(`${key} is absent`);
       return 1;
     },
+    clientError: async (transaction: Transaction, key: string) => {
+      if (!(await transaction.get(key))) throw new TidemarkError("condition_failed", `${key} is absent`);
+      return 1;
+    },
   };
   for (const [name, readRows] of Object.entries(readers)) {
     const key = `z/fresh/${name}`;
@@ -310,6 +314,18 @@ await test("a run that commits nothing is repeated if its snapshot may lack an a
     await transaction.get(`z/moving/${runCount}`);
   });
   assert.equal(runCount, 3);
+});
+
+await test("reads of new intervals do not starve with a limited token", async (t) => {
+  const reader = await connectForTest(t, addresses, { tls: { ca: tls.ca }, token: process.env.READER_TOKEN });
+  let runCount = 0;
+  await reader.transact(async (transaction) => {
+    if (++runCount > 8) return;
+    const { key, value } = (await transaction.get("shipment/0000000001"))!;
+    await client.put(key, value);
+    for await (const item of transaction.scan({ start: `shipment/new/${9 - runCount}`, end: "shipment0" })) assert.fail(item.key.toString());
+  });
+  assert.ok(runCount <= 3, `runCount is ${runCount}`);
 });
 
 await test("concurrent transactions lose no update", async () => {
@@ -377,6 +393,26 @@ await test("a watch receives a message that takes longer than its first timeout"
   const timestamp = (await watcher.put("slow/photo", "")) - 1n;
   t.mock.method(grpc.Client.prototype, "makeServerStreamRequest", openSlowStream);
   for await (const { changes } of watcher.watch({ prefix: "slow/", timestamp })) if (changes.length > 0) break;
+});
+
+await test("the receive timeout of a watch returns to its minimum after a pause", async (t) => {
+  const watcher = await connectForTest(t, plaintextAddresses);
+  const timeouts: number[] = [];
+  async function* receiveChanges(_: unknown, timeout: { durationMs: number; recordWait(waitMs: number): void }) {
+    for (const cursor of "01234") {
+      timeout.recordWait(200);
+      yield await Promise.resolve({ cursor, changes: [] });
+    }
+    timeouts.push(timeout.durationMs);
+    timeout.recordWait(20_000);
+    throw new TidemarkError("unavailable", "the test ended the stream");
+  }
+  const { router } = watcher as unknown as { router: { chooseWatchGateway: () => unknown } };
+  t.mock.method(router, "chooseWatchGateway", () => ({ address: "paused", receiveChanges }));
+  const batches = watcher.watch({});
+  while (timeouts.length < 4) await batches.next();
+  await batches.return();
+  assert.deepEqual(timeouts, [3000, 3000, 3000, 3000]);
 });
 
 await test("a watch ends once another cluster has its address", { timeout: 60_000 }, async (t) => {

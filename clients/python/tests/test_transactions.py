@@ -1,11 +1,13 @@
 """Tests commit, transact and increment. The keys that start with "a" and with "z" are in different ranges."""
 
 import asyncio
+import os
 from collections.abc import Iterator
 
 import pytest
 from cluster import ADDRESSES, TLS
 
+import tidemark
 from tidemark import (
     AsyncClient,
     AsyncTransaction,
@@ -60,7 +62,7 @@ def test_scan_has_own_writes_and_conflicts_only_with_what_it_has_reached(client:
 
 
 # To the client, a write after its first read looks like an earlier one of a leaseholder whose clock is ahead.
-@pytest.mark.parametrize("read_kind", ["get", "scan", "error"])
+@pytest.mark.parametrize("read_kind", ["get", "scan", "error", "client_error"])
 def test_run_without_commit_is_repeated_if_it_may_lack_a_write(client: Client, read_kind: str) -> None:
     key, run_count = f"z/fresh/{read_kind}", 0
 
@@ -72,6 +74,8 @@ def test_run_without_commit_is_repeated_if_it_may_lack_a_write(client: Client, r
         items = list(transaction.scan(prefix=key, page_size=1)) if read_kind == "scan" else transaction.get_many([key])
         if read_kind == "error" and not items:
             raise KeyError(key)
+        if read_kind == "client_error" and not items:
+            raise TidemarkError("condition_failed", f"{key} is absent")
         return len(items)
 
     assert (client.transact(count_rows).value, run_count) == (1, 2)
@@ -96,6 +100,22 @@ def test_reads_of_new_keys_in_each_run_do_not_starve() -> None:
 
     asyncio.run(run_test())
     assert len(keys) == 3
+
+
+def test_reads_of_new_intervals_do_not_starve_with_a_limited_token(client: Client) -> None:
+    key, run_count = "shipment/0000000001", 0
+
+    def scan_new_interval(transaction: Transaction) -> None:
+        nonlocal run_count
+        if (run_count := run_count + 1) <= 8:
+            item = transaction.get(key)
+            assert item
+            client.put(key, item.value)
+            assert not list(transaction.scan(start=f"shipment/new/{9 - run_count}", end="shipment0"))
+
+    with Client.connect(ADDRESSES, tls=tidemark.TLS(TLS.ca), token=os.environ["READER_TOKEN"], timeout=30) as reader:
+        reader.transact(scan_new_interval)
+    assert run_count <= 3
 
 
 def test_concurrent_transactions_lose_no_update() -> None:

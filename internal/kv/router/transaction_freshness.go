@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"errors"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,9 +15,15 @@ import (
 const maxConcurrentRepeats = 16
 
 // needsConfirmation reports whether the error of a transaction's function may rest on the rows that it has read.
+// A timeout says nothing about them, and a function must not run again after a write of its own with an unknown outcome.
 func needsConfirmation(ctx context.Context, runErr error) bool {
-	_, isRequestError := errors.AsType[*Error](runErr)
-	return !isRequestError && (ctx.Err() == nil || !errors.Is(runErr, ctx.Err()))
+	if cause, isRequestError := errors.AsType[*Error](runErr); isRequestError {
+		isWrapped := runErr != error(cause) //nolint:errorlint // A wrapper may add a conclusion from the rows.
+		if cause.Code == meta.CodeOutcomeUnknown || cause.Code == meta.CodeUnavailable && !isWrapped {
+			return false
+		}
+	}
+	return ctx.Err() == nil || !errors.Is(runErr, ctx.Err())
 }
 
 // confirmSnapshot follows a run that commits nothing. It returns a timestamp at which the run's reads hold, and which is
@@ -40,14 +47,25 @@ func (t *Transaction) confirmSnapshot(ctx context.Context) (timestamp Timestamp,
 	return freshness.Timestamp, false, nil
 }
 
-// widenFreshness ignores errors, because its span has keys that the transaction does not need, and may not be allowed to read.
+// widenFreshness ignores errors, because its spans have keys that the transaction does not need, and may not be allowed to read.
 func (c *Client) widenFreshness(ctx context.Context, freshness *transaction.Freshness) {
-	if span, isSelected := freshness.GetWideningSpan(); isSelected {
-		read := &transaction.SnapshotRead{Span: span}
-		if rows, err := c.repeatRead(WithTimeout(ctx, c.GetTimeout(ctx, 0)/2), read, 0); err == nil {
-			freshness.AddStrongRead(read, rows.ReadTimestamp)
-		}
+	spans := freshness.ListWideningSpans()
+	var mutex sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentRepeats)
+	for _, span := range spans {
+		group.Go(func() error {
+			read := &transaction.SnapshotRead{Span: span}
+			rows, err := c.repeatRead(WithTimeout(ctx, c.GetTimeout(ctx, 0)/2), read, 0)
+			if err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				freshness.AddStrongRead(read, rows.ReadTimestamp)
+			}
+			return err
+		})
 	}
+	_ = group.Wait()
 }
 
 func (c *Client) repeatReads(ctx context.Context, reads []*transaction.SnapshotRead, timestamp Timestamp) ([]transaction.RowSummary, error) {

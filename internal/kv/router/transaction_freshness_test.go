@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
 	"github.com/tidemark-db/tidemark/internal/testing/fakecluster"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
@@ -152,6 +153,77 @@ func TestReadOnlyTransactionDoesNotStarve(t *testing.T) {
 				})
 				testkit.RequireNoError(t, err)
 				expectEqual(t, "run count", runCount, expectedRunCount)
+			})
+		})
+	}
+}
+
+func TestTransactionConfirmsAnErrorThatWrapsAClientError(t *testing.T) {
+	for code, expectedRunCount := range map[meta.Code]int{meta.CodeConditionFailed: 2, meta.CodeUnavailable: 2, meta.CodeOutcomeUnknown: 1} {
+		t.Run(fmt.Sprint(code), func(t *testing.T) {
+			runWithClockAhead(t, func(t *testing.T, db, writer *router.Client) {
+				putKey(t, writer, "z/2", "new")
+				runCount := 0
+				_, err := db.Transact(t.Context(), func(transaction *router.Transaction) error {
+					runCount++
+					if readInTransaction(t, transaction, "a"); readInTransaction(t, transaction, "z/2") == "[]" {
+						return fmt.Errorf("the key is absent: %w", &router.Error{Code: code})
+					}
+					return nil
+				})
+				expectEqual(t, "run count", runCount, expectedRunCount)
+				expectEqual(t, "has failed", err != nil, expectedRunCount == 1)
+			})
+		})
+	}
+}
+
+// The function reads new keys on both sides of a range that denies all reads.
+func TestReadOnlyTransactionDoesNotStarveBesideAnUnreadableRange(t *testing.T) {
+	for name, test := range map[string]struct {
+		listRequests     func(runCount int) []router.ScanRequest
+		keyFormats       []string
+		expectedRunCount int
+	}{
+		"both sides": {keyFormats: []string{"n/%d", "z/%d"}, expectedRunCount: 3},
+		"alternating": {listRequests: func(runCount int) []router.ScanRequest {
+			return []router.ScanRequest{{Prefix: fmt.Appendf(nil, "%c/%d", "nz"[runCount%2], runCount)}}
+		}, expectedRunCount: 5},
+		"one new bound": {listRequests: func(runCount int) []router.ScanRequest {
+			return []router.ScanRequest{{Start: []byte("n/0"), End: fmt.Appendf(nil, "n/%d", runCount)}, {Start: fmt.Appendf(nil, "z/%d", 9-runCount)}}
+		}, expectedRunCount: 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster) {
+				for key, nodeID := range map[string]meta.NodeID{"m": 2, "s": 3, "t": 2} {
+					cluster.Split(key)
+					cluster.MoveLease(key, nodeID)
+				}
+				cluster.MoveLease("a", 1)
+				cluster.MoveReplicas("s", 3)
+				time.Sleep(time.Second)
+				cluster.GetNode(3).InterceptReads(func() *meta.Error { return meta.NewError(meta.CodePermissionDenied, "the test denies the range") })
+				db, writer, runCount := dialNode(t, cluster, 1), dialNode(t, cluster, 1), 0
+				_, err := db.Transact(t.Context(), func(transaction *router.Transaction) error {
+					if runCount++; runCount > 8 {
+						return nil
+					}
+					readInTransaction(t, transaction, "a")
+					putKey(t, writer, "a", "new")
+					time.Sleep(10 * time.Millisecond)
+					for _, format := range test.keyFormats {
+						readInTransaction(t, transaction, fmt.Sprintf(format, runCount))
+					}
+					if test.listRequests != nil {
+						for _, request := range test.listRequests(runCount) {
+							_, err := scanInTransaction(t.Context(), transaction, request, 1)
+							testkit.RequireNoError(t, err)
+						}
+					}
+					return nil
+				})
+				testkit.RequireNoError(t, err)
+				expectEqual(t, "run count", runCount, test.expectedRunCount)
 			})
 		})
 	}

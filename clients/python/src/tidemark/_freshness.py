@@ -9,11 +9,10 @@ import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
-from os.path import commonprefix
 from typing import TYPE_CHECKING
 
 from ._errors import TidemarkError
-from ._messages import contains_key
+from ._spans import Span, SpanSet, convert_to_interval, convert_to_span, widen_span
 from ._types import Interval, ReadOptions, ReadResult
 from .v1 import kv_pb2
 
@@ -22,9 +21,6 @@ if TYPE_CHECKING:
 
 _MAX_CONCURRENT_REPEATS = 16
 _MAX_PAGE_SIZE = 10_000
-# A function that reads new keys in each run could be stale without end. From this number of stale runs, a strong read
-# covers the common prefix of all such keys. Each further prefix is shorter.
-_MAX_STALE_RUN_COUNT = 2
 
 
 @dataclass(slots=True)
@@ -58,9 +54,6 @@ class SnapshotRead:
     interval: kv_pb2.Interval = field(default_factory=kv_pb2.Interval)
     rows: RowSummary = field(default_factory=RowSummary)
 
-    def get_prefix(self) -> bytes:
-        return self.interval.prefix or commonprefix(self.keys or [self.interval.start, self.interval.end]) or b""
-
     def needs_comparison(self, strong_repeat: RowSummary) -> bool:
         """Only a row shows that its key has had no write. An absent key may have been put and deleted."""
         is_unwritten = 0 < len(self.keys) == self.rows.row_count and self.rows.has_same_rows(strong_repeat)
@@ -75,43 +68,61 @@ class Freshness:
         """The highest result of a strong read. It is the lower bound of later snapshots."""
         self._operations, self._get_timeout = operations, get_timeout
         self._keys: set[bytes] = set()
-        self._intervals: list[kv_pb2.Interval] = []
-        self._prefixes: list[bytes] = []
-        """Has one element for each stale run."""
+        self._spans = SpanSet()
+        self._stale_bounds: list[bytes] = []
+        """The starts and ends of the spans that have needed a comparison in stale runs, in order."""
+        self._widened_spans: set[Span] = set()
 
     def add_strong_read(self, read: SnapshotRead, timestamp: int) -> None:
         self.timestamp = max(self.timestamp, timestamp)
         self._keys.update(read.keys)
         if not read.keys:
-            self._intervals.append(read.interval)
+            self._spans.add_span(convert_to_span(read.interval))
 
     async def confirm_snapshot(self, reads: list[SnapshotRead], read_timestamp: int) -> int | None:
         """Returns a timestamp at which reads hold, and which is strong for all their keys, or None if there is none."""
-        uncovered = [read for read in reads if not self._is_covered(read)]
-        prefixes = []
-        for read, repeat in zip(uncovered, await self._repeat_reads(uncovered, 0), strict=True):
+        uncovered = [(read, spans) for read in reads if (spans := self._list_uncovered_spans(read))]
+        strong_repeats = await self._repeat_reads([read for read, _ in uncovered], 0)
+        compared_spans = []
+        for (read, spans), repeat in zip(uncovered, strong_repeats, strict=True):
             self.add_strong_read(read, repeat.read_timestamp)
             if read.needs_comparison(repeat):
-                prefixes.append(read.get_prefix())
-        if not prefixes:
+                compared_spans += spans
+        if not compared_spans:
             return read_timestamp
         repeats = await self._repeat_reads(reads, self.timestamp)
         if all(read.rows.has_same_rows(repeat) for read, repeat in zip(reads, repeats, strict=True)):
             return self.timestamp
-        self._prefixes.append(commonprefix(prefixes) or b"")
-        if len(self._prefixes) >= _MAX_STALE_RUN_COUNT:
-            read = SnapshotRead(interval=kv_pb2.Interval(prefix=commonprefix(self._prefixes) or b""))
-            # The prefix has keys that the transaction does not need, and may not be allowed to read.
-            with suppress(TidemarkError):
-                self.add_strong_read(read, (await self._repeat_read(read, 0, self._get_timeout() / 2)).read_timestamp)
+        if self._stale_bounds:
+            await self._cover_widened_spans(compared_spans)
+        self._stale_bounds = sorted(self._stale_bounds + [bound for span in compared_spans for bound in span])
         return None
 
-    def _is_covered(self, read: SnapshotRead) -> bool:
-        if read.keys:
-            remaining = (key for key in read.keys if key not in self._keys)
-            return all(any(contains_key(interval, key) for interval in self._intervals) for key in remaining)
-        prefixes = tuple(interval.prefix for interval in self._intervals if not interval.start and not interval.end)
-        return read.interval in self._intervals or read.get_prefix().startswith(prefixes)
+    async def _cover_widened_spans(self, spans: list[Span]) -> None:
+        """A function that reads new keys in each run could be stale without end.
+
+        So each new key or interval is widened to the prefix that it shares with the nearest one of an earlier stale
+        run. A prefix of all of them could be denied or unavailable.
+        """
+        widened = {widen_span(span, self._stale_bounds) for span in spans} - self._widened_spans
+        self._widened_spans |= widened
+        remaining = iter(sorted(widened))
+
+        async def cover_remaining_spans() -> None:
+            for span in remaining:
+                # The span has keys that the transaction does not need, and may not be allowed to read.
+                with suppress(TidemarkError):
+                    if not self._spans.contains_span(span):
+                        read = SnapshotRead(interval=convert_to_interval(span))
+                        rows = await self._repeat_read(read, 0, self._get_timeout() / 2)
+                        self.add_strong_read(read, rows.read_timestamp)
+
+        await asyncio.gather(*(cover_remaining_spans() for _ in range(_MAX_CONCURRENT_REPEATS)))
+
+    def _list_uncovered_spans(self, read: SnapshotRead) -> list[Span]:
+        key_spans = [(key, key + b"\0") for key in read.keys if key not in self._keys]
+        spans = key_spans if read.keys else [convert_to_span(read.interval)]
+        return [span for span in spans if not self._spans.contains_span(span)]
 
     async def _repeat_reads(self, reads: list[SnapshotRead], timestamp: int) -> list[RowSummary]:
         repeats: list[RowSummary] = []

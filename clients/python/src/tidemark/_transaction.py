@@ -148,7 +148,9 @@ class AsyncTransaction:
     async def _confirm_error(self, error: Exception) -> bool:
         """Returns False if the function's error may rest on a stale snapshot, so that it must run again."""
         self._is_finished = True
-        return isinstance(error, TidemarkError) or await self._confirm_snapshot() is not None
+        # A timeout says nothing about the rows, and a write of the function with an unknown outcome must not repeat.
+        is_final = isinstance(error, TidemarkError) and error.code in ("unavailable", "outcome_unknown")
+        return is_final or await self._confirm_snapshot() is not None
 
     async def _confirm_snapshot(self) -> int | None:
         return await self._history.freshness.confirm_snapshot(self._reads, self._read_timestamp)
