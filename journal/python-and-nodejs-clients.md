@@ -9,7 +9,7 @@ The rejected options were reasoned about, not built.
 
 | Question | Chosen | Rejected |
 |---|---|---|
-| Detecting a frozen node | After 200 ms of silence, `GetTopology` on the same connection, with 500 ms plus two round trips. Time counts in ticks, so a stalled client blames no node | gRPC keepalive: nodes permit a ping only every 5 s, and it does not reveal a partitioned node |
+| Detecting a frozen node | After 200 ms of silence, `get_topology` on the pipeline ([why](bugs/clients-stay-behind-proxies.md)), with 500 ms plus two round trips. Time counts in ticks, so a stalled client blames no node | gRPC keepalive: nodes permit a ping only every 5 s, and it does not reveal a partitioned node |
 | Blocking Python | The asyncio client in one background thread | A core without I/O and two drivers, which duplicates the connection handling |
 | Reading one's writes with `staleness` | The new field `ReadOptions.session_timestamp` | An estimate of the cluster time in each client, or a second read |
 | Batches of writes | One pipeline call each | The `write` call, whose slowest range delays all results |

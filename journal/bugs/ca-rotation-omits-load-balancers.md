@@ -1,0 +1,9 @@
+# The documented CA rotation made HAProxy mark every node as down
+
+**Found by** an independent tester (a model). Case: `ca-rotation-disables-nodes-in-haproxy`.
+
+**Cause.** HAProxy and nginx read their CA file only at their start, and the procedure did not mention them.
+
+**Fix.** It now updates and reloads them before any certificate is reissued. Both configurations say so too.
+
+**Test.** None in the project. The case's control follows the new procedure with HAProxy. It was not run with nginx.
