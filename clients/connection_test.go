@@ -181,9 +181,12 @@ func blockUploadsUntilAWatch(n *fakeNode) {
 
 func drainDuringLargeWrite(n *fakeNode) {
 	var shared atomic.Pointer[fakeStream]
+	n.admitStream = func(stream *fakeStream) error {
+		shared.CompareAndSwap(nil, stream)
+		return nil
+	}
 	n.interceptCall = func(stream *fakeStream, call *v1.Call) (bool, error) {
 		if call.GetPut() == nil {
-			shared.Store(stream)
 			return false, nil
 		}
 		draining := shared.Load()
