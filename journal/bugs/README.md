@@ -2,29 +2,66 @@
 
 One file per bug: how it showed, its cause, its fix and its test. The [known issues](../../README.md#known-issues) link to those that are still open.
 
+## Access control
+
+- [Access control leaked a key, widened a token, and miscounted](access-control-leaks.md)
+- [The Go client's `GetMany` of a team's own keys was denied](get-many-crosses-gap-between-prefixes.md)
+- [With a rate, the Go client could not count, scan or delete an interval of many ranges](interval-charged-once-per-range.md)
+- [Any reader could release a backup's hold](reader-releases-hold-of-backup.md)
+
+## Backup, restore and revert
+
+- [A damaged `head` blocked every restore and backup](damaged-head-blocks-restore.md)
+- [`restore` refused the first time that its dry run had printed](dry-run-prints-rounded-time.md)
+- [A range that `recover` had emptied could not be restored](empty-range-cannot-be-restored.md)
+- [A failed `revert` released the only copy of its rows](failed-revert-releases-its-history.md)
+- [Many overlapping deletions made a backup unrestorable, and stopped `revert`](many-deletions-break-backup-and-revert.md)
+- [`backup --every` ended for good after errors that pass](periodic-backup-ends.md)
+- [The rotation of a CA stopped `backup --every` for good](periodic-backup-keeps-old-authority.md)
+- [`restore` advised a deletion before it had checked the backup](restore-advises-deletion-too-early.md)
+- [A repeated `restore` undid deletions, or was refused](restore-loses-its-start.md)
+- [`restore` released the operator's split keys](restore-releases-requested-splits.md)
+- [A chain of many small segments could not be restored](restore-request-too-large.md)
+- [`restore` and `watch --until` took a time of day that reads refuse](restore-takes-untrusted-time-of-day.md)
+- [`revert` never finished with large rows or on a slow link](revert-of-large-rows.md)
+- [`revert` did not list a later-written key that equalled its earlier state](revert-omits-later-written-key.md)
+- [A restore's start hold emptied a later restore, and `--cancel` did not stop one](start-hold-misleads-restore.md)
+
 ## Clients and requests
 
 - [A caller could keep a node from exiting, or exceed its memory](caller-stops-node.md)
+- [A cancelled Python write overwrites the key's next write](cancelled-python-write-overwrites-next.md)
 - [Calls of the Go client did not end as documented](client-call-timeouts.md)
 - [The Go client trusted another cluster's answers](client-trusts-other-cluster.md)
-- [A client with prefixes could not commit after a failure](probe-beyond-prefixes.md)
 - [A committed write got no reply, or the wrong exit code](committed-write-without-reply.md)
 - [A read in a cut-off region gave up on a slow directory](cut-off-read-gave-up-on-directory.md)
 - [Two decoders dropped a write's condition](decoders-drop-conditions.md)
+- [A failed administrative command undoes a later one](delayed-command-undoes-later-one.md)
+- [`delete-range` from just after a longest key skipped its first range](delete-range-after-longest-key.md)
+- [`delete-range` was not atomic within a merged range](delete-range-divided-merged-range.md)
+- [`delete_range` timed out with `timestamp_refused`](deletion-timed-out-as-timestamp-refused.md)
+- [An empty or zero value was taken for an absent one](empty-value-taken-for-absent.md)
 - [Expired and canceled writes were still sent](ended-writes-were-sent.md)
+- [A write's expiration was refused as the next write's `min_timestamp`](expiration-refused-as-min-timestamp.md)
+- [A fence outlasts its write's `max_timestamp`](fence-outlasts-max-timestamp.md)
 - [A gRPC connection deadlocked with a Node.js client](grpc-reader-waits-for-output.md)
 - [A hedge could panic in its backoff](hedge-panicked-in-backoff.md)
 - [One in 64 hexadecimal request IDs was taken for a UUIDv7](hexadecimal-request-id.md)
 - [HTTP's `history_collected` lacked the oldest timestamp](http-omits-oldest-timestamp.md)
 - [An idle client's first call failed after a rolling restart](idle-client-after-restart.md)
-- [An idle gateway's write can start after its timeout (partly open)](idle-gateway-write-starts-late.md)
+- [An idle gateway's write can start after its timeout](idle-gateway-write-starts-late.md)
+- [An interrupted `delete-range` blocks a node's writes for a minute](interrupted-deletion-blocks-gateway-writes.md)
 - [Large writes were uploaded to a follower first](large-write-visits-follower.md)
 - [A legal get of 64 MiB always failed over HTTP and in `tidemark get`](largest-get-fails.md)
 - [A future `min_timestamp` hid the first result of a request ID](min-timestamp-hides-request-id.md)
+- [Three writes whose result misled the caller](misleading-results-of-writes.md)
+- [Bounded reads failed in a cut-off region that had missed a split](missed-split-fails-bounded-reads.md)
+- [A bound in a variable, or one that decoded to nothing, opened a deletion's interval](missing-bound-widens-deletion.md)
 - [`nearest_only` failed late, or without its closed timestamp](nearest-only-errors.md)
 - [A null or empty option passed for an omitted one](null-option-is-dropped.md)
 - [Outdated ranges stayed in a client's cache](outdated-range-cache.md)
 - [A Go client kept an outdated list of nodes](outdated-topology.md)
+- [A client with prefixes could not commit after a failure](probe-beyond-prefixes.md)
 - [A read of many ranges waited for an unreachable directory once per range](read-waits-for-each-remainder.md)
 - [Strong reads timed out after a cached range had split many times](reads-after-many-splits.md)
 - [Reads leave their region after a node recovers](reads-leave-after-recovery.md)
@@ -32,7 +69,8 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [Each split sent a throttled write to the end of the queue](splits-requeue-writes.md)
 - [Clients that read steadily were disconnected as stalled](steady-readers-closed.md)
 - [Strong reads end late after a failover, and beside a slow node](strong-reads-end-late.md)
-- [A write at the end of a network stall avoids its leaseholder (open)](write-after-stall-avoids-leaseholder.md)
+- [After an unknown `delete_range`, Python and Node.js cannot write its interval](unknown-deletion-blocks-client-writes.md)
+- [A write at the end of a network stall avoids its leaseholder](write-after-stall-avoids-leaseholder.md)
 - [A gRPC write started long after its timeout](write-starts-after-timeout.md)
 
 ## Holds and retention
@@ -42,6 +80,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A hold that had timed out undid a later call](expired-hold-undoes-later-call.md)
 - [History was collected under a hold](held-history-collected.md)
 - [A lagging leader shortens the retention](lagging-leader-shortens-retention.md)
+- [A pause of the system majority expired the holds of running clients](paused-majority-expires-holds.md)
 - [A released hold was stored again](released-hold-is-stored-again.md)
 - [A repeated hold counted as a renewal](repeated-hold-counts-as-renewal.md)
 - [A hold keeps restored voters from learning the collection bound](restored-hold-limits-the-bound.md)
@@ -54,21 +93,25 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [An export understated its age after a reboot with a slow clock](export-understates-age.md)
 - [`import` reported success across `recover`](import-across-recovery.md)
 - [`import` dropped or altered rows, and exited with 0](import-drops-or-alters-rows.md)
+- [`import` dropped or altered data with exit code 0, and refused ordinary files](import-guesses-wrongly.md)
+- [`import` could not run in the shipped pods](import-in-pod.md)
 - [The audit allowed more than the documents](lenient-audit.md)
 - [The Node.js example could not connect with TLS](nodejs-tls-address.md)
+- [A retry in `revert` gave a key the value of another](revert-retry-mixes-keys.md)
+- [The systemd unit never restarted a crashed node](systemd-unit-stays-down.md)
 - [Tests that failed on starved CPUs](tests-on-starved-cpus.md)
 - [An environment variable conflicted with an argument](variable-conflicts-with-argument.md)
+- [`decommission ID` removed the region in `TIDEMARK_REGION`](variable-selects-removed-nodes.md)
 - [Two tests were weakened after they failed on a busy machine](weakened-client-tests.md)
 - [The YCSB driver panicked with `batch.size=10`](ycsb-batch-size.md)
 - [YCSB ran another workload with batches (partly open)](ycsb-batches.md)
-- [A retry in `revert` gave a key the value of another](revert-retry-mixes-keys.md)
 
 ## Networks and relays
 
 - [A bandwidth fault starved small messages](bandwidth-fault-starves-messages.md)
 - [`export` and `import` failed on a slow link](bulk-on-slow-link.md)
 - [A catch-up reset a slow link](catch-up-resets-slow-link.md)
-- [Every rejection repeated the whole window](rejections-repeat-the-window.md)
+- [A page of the directory never arrived on a slow link](directory-page-on-slow-link.md)
 - [A distant Go client never connected](distant-client.md)
 - [Writes failed through a distant relay](distant-relay.md)
 - [Some requests did not go around a failed link](gaps-in-relays.md)
@@ -77,8 +120,11 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A put of 1 MiB never succeeded at 4 Mbit/s](large-put-on-slow-link.md)
 - [A node tried its last relay after its epoch had ended](last-relay-too-late.md)
 - [A lone call through a delayed gateway never succeeded](lone-call-on-delayed-network.md)
+- [Three replies with a long header made nginx disable every node](long-header-disables-nodes-in-nginx.md)
 - [A node with heavy packet loss kept its leases](packet-loss-keeps-leases.md)
+- [Every rejection repeated the whole window](rejections-repeat-the-window.md)
 - [A gateway did not reach a distant relay, or try one behind a firewall](relay-never-connects.md)
+- [Silent HTTP watches made nginx disable every node](silent-http-watches-disabled-nodes.md)
 - [With TLS on a slow link, healthy nodes counted as silent](tls-records-hide-progress.md)
 
 ## Old disks, copies and joining
@@ -86,10 +132,13 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A copy of a single node runs alone under its old command line](copy-with-old-command-line.md)
 - [A cut-off seed delayed a join by 10 s](cut-off-seed-delays-join.md)
 - [Three nodes acknowledged writes with one copy](dead-second-node.md)
+- [`decommission` did not say what the end of a wait gives up (partly open)](decommission-ends-wait-silently.md)
+- [A disk of an abandoned history rejoined](disk-of-abandoned-history.md)
 - [A disk of another history took over a node](disk-of-another-history.md)
 - [A diverged copy's report ended a wait without a check](divergence-report-ends-wait.md)
 - [Two processes acted as one node](duplicate-node.md)
 - [One failure after `recover` stopped ranges that lacked their third copy](failure-before-third-copies.md)
+- [The first of two decommissions blocked for five minutes](first-decommission-blocks.md)
 - [A copy of the first node ran alone](first-node-copy.md)
 - [The first of two nodes was the only system voter](first-of-two-votes-alone.md)
 - [A disk of another history answered as a witness](foreign-witness.md)
@@ -100,24 +149,31 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [Writing off an old disk destroyed a majority](old-disk-write-off-loses-majority.md)
 - [Old disks formed a range's former quorum](old-disks-form-a-former-quorum.md)
 - [A third node that waited to join suggested `init`](postponed-join-suggests-init.md)
+- [`/readyz` succeeded on a node that the cluster could not rely on](ready-without-copies.md)
 - [A replaced process without seeds did not exit](replaced-process-without-seeds.md)
 - [A restarted second node accepted the first one's old disk](restarted-witness-accepts-old-sole-voter.md)
 - [A refused or cancelled decommission ended the wait for a witness](reversible-decommission-ends-wait.md)
+- [Cursors, clients and backup chains continued on a rolled-back cluster (partly open)](rollback-with-seals-goes-unnoticed.md)
 - [A running majority waited for witnesses](running-majority-waits.md)
 - [A second init succeeded](second-init.md)
+- [Set-aside data kept a node from getting its replicas back](set-aside-data-blocks-repair.md)
 - [Copies of a sole system voter, and copies that voted](sole-voter-copies.md)
-- [A sole voter's old disk led a term that already had a leader (partly fixed)](sole-voter-copy-repeats-term.md)
+- [A sole voter's old disk led a term that already had a leader](sole-voter-copy-repeats-term.md)
 - [Many splits multiplied a range's retry records](splits-copy-retry-records.md)
 - [A restore of all nodes from copies of different times](staggered-restore.md)
 - [The third node was ready before it had its copies](third-node-ready-early.md)
+- [One start with an unreachable `--advertise` locked a node out](wrong-advertise-locks-out.md)
 
 ## Overload and memory
 
 - [Answered writes still counted towards their connection's share](answered-writes-stay-charged.md)
 - [Bulk writers were refused instead of slowed](bulk-writers-refused.md)
+- [A catch-up was applied in one pass](catch-up-in-one-pass.md)
+- [Deletions of intervals stopped the store's thread](deletions-stop-store-thread.md)
 - [A flood of writes got other clients refused](flood-refuses-other-clients.md)
 - [A large get of several ranges refused itself](get-refuses-itself.md)
 - [A follower that needed snapshots sustained an overload](lagging-follower-sustains-overload.md)
+- [Large batches get outcome_unknown instead of overloaded](large-batches-time-out.md)
 - [A strong get of 16 MiB of keys was refused on an idle node](largest-strong-get-refused.md)
 - [A slow node refused part of a lone batch](lone-batch-refused.md)
 - [A follower that catches up on many splits exceeds its memory](missed-splits-exceed-memory.md)
@@ -126,31 +182,44 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A flood of multi-key gets exceeded `--memory`](refused-gets-exceed-memory.md)
 - [A refused offer lifted the rate limit of snapshots](refused-offer-lifts-rate-limit.md)
 - [A restart of 450 nodes flooded the system group](restart-floods-system-group.md)
+- [Concurrent scans of one request raised a pool's count of scans for good](scan-count-only-rises.md)
 - [One caller's scans got those of others refused](scans-refuse-other-callers.md)
 - [Stalled clients get other clients' large requests refused (reduced, still open)](stalled-clients-refuse-others.md)
+- [Batches that wait for a min_timestamp exceed --memory](waiting-batches-exceed-memory.md)
+- [Watches exceed --memory, and paused ones get writes refused](watches-exceed-memory.md)
 
 ## Recovery
 
 - [One absent survivor of three stops all writes after `recover`](absent-survivor-stops-writes.md)
+- [A transaction committed on reads that `recover` had discarded](commit-on-reads-that-recover-discarded.md)
 - [A range seemed to serve no read after `recover`](range-stalls-after-recover.md)
 - [`recover` of another release reverted writes](recover-across-releases.md)
 - [`recover` took nodes at their connection limit for stopped](recover-at-connection-limit.md)
 - [Writes failed for 45 s after `recover`, without a cause](recover-blocks-writes.md)
 - [`recover` deleted replicas that were one entry behind](recover-deletes-older-copies.md)
+- [`recover` preferred an old copy with an uncommitted split](recover-elects-replaced-log.md)
+- [`recover` silently kept half of a commit](recover-keeps-commit-divided-by-split.md)
 - [`recover` hid losses, and took running nodes for stopped](recover-misreports.md)
+- [A repeated `recover` missed moved nodes, and accepted them as lost](recover-misses-suspended-moved-nodes.md)
+- [Two restores of the same copies had the same generation](recover-repeats-generation.md)
 - [An interrupted `recover` and its rerun exited with 0 while writes failed](recover-rerun-skips-wait.md)
+- [`recover` shortened the retention](recover-shortens-retention.md)
+- [Recovered copies refused their next start](recovered-copies-refuse-restart.md)
 - [The restarted survivor of two nodes could not be exported or recovered](survivor-of-two-waits.md)
+- [After `recover`, third copies filled disks that had been low for a moment (partly open)](third-copies-fill-low-disks.md)
 
 ## Replication and placement
 
 - [A system learner that was removed before its snapshot never left](abandoned-system-learner.md)
+- [A node in a crash loop kept its leases](crash-loop-keeps-leases.md)
+- [A dead voter kept a read-only node empty](dead-voter-blocks-non-voters.md)
 - [A delayed first answer made a correct wall clock look slow](delayed-first-answer.md)
 - [`drain` approved a stop that ended every majority](drain-approves-last-majority.md)
 - [A failure during a restarted node's catch-up stopped split-off ranges](failure-during-catch-up.md)
 - [The system group elected no leader after its leader forgot that a promotion had committed](forgotten-promotion.md)
 - [A range that had held one key did not split](former-hot-key-delays-splits.md)
 - [A fourth region took replicas from the other three](fourth-region.md)
-- [An idle Go client's next call can take further round trips (partly open)](idle-pings-cost-round-trips.md)
+- [An idle Go client's next call can take further round trips](idle-pings-cost-round-trips.md)
 - [A failover takes longer than 3.5 s](late-failover.md)
 - [Directory lookups starved a catch-up on a slow link](lookups-starve-catch-up.md)
 - [Ranges waited for a dead witness after many missed splits](many-missed-splits.md)
@@ -160,11 +229,12 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A rebooted node refused `max_staleness` although a neighbor had the time](rebooted-node-asks-no-peer.md)
 - [One region could hold a majority](region-holds-majority.md)
 - [Repairs and decommissions that never finished](repair-never-finishes.md)
-- [Request records keep the follower of a hot key from catching up (open)](request-records-prevent-catch-up.md)
+- [Request records keep the follower of a hot key from catching up](request-records-prevent-catch-up.md)
 - [A restart without a reboot counted as an unknown downtime](restart-counts-as-reboot.md)
 - [After a restart of all nodes, a range waited 5 s for a holder that could not campaign](restart-waits-for-lagging-holder.md)
 - [A graceful shutdown failed requests](shutdown-fails-requests.md)
 - [A very slow node queued writes until they timed out](slow-node-queues-until-timeout.md)
+- [One slow replica kept mergeable ranges frozen](slow-replica-freezes-ranges.md)
 - [A restart took minutes after many replicas were removed](slow-restart-after-removals.md)
 - [A slow first round trip let a later sample confirm a lagging clock](slow-shortest-round-trip.md)
 - [A slow system leader kept leading](slow-system-leader.md)
@@ -174,6 +244,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 ## Status and alerts
 
 - [The console and the dashboard looked healthy during outages](console-hides-outages.md)
+- [The console said false things](console-says-false-things.md)
 - [Expired certificates stopped every node without a log line](expired-certificate-not-logged.md)
 - [A refused lease transfer did not name its cause](lease-transfer-hides-cause.md)
 - [`status` misses a stalled range whose lease has moved](lease-transfer-hides-stalled-majority.md)
@@ -190,26 +261,33 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 
 - [A start on a damaged directory destroyed what was intact](damaged-directory.md)
 - [Damage to the log's last write dropped it without an error](damaged-last-write.md)
+- [Deleted rows kept their entries in the expiry index](deleted-rows-keep-their-index.md)
 - [A full disk did not recover](full-disk-does-not-recover.md)
+- [A merge without space made a node refuse all deletes](full-disk-refuses-deletes.md)
 - [Deletes left a full follower without a common snapshot](full-follower-has-no-common-snapshot.md)
+- [Deleted and shortened rows kept their space](hidden-rows-keep-their-space.md)
 - [A follower with a low disk lost the right halves of missed splits](low-follower-loses-split-halves.md)
 - [The migration needed more space than documented](migration-needs-more-space.md)
+- [A snapshot reopened an obsolete table for each block](obsolete-table-reopened-per-block.md)
 - [A promotion queued a second snapshot, which blocked others](promotion-duplicates-snapshot.md)
 - [Repairs and moves filled the receiving disks](repair-fills-disks.md)
 - [Rows vanished while the engine rewrote them](rows-vanish-during-rewrite.md)
-- [A leaseholder's slow disk delays requests (open)](slow-disk-of-a-leaseholder.md)
+- [A leaseholder's slow disk delays requests](slow-disk-of-a-leaseholder.md)
 - [Snapshots took a node far beyond `--memory`](snapshots-exceed-memory.md)
 - [A stall of all disks ended every lease](stall-of-all-disks.md)
 
 ## Time
 
+- [Python and Node.js accepted answers from before a pause that no clock shows (partly open)](clients-accept-answers-from-before-a-pause.md)
 - [A clock step that reached the system leader last counted twice](clock-step-counts-twice.md)
 - [A clock step stopped the bounded reads of a cut-off node](clock-step-stops-bounded-reads.md)
 - [A delayed report confirmed the lagging time of a resumed leader](delayed-report-breaks-notice.md)
 - [A read with an RFC 3339 bound ignored a correction that its node learned of meanwhile](floor-rises-during-a-read.md)
-- [The system leader's failure just after a clock step ends all epochs (partly fixed)](leader-failure-after-clock-step.md)
+- [The system leader's failure just after a clock step ends all epochs](leader-failure-after-clock-step.md)
 - [A backward step of the wall clock masked a later pause](masked-pause.md)
 - [`max_staleness` got `timestamp_refused` after a quick reboot](max-staleness-refused-after-reboot.md)
+- [Three wrong clocks of nine stepped the time at a reboot](minority-of-clocks-steps-time.md)
+- [Most clocks far ahead expire rows early (partly open)](most-clocks-ahead-expire-rows.md)
 - [A system leader that was elected after a pause stepped the time within its own notice](new-leader-breaks-notice.md)
 - [One wrong clock and a crash set a staleness floor for all nodes](one-clock-sets-staleness-floor.md)
 - [An overtaken report confirmed the lagging time of a resumed leader](overtaken-report-breaks-notice.md)
@@ -221,8 +299,43 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A resumed system leader relied on its notice from before the pause](resumed-leader-keeps-notice.md)
 - [A resumed leader sets the cluster time back](resumed-leader-sets-time-back.md)
 - [A slew between two pings let a write start after its timeout](slew-delays-write-expiration.md)
-- [A clock step after a failure refuses a staleness for 3 s (open)](staleness-refused-after-failures.md)
+- [A staleness could exceed its documented error](staleness-exceeds-its-error.md)
+- [A clock step after a failure refuses a staleness for 3 s](staleness-refused-after-failures.md)
+- [The hold of a time step named a timestamp before the last writes](step-hold-names-wrong-timestamp.md)
 - [A restarted node answered its first read at an RFC 3339 time with later data](time-of-day-after-restart.md)
 - [A reboot on slow clocks hid the downtime](unmeasured-downtime.md)
+- [Writes took a time of day that reads refuse](write-takes-untrusted-time-of-day.md)
 - [A write was acknowledged ahead of the cluster time](writes-ahead-of-time.md)
 - [One wrong clock at a time moved the cluster time, and a read at the time of day then omitted writes](wrong-clock-at-restart.md)
+
+## Transactions
+
+- [A commit grew when it was divided among its ranges (partly open)](commit-grows-by-partition.md)
+- [Commits with many reads cost nodes their epochs](commit-reads-stop-store-thread.md)
+- [A commit starts after its caller has disconnected](commit-starts-after-cancellation.md)
+- [The repeat of a committed commit is refused](committed-repeat-is-refused.md)
+- [One failed link left transactions undecided, and votes undeleted](inquiries-lack-a-relay.md)
+- [A transaction whose run took over 1.5 s starved](long-transaction-starves.md)
+- [Ranges that had merged counted toward a commit's limit](merged-ranges-count-toward-commit-limit.md)
+- [Outdated voters in a range cache failed commits for good](outdated-voters-fail-commits.md)
+- [A dead gateway's queued commits locked a key for 2 s](queued-parts-of-dead-gateway.md)
+- [A read-only `Transact` ran again until its timeout](read-only-transact-never-finished.md)
+- [The repeat of a conflict in a read interval lacked its key](repeated-conflict-lacks-key.md)
+- [A `Transact` that committed nothing missed acknowledged writes](transact-missed-acknowledged-writes.md)
+- [A commit's validation compared rows, and not their changes](validation-compares-rows.md)
+- [Each lease transfer postponed the deletion of a vote](vote-outlives-lease-transfers.md)
+
+## Watches
+
+- [Two legal requests broke HTTP watches](http-watch-head-and-binary-bound.md)
+- [An interrupted `watch` left output that looked complete](watch-command-after-interruption.md)
+- [One stalled disk held a watch back by minutes](watch-crawled-behind-lagging-ranges.md)
+- [A watch resumed late, ended, or retried without end](watch-did-not-resume.md)
+- [Watches hung after a rotation of the CA](watch-hung-after-ca-rotation.md)
+- [A Python or Node.js watch left each paused node twice as late as the last](watch-left-paused-nodes-ever-later.md)
+- [Idle watches made another one stall on expirations](watch-stalled-on-expiries.md)
+- [A watch never passed a large message on a slow link](watch-stalled-on-slow-link.md)
+- [The start of a watch could lose changes](watch-start-lost-changes.md)
+- [A watch waited on each cut-off node of its region](watch-stayed-on-cut-off-nodes.md)
+- [`watch --until` took a time of day for cluster time](watch-until-ignored-clock-offset.md)
+- [After one node died, the watches of its region never advanced](watches-stalled-on-distant-replica.md)

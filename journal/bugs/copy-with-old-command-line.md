@@ -1,6 +1,8 @@
 # A copy of a single node runs alone under its old command line
 
-**Open. Found by** an independent tester (a model), in the [independent check](../independent-check.md).
+**Fixed for file copies** by [seals](../seals.md) (05823d8e): `TestCopyOfASoleNodeWithoutJoinAddressesServesNothing`. A disk snapshot that keeps its seal [still runs alone](../../docs/disaster-recovery.md#a-copy-that-has-run-alone). The rest of this page describes the earlier state.
+
+**Found by** an independent tester (a model), in the [independent check](../independent-check.md).
 
 **How it shows.** A cluster of one node is copied, grows to three, and overwrites a key. All nodes stop, and the copy starts with its command line of that time, which has no `--join`.
 It becomes ready, answers a strong read with the overwritten value, and acknowledges writes that the grown cluster never gets. That lasts until a later node reaches it.

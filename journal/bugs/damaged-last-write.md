@@ -1,5 +1,7 @@
 # Damage to the log's last write dropped it without an error
 
+**The wait for a stalled survivor is fixed** by c02ae27d: `TestStalledSurvivorStopsNoWriteAfterARecovery`. The rest of this page describes the earlier state.
+
 **Found by** an independent tester (a model), at 697212c, with [other damage](damaged-directory.md).
 
 **How it showed.** After one flipped bit in the last block, a start succeeded without that block's records, although their sync had been reported.

@@ -1,5 +1,7 @@
 # A disk of another history took over a node
 
+**Superseded** by [seals](../seals.md) (05823d8e), which removed kept old disks and their known-issue test. The rest of this page describes the earlier state.
+
 **Found by** following three known issues to the moment at which their two histories meet.
 
 | Two histories arise if | Why that cannot be prevented |

@@ -1,5 +1,7 @@
 # A hold that had timed out undid a later call
 
+**Fixed** by [hold leases](../hold-leases.md) (c8e3546b): `TestDelayedRenewalUndoesNoLaterCall`. [The other commands](delayed-command-undoes-later-one.md) followed. The rest of this page describes the earlier state.
+
 An independent tester (a model) paused the system leader for 500 ms. A gRPC `HoldHistory` timed out meanwhile, and its caller then released or extended that `hold_id` on the same connection.
 The released hold stayed, the extended one ended at the first call's TTL, or the second call failed with `condition_failed`.
 

@@ -1,5 +1,7 @@
 # History was collected under a hold
 
+**The case of restored voters is fixed for file copies** by [seals](../seals.md) (05823d8e): `TestRestoredNodesConfirmNoHoldThatAStoppedNodeHasCollected`. Snapshots that keep their seals are a [known issue](../../README.md#known-issues). The rest of this page describes the earlier state.
+
 An independent tester (a model) found the first case on real processes. The simulation's random seeds found the others, and replay only at 697212c.
 
 ## How it showed, and why
@@ -113,7 +115,7 @@ A node on a current disk raises that again, [unless a hold limits it](restored-h
 
 **Cost.** While a node stays down after a full restart, holds of idle data are refused beyond the retention even if they are later than that node's stop. No message or wait is added.
 
-**Open.** The hold is still confirmed if no node has requested such a bound again, as when all nodes that have sent a heartbeat are copies: `TestKnownIssueRestoredNodesConfirmAHoldThatAStoppedNodeHasCollected`.
+**Left open then.** The hold is still confirmed if no node has requested such a bound again, as when all nodes that have sent a heartbeat are copies: `TestKnownIssueRestoredNodesConfirmAHoldThatAStoppedNodeHasCollected`.
 They cannot know. A power loss at the time of the copies leaves them the same disks and clocks, and the stopped node is silent in both cases.
 A downtime expires no history, so then the same timestamp is within the retention, and its hold must succeed: `TestPowerLossAndStoppedNodeRefuseNoHoldWithinTheRetention`.
 

@@ -1,12 +1,14 @@
-# An idle Go client's next call can take further round trips (partly open)
+# An idle Go client's next call can take further round trips
+
+**Fixed** by [write fences](../write-fences.md) (cf881f14), which removed the idle pings: `TestFirstWriteOfAnIdleClientTakesOneRoundTrip` and `TestStallDuringIdleTimeCostsNoRoundTrip`. The rest of this page describes the earlier state.
 
 **Found by** an independent tester (a model), with a round trip of 150 ms and a timeout of 280 ms. All three cases were regressions of [the idle pings](write-starts-after-timeout.md), 300b9b2d, which keep a write from starting late.
 The counts are failed calls on real processes at 0114cf0, 12 s after the event.
 
 | Event | Failed | Cause | State | Test |
 |---|---|---|---|---|
-| The last read before a first put | 4 of 4 | The pings begin at the first write, which waits for one | Open | `TestKnownIssueFirstWriteOfAnIdleClientTakesTwoRoundTrips` |
-| A network stall of 10 s | 16 of 16 | An unanswered ping closes its connection, and an idle client opens none | Open | `TestKnownIssueIdlePingsCloseConnectionsInAStall` |
+| The last read before a first put | 4 of 4 | The pings begin at the first write, which waits for one | Left open then | `TestKnownIssueFirstWriteOfAnIdleClientTakesTwoRoundTrips` |
+| A network stall of 10 s | 16 of 16 | An unanswered ping closes its connection, and an idle client opens none | Left open then | `TestKnownIssueIdlePingsCloseConnectionsInAStall` |
 | A stall of 4 s | 8 of 30 | The late pong made the leaseholder seem degraded, and further pings kept that estimate from expiring | Fixed: an idle ping is no latency sample. 0 of 90 fail | `TestStalledIdlePingDoesNotMakeALeaseholderSeemDegraded` |
 
 ## Fixes that were reverted

@@ -1,5 +1,7 @@
 # A failover takes longer than 3.5 s
 
+**The two remaining cases are fixed** by [awaited epochs](../late-leaseholders.md) (9ccc8586): `TestFailoverMeetsItsTimeIfAllRegionsAreDistant` and `TestWritesDoNotWaitForADelayedPredecessor`. The rest of this page describes the earlier state.
+
 **Found by** the [audit](lenient-audit.md).
 
 **A handover doubled the wait.** After the system leader was killed, writes resumed after 4.3 to 4.9 s. A node on probation had won the election and handed over at once, and the next leader gave the dead node a full TTL again.

@@ -1,4 +1,6 @@
-# The system leader's failure just after a clock step ends all epochs (partly fixed)
+# The system leader's failure just after a clock step ends all epochs
+
+**Superseded** by [one place for steps of the cluster time](../cluster-time-steps.md) (34342b3f), which removed the notices and the known-issue test. A step of all voters' clocks is still a [known issue](../../README.md#known-issues). The rest of this page describes the earlier state.
 
 **Found by** an independent tester (a model), on real processes at d3d9c74a. All wall clocks stepped forward, and the system leader stopped 1 to 3.8 s later.
 
@@ -11,7 +13,7 @@ The next leader finds no node whose notice excludes a missed step. So it waits 3
 A report now has `SynchronizedAt`, the leader's time at the last heartbeat whose answer agreed with the node's time. The field is part of version 6 of the protocol between nodes.
 On real processes, the tester's case passed with a delay of 2 s (a kill with three and six nodes, and SIGTERM) and of 3.5 s, once each. No staleness was wrong in 350 simulated combinations of a leader's pause, delayed reports and wrong clocks.
 
-**Still open.** The notices return after up to three heartbeats: one is answered, the next reports that, and the third gets the notice.
+**Left open then.** The notices return after up to three heartbeats: one is answered, the next reports that, and the third gets the notice.
 In the simulation, the epochs end with delays of 0.5 to 1.5 s, and not from 1.7 s on. With the condition from before 45cb168b, they end with none.
 On real processes with the demo's round trips, the window is about 1.8 s. A delay of 1 s still fails, and 1.7 or 1.75 s failed in 4 of 4 runs at 0d5a0bca; such delays passed at 0114cf0. From 1.8 s on, 0 of 7 runs failed.
 That condition cannot return, because a read with a staleness could then miss writes: without a round trip, the leader cannot tell a step from its own pause.

@@ -1,5 +1,7 @@
 # A lone call through a delayed gateway never succeeded
 
+**Such a node fails `/readyz`** since 3bae2d37: `TestDelayedGatewayIsNotReady`. Its own calls are still slow, which is a [known issue](../../README.md#known-issues). The rest of this page describes the earlier state.
+
 **Found by** writing a test for a gateway with a degraded network. With 1 s of delay on its node, 9 of 10 consecutive puts timed out, although each needs only 2.2 s.
 
 **Cause.** Without other calls, the connection was silent until the reply. After 500 ms the node counted as down, and the attempt was abandoned. Its late reply marked the node as up, and the next attempt ended likewise.

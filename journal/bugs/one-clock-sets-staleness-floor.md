@@ -1,5 +1,7 @@
 # One wrong clock and a crash set a staleness floor for all nodes
 
+**Superseded** by [one place for steps of the cluster time](../cluster-time-steps.md) (34342b3f), which removed the known-issue test. The rest of this page describes the earlier state.
+
 **Found by** an independent tester (a model). The system leader's wall clock stepped from 2 s slow to 1 s fast, and its process restarted a second later. All nodes then refused a `staleness` that reached back to before that.
 
 **Cause.** A node saves an era with a floor as soon as its own clock jumps, in case all machines were paused. A leader that has the time ignores saved eras, but one that was starting it took the highest of all.

@@ -1,5 +1,7 @@
 # A rebooted node refused `max_staleness` although a neighbor had the time
 
+**The remaining case is fixed** by [one place for steps of the cluster time](../cluster-time-steps.md) (34342b3f): `TestRebootedGatewayTakesTheTimeOfARestartedNode`. The rest of this page describes the earlier state.
+
 **Found by** an independent tester (a model). Two regions were lost, and one of two survivors rebooted. It refused all 54 reads of its own replicas.
 
 **Cause.** A gateway asked only a read's target for the time, which was the node itself.
@@ -10,4 +12,4 @@
 
 **Test.** `TestGatewayWithoutTheTimeAsksAnotherNodeForALocalRead`, which failed before.
 
-**Still open**, and not attempted: a gateway takes only a synchronized time from others, not the estimate of a restarted process (`TestKnownIssueRebootedGatewayIgnoresTheEstimateOfARestartedNode`).
+**Left open then**, and not attempted: a gateway takes only a synchronized time from others, not the estimate of a restarted process (`TestKnownIssueRebootedGatewayIgnoresTheEstimateOfARestartedNode`).

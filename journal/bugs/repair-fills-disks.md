@@ -1,5 +1,7 @@
 # Repairs and moves filled the receiving disks
 
+**The case of a recovered cluster is fixed** by 59ed2c51, which stores the dropped spans: `TestRestartedDiskBelowReserveTakesARightHalfAfterARecovery`. The rest of this page describes the earlier state.
+
 Found by an independent tester (a model), on real processes with disks of 500 MiB.
 
 ## How it showed

@@ -1,4 +1,6 @@
-# A sole voter's old disk led a term that already had a leader (partly fixed)
+# A sole voter's old disk led a term that already had a leader
+
+**Fixed for file copies** by [seals](../seals.md) (05823d8e): `TestCopyWaitsBesideASecondNodeThatMissedGrowth`. The rest of this page describes the earlier state.
 
 **Found by** the simulation, with seed 1100149493 at 44ef5fea: "term 3 of the system group has two leaders". The seed fails in the same way without the call that d3d9c74a added.
 An independent tester (a model) later showed the trigger on real processes. At 0114cf0 the cluster did not become healthy, in 2 of 2 runs. With the fix, 0d5a0bca, the copy waited and all rows were kept, in 4 of 4.

@@ -1,5 +1,7 @@
 # A restore of all nodes from copies of different times
 
+**Superseded** by [seals](../seals.md) (05823d8e): copies now wait for `recover`, which rebuilds the directory. Copies from different times [can still all lack a range](../../docs/disaster-recovery.md#restore-from-copies). The rest of this page describes the earlier state.
+
 **Found by** an independent tester (a model), and by a script that copied one stopped node at a time, with splits in between.
 
 | How it showed | Cause | State |
@@ -7,7 +9,7 @@
 | Two ranges got one ID, and both stayed unavailable | The latest copy was not a system voter's, so the system log lacked its block of IDs | Fixed |
 | A range waited for good for the end of an epoch | That node's records were later than the log, so it ignored updates. Or its lease named an epoch that the log had not reached | Fixed |
 | `status` counted no fault meanwhile | No replica reports a range that is unlisted, or that no node holds | Fixed: it counts at least one as under-replicated, and a gap of over 3 s as unavailable. `unlisted_range_test.go`. Until commit 05823d8e, it also counted each listed range that no voter holds |
-| Keys were unavailable | The latest copy's directory had splits that no replica had | Open |
+| Keys were unavailable | The latest copy's directory had splits that no replica had | Left open then |
 | Rows that were older than all copies were deleted | The latest copy had one half of a split, and had handed on the other. Its snapshot replaced the unsplit replicas | Fixed: the rows stay, and are unavailable until `recover` |
 | A range that had moved was deleted | The directory showed the move, and the copies of its new nodes did not. Or the left half's removal notice destroyed an unsplit replica | Fixed likewise |
 | The last copy of a range was set aside | Its old disk was written off because the range had left it, or because the other voters were live, on older disks | Fixed: that disk keeps its ID |

@@ -1,4 +1,6 @@
-# A clock step after a failure refuses a staleness for 3 s (open)
+# A clock step after a failure refuses a staleness for 3 s
+
+**Superseded** by [one place for steps of the cluster time](../cluster-time-steps.md) (34342b3f). Reads are now interrupted only briefly: `TestStepOfTheLeadersClockAfterAFailureInterruptsReadsBriefly`. The rest of this page describes the earlier state.
 
 **Found by** an independent tester (a model), once at 6969da2: the system leader's clock jumped just as another node died, and its 3 s reads failed for 2 s. No answer was wrong.
 The simulation shows refusals for 3 s, against under 1.5 s while all nodes run.

@@ -74,7 +74,7 @@ One put every 5 s with that timeout: 24 of 24 succeeded, in a median of 156 ms. 
 
 **Cost.** One ping per idle writer every 2 s, so 5,000 a second for 10,000 clients, which was not measured. After a pause of the client, or as the first write on a long-idle connection, a write with a timeout below two round trips can fail.
 
-That left the slew since the last ping, and caused two regressions. [The slew is now deducted](slew-delays-write-expiration.md), and [the regressions are open](idle-pings-cost-round-trips.md).
+That left the slew since the last ping, and caused two regressions. [The slew is now deducted](slew-delays-write-expiration.md), and [the regressions were fixed later](idle-pings-cost-round-trips.md).
 
 **Tests.** `TestIdleClientsWriteWithAShortTimeoutTakesOneRoundTrip`, `TestSlewDoesNotDelayTheExpirationOfAPausedClientsShortWrite`, `TestOnlyAGoClientThatHasWrittenPingsWhileIdle` and `TestExpiredWriteSetsTheClockEstimateToTheLeaseholdersTime`, which all failed before.
 
