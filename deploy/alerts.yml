@@ -101,6 +101,18 @@ groups:
           summary: "{{ $labels.instance }} refuses writes because compactions are behind."
           description: Lower the write rate, or add nodes.
 
+      - alert: TidemarkBackupOverdue
+        # The threshold is between a daily run and the default backup_hold of 26 hours.
+        # Only the system leader exports the age, and only after the first backup.
+        expr: >
+          max(tidemark_last_backup_age_seconds) > 25 * 3600
+            or (max(tidemark_system_leader) == 1 unless max(tidemark_last_backup_age_seconds))
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster has no backup from the last 25 hours."
+          description: Check the output of tidemark backup. A chain cannot continue once backup_hold has passed.
+
       - alert: TidemarkCertificateExpiring
         expr: tidemark_certificate_expiration_timestamp_seconds - time() < 30 * 86400
         for: 1h

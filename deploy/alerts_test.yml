@@ -22,6 +22,7 @@ tests:
       - {series: 'tidemark_disk_stalled{instance="a"}', values: 0x90}
       - {series: 'tidemark_engine_overloaded{instance="a"}', values: 0x90}
       - {series: 'tidemark_certificate_expiration_timestamp_seconds{instance="a"}', values: 30000000x90}
+      - {series: 'tidemark_last_backup_age_seconds{instance="a"}', values: 86400x90}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 80m, exp_samples: []}
 
@@ -44,10 +45,20 @@ tests:
       - {series: 'tidemark_disk_stalled{instance="b"}', values: 1x90}
       - {series: 'tidemark_engine_overloaded{instance="b"}', values: 1x90}
       - {series: 'tidemark_certificate_expiration_timestamp_seconds{instance="b"}', values: 1000000x90}
+      - {series: 'tidemark_last_backup_age_seconds{instance="b"}', values: 90001x90}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 80m
-        exp_samples: [{labels: "{}", value: 13}]
+        exp_samples: [{labels: "{}", value: 14}]
+
+  - name: a cluster without any backup raises an alert
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_system_leader{instance="a"}', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: '{alertname="TidemarkBackupOverdue"}', value: 1}]
 
   - name: a node that waits at its start, without state metrics, raises alerts
     interval: 1m

@@ -52,6 +52,9 @@ func TestMonitoringUsesExistingMetrics(t *testing.T) {
 	t.Parallel()
 	var exposition string
 	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 3, HasTLS: true})
+	manifest := cluster.GetManifest()
+	// tidemark_last_backup_age_seconds exists only after a backup.
+	newCLI(t, manifest.Nodes[0]).withVariables("TIDEMARK_CERTS_DIR="+manifest.CertsDirectory).requireSuccess("backup", "--to", t.TempDir())
 	testkit.WaitUntil(t, clustertest.Timeout, "a scrape includes the system group's leader", func() bool {
 		exposition = ""
 		for _, process := range cluster.ListProcesses() {
@@ -59,7 +62,7 @@ func TestMonitoringUsesExistingMetrics(t *testing.T) {
 			testkit.RequireNoError(t, err)
 			exposition += string(body)
 		}
-		return strings.Contains(exposition, "_unavailable_ranges")
+		return strings.Contains(exposition, "_unavailable_ranges") && strings.Contains(exposition, "_last_backup_age_seconds")
 	})
 	requireContains(t, exposition, `tidemark_closed_timestamp_lag_seconds_bucket{le="3"}`, `tidemark_reads_total{outcome="ok",role="follower"}`)
 	for _, name := range []string{"alerts.yml", "grafana-dashboard.json"} {
