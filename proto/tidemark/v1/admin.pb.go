@@ -1711,7 +1711,7 @@ type ReplicaStatus struct {
 	CollectionThreshold int64                `protobuf:"varint,12,opt,name=collection_threshold,json=collectionThreshold,proto3" json:"collection_threshold,omitempty"`
 	SizeBytes           int64                `protobuf:"varint,13,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	Lag                 *durationpb.Duration `protobuf:"bytes,14,opt,name=lag,proto3" json:"lag,omitempty"`
-	// One of none, no_lease, missed_update, unapplied_index, clock.
+	// One of none, no_lease, missed_update, unapplied_index, undecided_transaction, clock.
 	Cause         string `protobuf:"bytes,15,opt,name=cause,proto3" json:"cause,omitempty"`
 	Explanation   string `protobuf:"bytes,16,opt,name=explanation,proto3" json:"explanation,omitempty"`
 	unknownFields protoimpl.UnknownFields
