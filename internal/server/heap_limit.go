@@ -24,6 +24,9 @@ const (
 	minGarbageBytes = 8 << 20
 	// requestCopyCount is about how many times its charge a request takes, in buffers that no budget counts.
 	requestCopyCount = 4
+	// A large write takes up to writeCopyCount times its size on a node that is its gateway and its leaseholder.
+	// In a shortage, that must fit into the headroom and 1/toleranceDivisor of the memory, by which a node may exceed --memory.
+	writeCopyCount, toleranceDivisor = 10, 4
 	// minRequestBytes of requests are admitted however short memory is.
 	minRequestBytes = 4 << 20
 	// requestRecordBytes bounds what a write with a nonce leaves on each replica for meta.MaxNonceLifetime, an index entry included.
@@ -130,11 +133,16 @@ func (l *heapLimiter) applyPlan(plan memoryPlan) {
 
 func (l *heapLimiter) limitRequestsLocked(neededBytes int64) {
 	capacityBytes := l.budgetBytes - neededBytes
+	l.isShort.Store(capacityBytes < l.getRecordReserveBytes())
+	var shortage *budget.Shortage
+	if l.isShort.Load() {
+		shortage = &budget.Shortage{MaxRequestBytes: (capacityBytes + l.residentBytes/toleranceDivisor) / writeCopyCount, OnRefusal: l.held.recheckShortage}
+	}
 	// The requests in progress are part of neededBytes, with their copies.
 	for _, pool := range l.requestPools {
+		pool.SetShortage(shortage)
 		pool.SetSoftLimit(max(int(capacityBytes-l.loan.lentBytes)/requestCopyCount+pool.GetLimitedBytes(), minRequestBytes))
 	}
-	l.isShort.Store(capacityBytes < l.getRecordReserveBytes())
 	if capacityBytes < 0 && !l.hasWarned {
 		l.hasWarned = true
 		l.logger.Warn("the node uses more than --memory; raise it", "needed_heap_bytes", neededBytes, "heap_budget_bytes", l.budgetBytes)

@@ -20,3 +20,17 @@ func TestOnlyOneOversizedWriteExceedsTheSoftLimit(t *testing.T) {
 		t.Error("the second oversized write was refused after the end of the first")
 	}
 }
+
+func TestShortageRefusesALoneOversizedWrite(t *testing.T) {
+	const writeBytes = 7 << 20
+	pool, refusalCount := NewPool(48<<20), 0
+	pool.SetSoftLimit(4 << 20)
+	pool.SetShortage(&Shortage{MaxRequestBytes: writeBytes - 1, OnRefusal: func() { refusalCount++ }})
+	write := pool.NewShare().NewWaitingReservation()
+	if write.Reserve(writeBytes) || refusalCount != 1 {
+		t.Errorf("the write was admitted in a shortage, or OnRefusal ran %d times, expected once", refusalCount)
+	}
+	if pool.SetShortage(nil); !write.Reserve(writeBytes) {
+		t.Error("the write was refused after the shortage")
+	}
+}

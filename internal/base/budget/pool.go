@@ -49,6 +49,8 @@ type Pool struct {
 	oversizedBytes atomic.Int64
 	// oversizedWaitingBytes is the part of oversizedBytes that is in classWaiting.
 	oversizedWaitingBytes atomic.Int64
+	// shortage is nil unless the heap is short of memory.
+	shortage atomic.Pointer[Shortage]
 	// oversizedMutex serializes the growth of oversizedBytes.
 	oversizedMutex sync.Mutex
 	hasOversized   atomic.Bool
@@ -75,6 +77,16 @@ func NewPool(limitBytes int) *Pool {
 func (p *Pool) SetSoftLimit(byteCount int) {
 	p.softLimitBytes.Store(min(int64(byteCount), p.limitBytes))
 }
+
+// Shortage bounds even the one waiting request that may exceed the soft limit, while the heap still holds the copies of earlier writes.
+type Shortage struct {
+	MaxRequestBytes int64
+	// OnRefusal follows the refusal of a larger request. It must not block.
+	OnRefusal func()
+}
+
+// SetShortage begins or changes a shortage, or ends it if shortage is nil.
+func (p *Pool) SetShortage(shortage *Shortage) { p.shortage.Store(shortage) }
 
 // GetUsedBytes returns the sum of all reservations.
 func (p *Pool) GetUsedBytes() int {

@@ -99,8 +99,8 @@ func (r *Reservation) reserveOversizedLocked(byteCount int64) bool {
 	return true
 }
 
-// fitsHeadroomLocked reports whether an oversized waiting request of sizeBytes is within the soft limit, or larger than all other large ones
-// together and the only oversized one. A write is copied about ten times on its way to the log, so a small heap holds only one.
+// fitsHeadroomLocked reports whether an oversized waiting request of sizeBytes is within the soft limit, or the only oversized one and over twice
+// the size of all other large ones. A write is copied about ten times on its way to the log, so a small heap holds only one.
 func (r *Reservation) fitsHeadroomLocked(sizeBytes int64) bool {
 	pool := r.share.pool
 	otherOversizedBytes, otherLargeBytes := pool.oversizedWaitingBytes.Load(), pool.largeBytes[classWaiting].Load()
@@ -108,6 +108,10 @@ func (r *Reservation) fitsHeadroomLocked(sizeBytes int64) bool {
 		otherOversizedBytes -= r.heldBytes
 	} else if r.heldBytes > GuaranteedBytes {
 		otherLargeBytes -= r.heldBytes
+	}
+	if shortage := pool.shortage.Load(); shortage != nil && !r.isOversized && sizeBytes > shortage.MaxRequestBytes {
+		shortage.OnRefusal()
+		return false
 	}
 	isAlone := otherOversizedBytes == 0 && (r.isOversized || otherLargeBytes < sizeBytes/2)
 	return isAlone || otherOversizedBytes+otherLargeBytes+sizeBytes <= pool.softLimitBytes.Load()
