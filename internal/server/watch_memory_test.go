@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -38,7 +39,6 @@ func TestPausedWatchConsumers(t *testing.T) {
 			return requireValue(service.Watch(ctx, &v1.WatchRequest{Timestamp: timestamp}))
 		})
 	})
-	runWithAndWithoutTLS(t, "a shutdown does not wait for them", checkExitWithPausedWatch)
 	if runtime.GOOS == "linux" {
 		runWithAndWithoutTLS(t, "HTTP watches that wait for memory omit nothing", checkHTTPWatchesTakeTurns)
 	}
@@ -89,12 +89,21 @@ func checkPausedCalls(n limitedNode, open func(context.Context, v1.ChangesClient
 	n.t.Errorf("none of %d paused watches has ended with %s", pausedWatchCount, codes.ResourceExhausted)
 }
 
-func checkExitWithPausedWatch(n limitedNode) {
+func TestShutdownDoesNotWaitForAPausedWatch(t *testing.T) {
+	testkit.SkipInQuickRun(t)
+	n := limitedNode{testNode: newTestNode(t, func(config *Config) { config.ShutdownTimeout = time.Hour }).startNode()}
+	requireValue(n.getAdmin().Init(newContext(t), &v1.InitRequest{ExpectedNodeCount: 1}))
+	n.putLargeValue("large")
 	service := v1.NewChangesClient(n.dialGRPC(grpc.WithStaticStreamWindowSize(64 << 10)))
-	stream := requireValue(service.Watch(newContext(n.t), &v1.WatchRequest{Snapshot: true}))
-	requireValue(stream.Recv())
+	ctx := newContext(t)
+	stream := requireValue(service.Watch(ctx, &v1.WatchRequest{Snapshot: true}))
+	// The first cursor directly precedes the page.
+	for cursor := ""; cursor == ""; {
+		cursor = requireValue(stream.Recv()).GetCursor()
+	}
 	n.cancel()
-	testkit.RequireNoError(n.t, n.waitForExit())
+	testkit.RequireNoError(t, n.waitForExit())
+	testkit.RequireNoError(t, ctx.Err()) // The timeout of the watch would end it too.
 }
 
 func checkHTTPWatchesTakeTurns(n limitedNode) {

@@ -13,4 +13,4 @@ A subscription whose batch has waited a second is also charged its flow control 
 
 **Not tried.** The pool of requests: a paused consumer would still refuse other callers' reads.
 
-**Tests.** `TestPausedWatchConsumers`, `TestWatchesOfAGatewayWithoutAReplicaTakeTurns`, `TestStreamPoolDisconnectsOnlyAStalledConsumerWhileAnotherWaits`. The model test of sessions discards batches at random.
+**Tests.** `TestPausedWatchConsumers`, `TestShutdownDoesNotWaitForAPausedWatch`, `TestWatchesOfAGatewayWithoutAReplicaTakeTurns`, `TestStreamPoolDisconnectsOnlyAStalledConsumerWhileAnotherWaits`. The model test of sessions discards batches at random.

@@ -3,7 +3,7 @@ package budget
 import "testing"
 
 func TestOnlyOneOversizedWriteExceedsTheSoftLimit(t *testing.T) {
-	const writeBytes = 7 << 20
+	const writeBytes = 4 << 20
 	pool := NewPool(48 << 20)
 	pool.SetSoftLimit(4 << 20)
 	first, second, small := pool.NewShare().NewWaitingReservation(), pool.NewShare().NewWaitingReservation(), pool.NewShare().NewWaitingReservation()

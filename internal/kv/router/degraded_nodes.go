@@ -52,7 +52,7 @@ func (c *connection) hasLostLease(waiting *slot, now hlc.Instant) bool {
 		return false
 	}
 	if pending.client.findRange(pending.key, pending.Route).Leaseholder != c.node.id {
-		return true
+		return !c.awaitsRefusalLocked(waiting, now)
 	}
 	pending.client.directory.refreshRange(pending.key, now)
 	return false

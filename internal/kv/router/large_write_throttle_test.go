@@ -59,3 +59,18 @@ func TestThrottledLargeWriteDoesNotGoToANewLeaseholderAfterItsDeadline(t *testin
 		l.expectLargeBatchOverloaded(t)
 	})
 }
+
+func TestLargeWriteAwaitsTheRefusalOfAnOverloadedNodeThatHasLostItsLease(t *testing.T) {
+	runWithRefusingLeaseholder(t, errNodeBusy, 5*time.Second, func(t *testing.T, l *refusingLeaseholder) {
+		l.cluster.GetNode(2).InterceptWrites(func(*meta.Write, applyFunc) (hlc.Timestamp, *meta.Error) { return 0, errNodeBusy })
+		l.cluster.GetNode(1).InterceptWrites(func(*meta.Write, applyFunc) (hlc.Timestamp, *meta.Error) {
+			if l.refusalCount.Add(1) == 3 {
+				l.cluster.SetDegradedNodes(1)
+				l.cluster.MoveLease("", 2)
+				time.Sleep(2 * time.Second)
+			}
+			return 0, errNodeBusy
+		})
+		l.expectLargeBatchOverloaded(t)
+	})
+}

@@ -123,6 +123,16 @@ func (w *writeCall) isTooLateToResend() bool {
 	return w.refusal != nil && w.isLarge() && !w.retry.IsAmbiguous && w.client.time.ReadMonotonic() >= w.getThrottleDeadline()
 }
 
+// awaitsRefusalLocked reports whether waiting is a large write in flight to a node that has just refused such writes. Repeating it
+// elsewhere would turn that definite answer into an unknown outcome, since the same load overloads the next leaseholder.
+func (c *connection) awaitsRefusalLocked(waiting *slot, now hlc.Instant) bool {
+	if waiting.kind != kindWrite || waiting.encodedBytes == 0 || !waiting.getWrite().isLarge() {
+		return false
+	}
+	throttle := c.getThrottle(waiting.getWrite())
+	return throttle.refusal != nil && now.Sub(throttle.refusedAt) < largeWriteLatency
+}
+
 func (c *connection) getThrottle(write *writeCall) *writeThrottle {
 	if write.isLarge() {
 		return &c.throttles[1]
