@@ -51,7 +51,7 @@ func (messagePool) Put(buffer *[]byte)     { bufferpool.RecycleBuffer(*buffer) }
 
 // Unmarshal implements encoding.CodecV2.
 func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
-	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	buffer := data.MaterializeToBuffer(messagePool{})
 	defer buffer.Free()
 	switch target := value.(type) {
 	case DecodeFunc:
