@@ -21,6 +21,7 @@ type GetResult struct {
 	IsFound       bool
 	ReadTimestamp Timestamp
 	ServedBy      ServedBy
+	source        readGeneration
 }
 
 // Get implements client.Client.Get.
@@ -102,6 +103,7 @@ func (g *getCall) receiveRows() error {
 // newGetResult returns a result that aliases the rows of reply, or an error if they are malformed.
 func newGetResult(reply *dataprotocol.RowsReply, servedBy ServedBy) (result GetResult, err error) {
 	result = GetResult{ReadTimestamp: reply.Timestamp, ServedBy: servedBy, IsFound: len(reply.Rows) > 0}
+	result.source = readGeneration{reply.Generation, true}
 	if result.IsFound {
 		var row dataprotocol.Row
 		row, err = reply.Rows.TakeRow()

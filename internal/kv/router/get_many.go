@@ -43,7 +43,9 @@ func (c *Client) readOneKey(ctx context.Context, key []byte, options *ReadOption
 		return ReadResult{}, exportError(budget.ErrExhausted)
 	}
 	answer.timestamp, answer.items[0], answer.servedBy[0] = single.ReadTimestamp, single.Item, single.ServedBy
-	return answer.getResult(), nil
+	result := answer.getResult()
+	result.source = single.source
+	return result, nil
 }
 
 // singleResult holds the parts of the ReadResult of one key in one allocation.
@@ -103,6 +105,7 @@ func (c *Client) readKeys(ctx context.Context, keys [][]byte, options *ReadOptio
 	if err = multi.reserveKeys(&reply, keys, options); err == nil {
 		err = read.readAllGroups(keys)
 	}
+	read.result.source = read.readGeneration
 	reply.endReply(&read.result, read.responseBytes, err)
 	return read.result, err
 }

@@ -53,9 +53,8 @@ type multiRead struct {
 	mayBeGathered bool
 	// heldBytes is the charge for the rows of earlier batches.
 	heldBytes int
-	// generation is that of a scan's cursor or of the first part, once hasGeneration.
-	generation    meta.ClusterGeneration
-	hasGeneration bool
+	// readGeneration is that of a scan's cursor or of the first part.
+	readGeneration
 	// nextReloadAt is reloadInterval after the directory has last failed to replace a remainder.
 	nextReloadAt hlc.Instant
 }

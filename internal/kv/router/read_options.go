@@ -93,6 +93,7 @@ type ReadResult struct {
 	ServedBy      []ServedBy
 	// Cursor continues a scan at the same timestamp. It is empty on the last page.
 	Cursor string
+	source readGeneration
 }
 
 // readPlan is a validated ReadOptions, with durations converted to a timestamp.

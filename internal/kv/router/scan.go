@@ -76,6 +76,7 @@ func (c *Client) ScanPage(ctx context.Context, request ScanRequest, options Read
 			return ReadResult{}, err
 		}
 		err = page.readWithinLimit()
+		page.result.source = page.readGeneration
 		return page.result, err
 	})
 	if err != nil {
@@ -343,16 +344,6 @@ func (p *pageRead) collectParts(parts []readPart) *Error {
 	if p.isComplete = !p.span.EndsAfter(p.span.Start); !p.isComplete && (p.getFreeBytes() <= 0 || p.rangeCount >= maxPageRanges) {
 		p.endBefore(p.span.Start)
 	}
-	return nil
-}
-
-// checkGeneration keeps a read from mixing rows from before and after a recovery, which may have dropped writes.
-func (m *multiRead) checkGeneration(generation meta.ClusterGeneration) *Error {
-	if m.hasGeneration && generation != m.generation {
-		return meta.NewError(meta.CodeHistoryCollected,
-			"the read began in cluster generation %d, and a recovery has started generation %d; start it again", m.generation, generation)
-	}
-	m.generation, m.hasGeneration = generation, true
 	return nil
 }
 

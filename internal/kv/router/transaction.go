@@ -34,6 +34,10 @@ type Transaction struct {
 	// reads and its elements do not change once isFinished.
 	reads      []*transaction.SnapshotRead
 	isFinished bool
+	// source is the generation of the run's reads. generationErr and nextGeneration are the results of getGenerationError.
+	source         readGeneration
+	generationErr  error
+	nextGeneration meta.ClusterGeneration
 }
 
 // Transact implements client.Client.Transact.
@@ -43,6 +47,7 @@ func (c *Client) Transact(ctx context.Context, run func(*Transaction) error) (Ti
 
 func (c *Client) runTransaction(ctx context.Context, minTimestamp Timestamp, run func(*Transaction) error) (Timestamp, error) {
 	var firstReadTimestamp Timestamp
+	var generation meta.ClusterGeneration
 	freshness := &transaction.Freshness{}
 	for conflictCount := 0; ; {
 		transaction := &Transaction{
@@ -51,11 +56,16 @@ func (c *Client) runTransaction(ctx context.Context, minTimestamp Timestamp, run
 		}
 		runErr := run(transaction)
 		request := transaction.finishRequest()
-		if runErr != nil && !needsConfirmation(ctx, runErr) {
+		_, generationErr := transaction.getGenerationError()
+		if generationErr == nil && runErr != nil && !needsConfirmation(ctx, runErr) {
 			return 0, runErr
 		}
-		if runErr != nil || len(request.Writes) == 0 {
+		if generationErr != nil || runErr != nil || len(request.Writes) == 0 {
 			timestamp, isStale, err := transaction.confirmSnapshot(ctx)
+			// Each recovery causes one more run. Nodes that stay in different generations cause an error.
+			if nextGeneration, _ := transaction.getGenerationError(); nextGeneration > generation {
+				generation, isStale = nextGeneration, true
+			}
 			if isStale {
 				minTimestamp = max(minTimestamp, request.ReadTimestamp)
 				continue
@@ -131,7 +141,7 @@ func (t *Transaction) recordRead(record *transaction.SnapshotRead, result *ReadR
 
 // readSnapshot is readAtTimestamp with recordRead.
 func (t *Transaction) readSnapshot(record *transaction.SnapshotRead, read func(ReadOptions) (ReadResult, error)) (ReadResult, error) {
-	result, err := t.readAtTimestamp(record, read)
+	result, err := t.checkResult(t.readAtTimestamp(record, read))
 	if err == nil {
 		t.recordRead(record, &result)
 	}

@@ -29,18 +29,21 @@ func needsConfirmation(ctx context.Context, runErr error) bool {
 // confirmSnapshot follows a run that commits nothing. It returns a timestamp at which the run's reads hold, and which is
 // strong for all their keys. If the run is stale, the next one must read at or above freshness.Timestamp.
 func (t *Transaction) confirmSnapshot(ctx context.Context) (timestamp Timestamp, isStale bool, _ error) {
-	c, freshness := t.client, t.freshness
+	if _, err := t.getGenerationError(); err != nil {
+		return 0, false, err
+	}
+	freshness := t.freshness
 	uncovered := freshness.ListUncovered(t.reads)
-	repeats, err := c.repeatReads(ctx, uncovered, 0)
+	repeats, err := t.repeatReads(ctx, uncovered, 0)
 	if err != nil || !freshness.AddStrongRepeats(uncovered, repeats) {
 		return t.readTimestamp, false, err
 	}
-	if repeats, err = c.repeatReads(ctx, t.reads, freshness.Timestamp); err != nil {
+	if repeats, err = t.repeatReads(ctx, t.reads, freshness.Timestamp); err != nil {
 		return 0, false, err
 	}
 	for i, read := range t.reads {
 		if !read.HasSameRows(repeats[i]) {
-			c.widenFreshness(ctx, freshness)
+			t.widenFreshness(ctx, freshness)
 			return 0, true, nil
 		}
 	}
@@ -48,7 +51,7 @@ func (t *Transaction) confirmSnapshot(ctx context.Context) (timestamp Timestamp,
 }
 
 // widenFreshness ignores errors, because its spans have keys that the transaction does not need, and may not be allowed to read.
-func (c *Client) widenFreshness(ctx context.Context, freshness *transaction.Freshness) {
+func (t *Transaction) widenFreshness(ctx context.Context, freshness *transaction.Freshness) {
 	spans := freshness.ListWideningSpans()
 	var mutex sync.Mutex
 	var group errgroup.Group
@@ -56,7 +59,7 @@ func (c *Client) widenFreshness(ctx context.Context, freshness *transaction.Fres
 	for _, span := range spans {
 		group.Go(func() error {
 			read := &transaction.SnapshotRead{Span: span}
-			rows, err := c.repeatRead(WithTimeout(ctx, c.GetTimeout(ctx, 0)/2), read, 0)
+			rows, err := t.repeatRead(WithTimeout(ctx, t.client.GetTimeout(ctx, 0)/2), read, 0)
 			if err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
@@ -68,13 +71,13 @@ func (c *Client) widenFreshness(ctx context.Context, freshness *transaction.Fres
 	_ = group.Wait()
 }
 
-func (c *Client) repeatReads(ctx context.Context, reads []*transaction.SnapshotRead, timestamp Timestamp) ([]transaction.RowSummary, error) {
+func (t *Transaction) repeatReads(ctx context.Context, reads []*transaction.SnapshotRead, timestamp Timestamp) ([]transaction.RowSummary, error) {
 	repeats := make([]transaction.RowSummary, len(reads))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentRepeats)
 	for i, read := range reads {
 		group.Go(func() (err error) {
-			repeats[i], err = c.repeatRead(ctx, read, timestamp)
+			repeats[i], err = t.repeatRead(ctx, read, timestamp)
 			return err
 		})
 	}
@@ -82,16 +85,16 @@ func (c *Client) repeatReads(ctx context.Context, reads []*transaction.SnapshotR
 }
 
 // repeatRead is strong if timestamp is zero. A scan then returns no rows.
-func (c *Client) repeatRead(ctx context.Context, read *transaction.SnapshotRead, timestamp Timestamp) (rows transaction.RowSummary, _ error) {
+func (t *Transaction) repeatRead(ctx context.Context, read *transaction.SnapshotRead, timestamp Timestamp) (rows transaction.RowSummary, _ error) {
 	options := ReadOptions{Timestamp: timestamp}
 	if read.Keys != nil {
-		result, err := c.GetMany(ctx, read.Keys, options)
+		result, err := t.checkResult(t.client.GetMany(ctx, read.Keys, options))
 		addRows(&rows, &result)
 		return rows, err
 	}
 	request := ScanRequest{Start: read.Span.Start, End: read.Span.End, Reverse: read.IsReverse, KeysOnly: true, Limit: 1}
 	if timestamp == 0 {
-		page, err := c.ScanPage(ctx, request, options)
+		page, err := t.checkResult(t.client.ScanPage(ctx, request, options))
 		return transaction.RowSummary{ReadTimestamp: page.ReadTimestamp}, err
 	}
 	maxRowCount := read.Rows.RowCount
@@ -100,7 +103,7 @@ func (c *Client) repeatRead(ctx context.Context, read *transaction.SnapshotRead,
 	}
 	for rows.RowCount < maxRowCount {
 		request.Limit = min(maxRowCount-rows.RowCount, meta.MaxRequestKeys)
-		page, err := c.ScanPage(ctx, request, options)
+		page, err := t.checkResult(t.client.ScanPage(ctx, request, options))
 		if addRows(&rows, &page); err != nil || page.Cursor == "" {
 			return rows, err
 		}
