@@ -1,13 +1,15 @@
 package server
 
 import (
+	"bytes"
+
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/server/dataservice"
 	"github.com/tidemark-db/tidemark/internal/server/hotspots"
 )
 
-// sampledStore samples the keys of answered reads and of attempted writes. An interval counts once, at its start.
+// sampledStore samples the keys of answered reads and writes. An interval counts once, at its start.
 type sampledStore struct {
 	dataservice.Store
 	keys *hotspots.Sampler
@@ -39,24 +41,55 @@ func (s *sampledStore) ReadPoints(reads []meta.PointRead, output meta.PointWrite
 }
 
 func (s *sampledStore) Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
-	s.sampleWrite(write)
-	s.Store.Write(rangeID, write, done)
+	weight := s.keys.DrawWeight()
+	if weight == 0 {
+		s.Store.Write(rangeID, write, done)
+		return
+	}
+	key := bytes.Clone(write.Key)
+	s.Store.Write(rangeID, write, func(timestamp hlc.Timestamp, requestErr *meta.Error) {
+		s.sampleWrites(requestErr, weight, key)
+		done(timestamp, requestErr)
+	})
 }
 
 func (s *sampledStore) Increment(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, int64, *meta.Error)) {
-	s.sampleWrite(write)
-	s.Store.Increment(rangeID, write, done)
+	weight := s.keys.DrawWeight()
+	if weight == 0 {
+		s.Store.Increment(rangeID, write, done)
+		return
+	}
+	key := bytes.Clone(write.Key)
+	s.Store.Increment(rangeID, write, func(timestamp hlc.Timestamp, value int64, requestErr *meta.Error) {
+		s.sampleWrites(requestErr, weight, key)
+		done(timestamp, value, requestErr)
+	})
 }
 
-func (s *sampledStore) sampleWrite(write *meta.Write) {
-	if weight := s.keys.DrawWeight(); weight > 0 {
-		s.keys.AddSample(write.Key, 0, weight)
+// sampleWrites omits the attempts that a router repeats during an outage or after a move. Refusals for overload show its source.
+func (s *sampledStore) sampleWrites(requestErr *meta.Error, drawnWeight int, keys ...[]byte) {
+	if requestErr != nil && requestErr.Code != meta.CodeConditionFailed && requestErr.Code != meta.CodeOverloaded {
+		return
+	}
+	for _, key := range keys {
+		if weight := s.keys.RedrawWeight(drawnWeight); weight > 0 {
+			s.keys.AddSample(key, 0, weight)
+		}
 	}
 }
 
 func (s *sampledStore) ExecuteStep(rangeID meta.RangeID, request *meta.StepRequest, done func(meta.Vote, *meta.Error)) {
-	for index, weight := s.keys.DrawIndex(); index < len(request.Part.Writes); index += weight {
-		s.keys.AddSample(request.Part.Writes[index].Key, 0, weight)
+	var keys [][]byte
+	index, weight := s.keys.DrawIndex()
+	for ; index < len(request.Part.Writes); index += weight {
+		keys = append(keys, bytes.Clone(request.Part.Writes[index].Key))
 	}
-	s.Store.ExecuteStep(rangeID, request, done)
+	if len(keys) == 0 {
+		s.Store.ExecuteStep(rangeID, request, done)
+		return
+	}
+	s.Store.ExecuteStep(rangeID, request, func(vote meta.Vote, requestErr *meta.Error) {
+		s.sampleWrites(requestErr, weight, keys...)
+		done(vote, requestErr)
+	})
 }

@@ -18,6 +18,7 @@ const (
 	// cutOffTimeout bounds the calls of a gateway whose node has lost its liveness. Such a node is usually cut off,
 	// and finding each replica to be unreachable would take seconds. It covers opening a connection to another region.
 	cutOffTimeout = 750 * time.Millisecond
+	cutOffReason  = "this node is cut off from a majority of the system group"
 	// callOverheadBytes is what a call is charged besides its keys and values.
 	callOverheadBytes = 768
 )
@@ -86,6 +87,11 @@ type call struct {
 	// largeReplyBytes is reserved for a reply whose size a replica has reported, or zero.
 	largeReplyBytes int
 	isHedged        bool
+}
+
+// hasCutOffTimeout reports whether cutOffTimeout replaces the longer timeouts of callers.
+func (c *Client) hasCutOffTimeout() bool {
+	return c.gateway != nil && !c.gateway.IsLive() && !c.waitsWhenCutOff()
 }
 
 // dispatchAttempt starts the next attempt, or the pause before the next round, or ends the call.
@@ -216,7 +222,9 @@ func (c *call) failWithLastError(now hlc.Instant) {
 		cause = &Error{Code: meta.CodeNotClosed, Message: "a strong read needs the leaseholder: " + cause.Message, Timestamp: cause.Timestamp}
 	default:
 		reason := "is unreachable"
-		if now >= c.deadline {
+		if c.client.hasCutOffTimeout() {
+			reason = "is unreachable, because " + cutOffReason
+		} else if now >= c.deadline {
 			reason = "did not answer before the timeout"
 		}
 		cause = meta.NewError(meta.CodeUnavailable, "the range of key %.64q %s: %s", c.key, reason, cause.Message)

@@ -175,17 +175,24 @@ func (c *commitCall) waitForRetry() *Error {
 		}
 		return nil
 	}
-	return meta.NewError(meta.CodeUnavailable, "the commit did not finish before its timeout: %s", cause.Message)
+	return meta.NewError(meta.CodeUnavailable, "%s: %s", c.describeDeadline(), cause.Message)
+}
+
+func (c *commitCall) describeDeadline() string {
+	if c.client.hasCutOffTimeout() {
+		return "the commit did not finish, because " + cutOffReason
+	}
+	return "the commit did not finish before its timeout"
 }
 
 // planAttempt divides the transaction among its ranges, once all seem available and the cluster time is known.
 func (c *commitCall) planAttempt() ([]transaction.Part, *Error) {
 	now := c.client.time.ReadMonotonic()
-	if c.client.gateway != nil && !c.client.gateway.IsLive() && !c.client.waitsWhenCutOff() {
+	if c.client.hasCutOffTimeout() {
 		c.deadline = min(c.deadline, now.Add(cutOffTimeout))
 	}
 	if now >= c.deadline {
-		return nil, meta.NewError(meta.CodeUnavailable, "the commit did not finish before its timeout")
+		return nil, meta.NewError(meta.CodeUnavailable, "%s", c.describeDeadline())
 	}
 	read, err := c.client.beginMultiRead(c.ctx, &ReadOptions{})
 	if err != nil {

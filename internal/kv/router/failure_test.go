@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -215,6 +216,9 @@ func TestGatewayWithoutLivenessDoesNotWaitForTheDeadline(t *testing.T) {
 		_, err := gateway.Get(ctx, []byte("a"), strong)
 		expectError(t, err, router.ErrUnavailable)
 		expectEqual(t, "context error after the error", errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil, false)
+		if message := err.Error(); strings.Contains(message, "timeout") || !strings.Contains(message, "cut off") {
+			t.Errorf("the error is %q, expected one that names the cut-off node and no timeout", message)
+		}
 		expectEqual(t, "node of a closed timestamp", getKey(t, gateway, "a", stale).ServedBy.NodeID, 3)
 	})
 }

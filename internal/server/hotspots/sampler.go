@@ -64,6 +64,16 @@ func (s *Sampler) DrawIndex() (index, weight int) {
 	return rand.IntN(weight), weight
 }
 
+// RedrawWeight is DrawWeight for a sample that was drawn earlier with drawnWeight. Without it, a backlog of such samples
+// would look like a rise of the load at every weight.
+func (s *Sampler) RedrawWeight(drawnWeight int) int {
+	weight := max(int(s.weight.Load()), drawnWeight)
+	if rand.IntN(weight) >= drawnWeight {
+		return 0
+	}
+	return weight
+}
+
 // AddSample takes counts that are already multiplied by their weight. It does not keep name.
 func (s *Sampler) AddSample(name []byte, readCount, writeCount int) {
 	s.mutex.Lock()

@@ -1,0 +1,68 @@
+package server
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/server/dataservice"
+	"github.com/tidemark-db/tidemark/internal/server/hotspots"
+)
+
+// fixedAnswerStore answers every write with err.
+type fixedAnswerStore struct {
+	dataservice.Store
+	err *meta.Error
+}
+
+func (s fixedAnswerStore) Write(_ meta.RangeID, _ *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
+	done(0, s.err)
+}
+
+func (s fixedAnswerStore) Increment(_ meta.RangeID, _ *meta.Write, done func(hlc.Timestamp, int64, *meta.Error)) {
+	done(0, 0, s.err)
+}
+
+func (s fixedAnswerStore) ExecuteStep(_ meta.RangeID, _ *meta.StepRequest, done func(meta.Vote, *meta.Error)) {
+	done(meta.Vote{}, s.err)
+}
+
+func TestTopOmitsTheWriteAttemptsOfAnOutage(t *testing.T) {
+	synctest.Test(t, checkSampledAnswers)
+}
+
+func checkSampledAnswers(t *testing.T) {
+	const requestCount = 1000
+	for answer, expectedKeyCount := range map[*meta.Error]int{
+		nil:                              3,
+		{Code: meta.CodeConditionFailed}: 3,
+		{Code: meta.CodeOverloaded}:      3,
+		{Code: meta.CodeNotLeaseholder}:  0,
+		{Code: meta.CodeUnavailable}:     0,
+	} {
+		store, answerCount := &sampledStore{fixedAnswerStore{err: answer}, hotspots.NewSampler()}, 0
+		for range requestCount {
+			store.Write(1, &meta.Write{Key: []byte("put")}, func(hlc.Timestamp, *meta.Error) { answerCount++ })
+			store.Increment(1, &meta.Write{Key: []byte("increment")}, func(hlc.Timestamp, int64, *meta.Error) { answerCount++ })
+			var step meta.StepRequest
+			step.Part.Writes = []meta.Mutation{{Key: []byte("commit")}}
+			store.ExecuteStep(1, &step, func(meta.Vote, *meta.Error) { answerCount++ })
+		}
+		store.keys.AdvanceWindow()
+		if loads := store.keys.GetLoads(); len(loads) != expectedKeyCount || answerCount != 3*requestCount {
+			t.Errorf("%d answers with error %v give the loads %v, expected %d answers and %d keys", answerCount, answer, loads, 3*requestCount, expectedKeyCount)
+		}
+	}
+}
+
+func TestBacklogOfWritesKeepsTheSamplingWeightLow(t *testing.T) {
+	const writeCount = 10_000
+	store := &sampledStore{keys: hotspots.NewSampler()}
+	for range writeCount {
+		store.sampleWrites(nil, 1, []byte("a"))
+	}
+	if _, weight := store.keys.DrawIndex(); weight > writeCount {
+		t.Errorf("the weight is %d after %d writes, expected at most their number", weight, writeCount)
+	}
+}
