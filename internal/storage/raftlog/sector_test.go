@@ -70,6 +70,22 @@ func TestEverySubsetOfSectorsIsATornWrite(t *testing.T) {
 	}
 }
 
+// The sync has not returned, so dropping its block would lose nothing. The replay cannot tell it from damage to a synced block.
+func TestKnownIssueHalfWrittenSectorStopsTheReplay(t *testing.T) {
+	fs := vfs.NewMem()
+	log := openLog(t, fs)
+	segment := fillSegment(t, log, 2)
+	testkit.RequireNoError(t, syncRecords(log, "synced"))
+	data, start := readFile(t, fs, log.getSegmentPath(segment)), int(log.writer.end)
+	testkit.RequireNoError(t, syncRecords(log, "torn"))
+	copy(data[start:][:sectorBytes/2], readFile(t, fs, log.getSegmentPath(segment))[start:])
+	_, violation := countNewestRecords(segment, data)
+	if violation != nil && !errors.Is(violation, ErrCorrupt) {
+		t.Fatalf("the replay returned %v, expected nil or ErrCorrupt", violation)
+	}
+	testkit.RequireKnownIssue(t, violation)
+}
+
 func TestDamageToAnySectorOfTheLastWriteIsReported(t *testing.T) {
 	damages := map[string]func(rest []byte){
 		"first byte":       func(rest []byte) { rest[0] ^= 1 },
