@@ -5,6 +5,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 ## Access control
 
 - [Access control leaked a key, widened a token, and miscounted](access-control-leaks.md)
+- [The documented CA rotation made HAProxy mark every node as down](ca-rotation-omits-load-balancers.md)
 - [The Go client's `GetMany` of a team's own keys was denied](get-many-crosses-gap-between-prefixes.md)
 - [With a rate, the Go client could not count, scan or delete an interval of many ranges](interval-charged-once-per-range.md)
 - [Any reader could release a backup's hold](reader-releases-hold-of-backup.md)
@@ -33,6 +34,9 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A cancelled Python write overwrites the key's next write](cancelled-python-write-overwrites-next.md)
 - [Calls of the Go client did not end as documented](client-call-timeouts.md)
 - [The Go client trusted another cluster's answers](client-trusts-other-cluster.md)
+- [After an outage, Python and Node.js kept reading from another region](clients-avoid-own-region.md)
+- [Python and Node.js dropped healthy nodes on a slow link](clients-drop-nodes-on-slow-link.md)
+- [Behind a load balancer, Python and Node.js stayed on a failed node](clients-stay-behind-proxies.md)
 - [A committed write got no reply, or the wrong exit code](committed-write-without-reply.md)
 - [A read in a cut-off region gave up on a slow directory](cut-off-read-gave-up-on-directory.md)
 - [Two decoders dropped a write's condition](decoders-drop-conditions.md)
@@ -62,12 +66,14 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [Outdated ranges stayed in a client's cache](outdated-range-cache.md)
 - [A Go client kept an outdated list of nodes](outdated-topology.md)
 - [A client with prefixes could not commit after a failure](probe-beyond-prefixes.md)
+- [A finalizer hung the blocking Python client](python-finalizer-hangs.md)
 - [A read of many ranges waited for an unreachable directory once per range](read-waits-for-each-remainder.md)
 - [Strong reads timed out after a cached range had split many times](reads-after-many-splits.md)
 - [Reads leave their region after a node recovers](reads-leave-after-recovery.md)
 - [A scan from empty ranges into large values was always overloaded](scan-after-empty-ranges.md)
 - [Each split sent a throttled write to the end of the queue](splits-requeue-writes.md)
 - [Clients that read steadily were disconnected as stalled](steady-readers-closed.md)
+- [Python and Node.js reported answered or refused writes as unknown](stream-end-makes-writes-unknown.md)
 - [Strong reads end late after a failover, and beside a slow node](strong-reads-end-late.md)
 - [After an unknown `delete_range`, Python and Node.js cannot write its interval](unknown-deletion-blocks-client-writes.md)
 - [A write at the end of a network stall avoids its leaseholder](write-after-stall-avoids-leaseholder.md)
@@ -174,6 +180,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A large get of several ranges refused itself](get-refuses-itself.md)
 - [A follower that needed snapshots sustained an overload](lagging-follower-sustains-overload.md)
 - [Large batches get outcome_unknown instead of overloaded](large-batches-time-out.md)
+- [Large commits take a node of 128 MiB to twice --memory](large-commits-exceed-smallest-memory.md)
 - [A strong get of 16 MiB of keys was refused on an idle node](largest-strong-get-refused.md)
 - [A slow node refused part of a lone batch](lone-batch-refused.md)
 - [A follower that catches up on many splits exceeds its memory](missed-splits-exceed-memory.md)
@@ -248,6 +255,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [Expired certificates stopped every node without a log line](expired-certificate-not-logged.md)
 - [A refused lease transfer did not name its cause](lease-transfer-hides-cause.md)
 - [`status` misses a stalled range whose lease has moved](lease-transfer-hides-stalled-majority.md)
+- [Two misleading reports during an outage](misleading-outage-reports.md)
 - [`tidemark_engine_overloaded` stayed 0 while writes waited for merges](overload-metric.md)
 - [`status` missed an outage after the third node died during growth](pending-redundancy-is-unreported.md)
 - [`status` counted no unavailable range while the system group stalled](status-beside-stalled-group.md)
@@ -322,6 +330,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A read-only `Transact` ran again until its timeout](read-only-transact-never-finished.md)
 - [The repeat of a conflict in a read interval lacked its key](repeated-conflict-lacks-key.md)
 - [A `Transact` that committed nothing missed acknowledged writes](transact-missed-acknowledged-writes.md)
+- [A read-only transaction mixed rows from before and after `recover` (partly open)](transaction-spans-recovery.md)
 - [A commit's validation compared rows, and not their changes](validation-compares-rows.md)
 - [Each lease transfer postponed the deletion of a vote](vote-outlives-lease-transfers.md)
 
@@ -338,4 +347,5 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [The start of a watch could lose changes](watch-start-lost-changes.md)
 - [A watch waited on each cut-off node of its region](watch-stayed-on-cut-off-nodes.md)
 - [`watch --until` took a time of day for cluster time](watch-until-ignored-clock-offset.md)
+- [A Python or Node.js client had only 1,023 watches per node](watches-exhaust-client-streams.md)
 - [After one node died, the watches of its region never advanced](watches-stalled-on-distant-replica.md)
