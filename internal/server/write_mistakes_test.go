@@ -2,7 +2,6 @@ package server
 
 import (
 	"errors"
-	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -41,7 +40,7 @@ func TestIncrementRefusesTheRequestIDOfAnotherWrite(t *testing.T) {
 	}
 }
 
-func TestKnownIssueIncrementWithRequestIDOfCollectedPutReturnsZero(t *testing.T) {
+func TestIncrementRefusesTheRequestIDOfACollectedWrite(t *testing.T) {
 	t.Parallel()
 	testkit.SkipIfShort(t)
 	n, ctx := newTestNode(t, func(config *Config) { config.Retention = minRetention }).startNode(), t.Context()
@@ -49,16 +48,26 @@ func TestKnownIssueIncrementWithRequestIDOfCollectedPutReturnsZero(t *testing.T)
 	waitUntilReady(n)
 	database := requireValue(client.Dial(ctx, client.Config{Addresses: []string{n.config.ListenAddress}, Timeout: testTimeout}))
 	defer database.Close()
-	key, options := []byte("counter"), client.WriteOptions{RequestID: "put"}
-	timestamp := requireValue(database.Put(ctx, key, []byte("5"), options))
+	key := []byte("counter")
+	requireValue(n.getAdmin().Split(ctx, &tidemarkv1.SplitRequest{Key: []byte("m")}))
+	increment := requireValue(database.Increment(ctx, key, 0, client.WriteOptions{RequestID: "increment"}))
+	requireValue(database.Delete(ctx, key, client.WriteOptions{RequestID: "delete"}))
+	requireValue(database.Commit(ctx, client.CommitRequest{Writes: []client.CommitWrite{{Key: key}}, RequestID: "commit"}))
+	requireValue(database.Commit(ctx, client.CommitRequest{Writes: []client.CommitWrite{{Key: key}, {Key: []byte("z")}}, RequestID: "two ranges"}))
+	timestamp := requireValue(database.Put(ctx, key, []byte("5"), client.WriteOptions{RequestID: "put"}))
 	n.putValue("counter", "6")
 	testkit.WaitUntil(t, testTimeout, "the put's timestamp is collected", func() bool {
 		_, err := database.Get(ctx, key, client.ReadOptions{Timestamp: timestamp})
 		return errors.Is(err, client.ErrHistoryCollected)
 	})
-	var violation error
-	if result, err := database.Increment(ctx, key, 1, options); err == nil {
-		violation = fmt.Errorf("the increment returned %d", result.Value)
+	for _, requestID := range []string{"put", "delete", "commit", "two ranges"} {
+		_, err := database.Increment(ctx, key, 1, client.WriteOptions{RequestID: requestID})
+		expectCode(t, err, meta.CodeConditionFailed, "belongs to a put, delete or commit")
 	}
-	testkit.RequireKnownIssue(t, violation)
+	if repeated := requireValue(database.Increment(ctx, key, 0, client.WriteOptions{RequestID: "increment"})); repeated != increment {
+		t.Errorf("the repeated increment returned %+v, expected %+v", repeated, increment)
+	}
+	if repeated := requireValue(database.Put(ctx, key, nil, client.WriteOptions{RequestID: "put"})); repeated != timestamp {
+		t.Errorf("the repeated put returned timestamp %s, expected %s", repeated, timestamp)
+	}
 }

@@ -29,6 +29,8 @@ const (
 	RelayedInquiries Version = 8
 	// RecordedConflictKeys lets the result of a nonce or request ID keep the key of a conflict, and not only its hash.
 	RecordedConflictKeys Version = 8
+	// RecordedAbsentSums lets the result of a request ID state that its write was no increment.
+	RecordedAbsentSums Version = 8
 	// StoredIncarnations lets a store log the incarnations of its node's last processes.
 	StoredIncarnations Version = 8
 	// ShortAnchors lets a part of a transaction be located by a prefix of its key, from which no split separates it.

@@ -29,6 +29,8 @@ type StampedWrite struct {
 	Timestamp hlc.Timestamp
 	// Step, if not nil, makes Write the header of a meta.StepRequest.
 	Step *ValidatedStep
+	// RecordsAbsentSum sets RequestRecord.HasNoSum. It is false for an increment, and for a write without a request ID.
+	RecordsAbsentSum bool
 }
 
 // WriteOverheadBytes bounds the encoding of a write apart from its key and value.
@@ -74,6 +76,7 @@ const (
 	flagExpiry
 	flagRangeDelete
 	flagRecordsConflictKey
+	flagRecordsAbsentSum
 	// firstUnknownFlag and the higher bits fail the decoder.
 	firstUnknownFlag
 )
@@ -124,6 +127,9 @@ func (w *StampedWrite) appendTo(buffer []byte) []byte {
 	if w.Step != nil && w.Step.Failure != nil && w.Step.RecordsConflictKey {
 		flags |= flagRecordsConflictKey
 	}
+	if w.RecordsAbsentSum {
+		flags |= flagRecordsAbsentSum
+	}
 	if w.HasExpiry() {
 		flags |= flagExpiry
 	}
@@ -169,6 +175,7 @@ func decodeWrite(decoder *wire.Decoder) (w StampedWrite) {
 		decoder.Fail()
 	}
 	w.IsDelete, w.HasCondition = flags&flagDelete != 0, flags&flagCondition != 0
+	w.RecordsAbsentSum = flags&flagRecordsAbsentSum != 0
 	w.Timestamp = wire.ReadInt[hlc.Timestamp](decoder)
 	w.Key, w.Value = decoder.ReadBytes(), decoder.ReadBytes()
 	w.IfTimestamp, w.MaxTimestamp = wire.ReadInt[hlc.Timestamp](decoder), wire.ReadInt[hlc.Timestamp](decoder)
@@ -224,7 +231,7 @@ func (m *Machine) applyWrite(write *StampedWrite, data Data) (Result, error) {
 		return result, err
 	}
 	if result, err = m.evaluateWrite(write, data); err == nil && result.Outcome < OutcomePrepared {
-		m.recordResult(&write.Write, result, write.Timestamp, data)
+		m.recordResult(write, result, write.Timestamp, data)
 	}
 	return result, err
 }
@@ -240,7 +247,7 @@ func (m *Machine) findResult(write *StampedWrite, data Data) (result Result, isR
 	return result, isRepeat, nil
 }
 
-func (m *Machine) recordResult(write *meta.Write, result Result, recordedAt hlc.Timestamp, data Data) {
+func (m *Machine) recordResult(write *StampedWrite, result Result, recordedAt hlc.Timestamp, data Data) {
 	if write.HasRequestID() {
 		m.recordRequestResult(write, result, recordedAt, data)
 	} else if write.Nonce != 0 {

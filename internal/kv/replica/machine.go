@@ -53,6 +53,9 @@ const (
 	OutcomeAttemptExpired
 	// OutcomePartDivided aborts an attempt because the range holds only some keys of the part.
 	OutcomePartDivided
+
+	// OutcomeRequestIDReused refuses an increment whose request ID belongs to a committed put, delete or commit. It is not stored.
+	OutcomeRequestIDReused
 )
 
 // Result is the outcome of a write.

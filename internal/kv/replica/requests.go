@@ -27,6 +27,9 @@ type RequestRecord struct {
 	RecordedAt hlc.Timestamp
 	// IssuedAt is as in meta.RequestID.
 	IssuedAt hlc.Timestamp
+	// HasNoSum distinguishes the result of a put, delete or commit from that of an increment to 0.
+	// It is false in every record from before clusterversion.RecordedAbsentSums.
+	HasNoSum bool
 }
 
 // GetRetentionStart returns the timestamp from which the record's age counts. An ID from a fast clock is kept longer,
@@ -76,6 +79,9 @@ func (m *Machine) findRequestResult(write *StampedWrite, data Data) (Result, boo
 	record, isFound, err := data.FindRequest(key)
 	// A replay finds the record that this very write has made.
 	if err != nil || isFound && record.RecordedAt < write.Timestamp {
+		if write.IsIncrement && record.HasNoSum && record.Result.Outcome == OutcomeCommitted {
+			record.Result.Outcome = OutcomeRequestIDReused
+		}
 		return record.Result, true, err
 	}
 	if id.IssuedAt != 0 && id.IssuedAt <= m.Requests.MaxExpiredIssueTime {
@@ -84,9 +90,9 @@ func (m *Machine) findRequestResult(write *StampedWrite, data Data) (Result, boo
 	return Result{}, false, nil
 }
 
-func (m *Machine) recordRequestResult(write *meta.Write, result Result, recordedAt hlc.Timestamp, data Data) {
+func (m *Machine) recordRequestResult(write *StampedWrite, result Result, recordedAt hlc.Timestamp, data Data) {
 	key := RequestKey{Key: write.Key, Digest: write.RequestID.Digest}
-	data.WriteRequest(key, RequestRecord{Result: result, RecordedAt: recordedAt, IssuedAt: write.RequestID.IssuedAt})
+	data.WriteRequest(key, RequestRecord{Result: result, RecordedAt: recordedAt, IssuedAt: write.RequestID.IssuedAt, HasNoSum: write.RecordsAbsentSum})
 	m.State.SizeBytes += key.GetSizeBytes()
 	m.Requests.Oldest = GetEarlier(m.Requests.Oldest, recordedAt)
 }

@@ -80,7 +80,7 @@ func (c *Client) Increment(ctx context.Context, key []byte, delta int64, options
 }
 
 // isOtherWrite reports whether a read proves that the write of key at timestamp did not store 0.
-// The recorded result of a put, delete or commit equals that of an increment to 0.
+// Before clusterversion.RecordedAbsentSums, the recorded result of a put, delete or commit equals that of an increment to 0.
 func (c *Client) isOtherWrite(ctx context.Context, key []byte, timestamp Timestamp) bool {
 	read, err := c.Get(ctx, key, ReadOptions{Timestamp: timestamp, Route: RouteLeaseholder})
 	return err == nil && string(read.Value) != "0"

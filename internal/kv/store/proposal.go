@@ -170,6 +170,8 @@ func (pr *proposer) answerWrite(r *localReplica, pending *pendingWrite, latency 
 		requestErr = pending.write.NewTimestampBoundError(result.Timestamp)
 	case replica.OutcomeRequestIDExpired:
 		requestErr = pending.write.RequestID.NewExpiredError(result.Timestamp)
+	case replica.OutcomeRequestIDReused:
+		requestErr = meta.NewError(meta.CodeConditionFailed, "the request_id belongs to a put, delete or commit of the key at timestamp %s", result.Timestamp)
 	case replica.OutcomeNotInteger:
 		requestErr = meta.NewError(meta.CodeConditionFailed, "the value of key %.64q is not a decimal 64-bit integer", pending.write.Key)
 		requestErr.Timestamp = result.Timestamp

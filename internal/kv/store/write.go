@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/prefetch"
@@ -119,6 +120,9 @@ func (wt *writer) proposeWrites(r *localReplica, writes []pendingWrite) []pendin
 			break
 		}
 		command.Writes = append(command.Writes, pending.convertToStamped(timestamp))
+		if pending.write.HasRequestID() && !pending.write.IsIncrement {
+			command.Writes[stampedCount].RecordsAbsentSum = wt.deps.Versions.IsActive(clusterversion.RecordedAbsentSums)
+		}
 		if timestamp < pending.write.MinTimestamp {
 			// The entry cannot commit the write. It finds the first result of the request ID, or records the refusal.
 			command.Writes[stampedCount].MaxTimestamp = timestamp - 1

@@ -56,8 +56,14 @@ const (
 	conflictKeyFlag replica.Outcome = 1 << 5
 )
 
+// noSumFlag is set in the encoded outcome of a record with HasNoSum.
+const noSumFlag replica.Outcome = 1 << 7
+
 func appendRecord(buffer []byte, record replica.RequestRecord) []byte {
 	outcome := record.Result.Outcome
+	if record.HasNoSum {
+		outcome |= noSumFlag
+	}
 	if record.Result.Value != 0 {
 		outcome |= valueFlag
 	}
@@ -77,9 +83,10 @@ func appendRecord(buffer []byte, record replica.RequestRecord) []byte {
 func decodeRecord(decoder *wire.Decoder) replica.RequestRecord {
 	outcome := wire.ReadInt[replica.Outcome](decoder)
 	record := replica.RequestRecord{
-		Result:     replica.Result{Outcome: outcome &^ (valueFlag | conflictKeyFlag), Timestamp: wire.ReadInt[hlc.Timestamp](decoder)},
+		Result:     replica.Result{Outcome: outcome &^ (valueFlag | conflictKeyFlag | noSumFlag), Timestamp: wire.ReadInt[hlc.Timestamp](decoder)},
 		RecordedAt: wire.ReadInt[hlc.Timestamp](decoder),
 		IssuedAt:   wire.ReadInt[hlc.Timestamp](decoder),
+		HasNoSum:   outcome&noSumFlag != 0,
 	}
 	if outcome&valueFlag != 0 {
 		record.Result.Value = wire.ReadInt[int64](decoder)
