@@ -47,6 +47,13 @@ func WithHoldOptions(ctx context.Context, options HoldOptions) context.Context {
 	return context.WithValue(ctx, holdOptionsKey{}, options)
 }
 
+type releaseDelayKey struct{}
+
+// WithReleaseDelay returns a context with which Hold.Release makes the hold expire after delay.
+func WithReleaseDelay(ctx context.Context, delay time.Duration) context.Context {
+	return context.WithValue(ctx, releaseDelayKey{}, delay)
+}
+
 // HoldHistory implements client.Client.HoldHistory.
 func (c *Client) HoldHistory(ctx context.Context, timestamp Timestamp) (*Hold, error) {
 	if timestamp <= 0 {
@@ -69,6 +76,9 @@ func (c *Client) HoldHistory(ctx context.Context, timestamp Timestamp) (*Hold, e
 func (h *Hold) Release(ctx context.Context) error {
 	h.stopRenewing()
 	<-h.stopped
+	if delay, isDelayed := ctx.Value(releaseDelayKey{}).(time.Duration); isDelayed {
+		return h.renewLease(ctx, h.id, delay)
+	}
 	return h.client.releaseHold(ctx, h.id)
 }
 
@@ -86,7 +96,7 @@ func (h *Hold) acquireLease(ctx context.Context, allowsPartial bool) error {
 			return exportError(requestErr)
 		}
 		id := response.GetHold().GetId()
-		switch err := h.renewLease(ctx, id); {
+		switch err := h.renewLease(ctx, id, holdTTL); {
 		case err == nil:
 			h.id, h.generation = id, generation
 			return nil
@@ -109,7 +119,7 @@ func (h *Hold) renewPeriodically(ctx context.Context) {
 // maintainLease renews the hold, and reports whether an operator has released it. holdTTL outlasts several failed calls.
 // If the hold may instead have expired or been lost in a recovery, a new one keeps the history that is left.
 func (h *Hold) maintainLease(ctx context.Context) (isReleased bool) {
-	if !errors.Is(h.renewLease(ctx, h.id), ErrConditionFailed) {
+	if !errors.Is(h.renewLease(ctx, h.id, holdTTL), ErrConditionFailed) {
 		return false
 	}
 	if h.client.time.ReadMonotonic().Sub(h.renewedAt) < holdTTL-holdRenewalInterval {
@@ -122,10 +132,10 @@ func (h *Hold) maintainLease(ctx context.Context) (isReleased bool) {
 	return false
 }
 
-func (h *Hold) renewLease(ctx context.Context, id uint64) error {
+func (h *Hold) renewLease(ctx context.Context, id uint64, ttl time.Duration) error {
 	sentAt := h.client.time.ReadMonotonic()
 	renewHold := func(ctx context.Context, service tidemarkv1.DirectoryClient) (*tidemarkv1.RenewHoldResponse, error) {
-		return service.RenewHold(ctx, &tidemarkv1.RenewHoldRequest{HoldId: id, Ttl: durationpb.New(holdTTL)})
+		return service.RenewHold(ctx, &tidemarkv1.RenewHoldRequest{HoldId: id, Ttl: durationpb.New(ttl)})
 	}
 	_, requestErr := callMembers(ctx, &h.client.directory, renewHold)
 	if requestErr == nil {

@@ -31,6 +31,8 @@ const (
 	// followerLag is the age at which followers are expected to serve a timestamp.
 	followerLag    = time.Second
 	releaseTimeout = 2 * time.Second
+	// failedExportHoldTTL is short, because each failure adds a hold, and a cluster allows only 1,000.
+	failedExportHoldTTL = 10 * time.Minute
 )
 
 // ExportOptions selects the snapshot.
@@ -39,6 +41,8 @@ type ExportOptions struct {
 	Prefix []byte
 	// Timestamp is the time of the snapshot. Zero includes every write acknowledged before the call.
 	Timestamp client.Timestamp
+	// IsTimestampRelative is true if a repeat of the command would compute another Timestamp.
+	IsTimestampRelative bool
 	// ReportProgress, if set, is called with the number of partitions written so far, and their total.
 	ReportProgress func(writtenCount, totalCount int)
 }
@@ -80,8 +84,8 @@ var exportHoldOptions = router.HoldOptions{Label: "export", AllowsPartial: true}
 
 // Export writes all rows at one timestamp to output, in key order, reading from the nearest replicas.
 // It holds the timestamp against garbage collection for as long as it runs. After an error, the output
-// has no end record.
-func Export(ctx context.Context, database *client.Client, output io.Writer, options ExportOptions) (ExportResult, error) {
+// has no end record, and an absolute options.Timestamp stays held for failedExportHoldTTL, so that the export can be repeated.
+func Export(ctx context.Context, database *client.Client, output io.Writer, options ExportOptions) (_ ExportResult, err error) {
 	topology := database.GetTopology()
 	timestamp, err := chooseTimestamp(ctx, database, options)
 	if err != nil {
@@ -92,7 +96,14 @@ func Export(ctx context.Context, database *client.Client, output io.Writer, opti
 	if err := retry.RepeatAttempt(ctx, isTransient, func() (err error) { hold, err = database.HoldHistory(holdCtx, timestamp); return err }); err != nil {
 		return ExportResult{}, fmt.Errorf("holding timestamp %s: %w", timestamp, err)
 	}
-	defer releaseHold(ctx, hold)
+	isRepeatable := options.Timestamp != 0 && !options.IsTimestampRelative
+	defer func() {
+		if err != nil && isRepeatable {
+			releaseHold(router.WithReleaseDelay(ctx, failedExportHoldTTL), hold)
+		} else {
+			releaseHold(ctx, hold)
+		}
+	}()
 	spans, err := listPartitionSpans(ctx, database, meta.NewPrefixSpan(options.Prefix))
 	if err != nil {
 		return ExportResult{}, fmt.Errorf("listing ranges: %w", err)

@@ -96,7 +96,7 @@ func (r *exportRun) exportPath(path string) error {
 		if err != nil {
 			return err
 		}
-		options.Timestamp = first.ReadTimestamp
+		options.Timestamp, options.IsTimestampRelative = first.ReadTimestamp, true
 	}
 	if path != "-" || !isTerminal(r.command.OutOrStdout()) {
 		options.ReportProgress = func(writtenCount, totalCount int) {

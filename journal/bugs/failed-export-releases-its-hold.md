@@ -1,0 +1,15 @@
+# A failed `export --timestamp` released its hold
+
+Found by reading, beside the same bug of `revert`.
+
+**Symptom.** An export of an old timestamp outlasted the retention and then failed, as on a full disk. Its repeat could get `history_collected`.
+
+**Cause.** `Export` released its hold on every return.
+
+**Fix.** After a failure, the hold of an absolute timestamp is renewed for 10 minutes instead. The repeat creates its own.
+
+**Cost.** Collection waits for those 10 minutes, also after a successful repeat. If the renewal fails too, the hold expires within a minute.
+
+**Test.** `TestFailedExportOfAGivenTimestampKeepsItsHold`.
+
+**Rejected.** `backup_hold`, as for `revert`: a reader cannot list holds to continue an earlier one, so a script that fails every minute would use all 1,000.
