@@ -146,6 +146,9 @@ func (s *bucketStore) convertError(name string, err error) error {
 	switch status := response.StatusCode; {
 	case status == 0:
 		return fmt.Errorf("%s: %w: %w", subject, ErrUnavailable, err)
+	case status == http.StatusNotFound && response.XMLName.Local == "" && response.RequestID == "":
+		// The library reports NoSuchKey or NoSuchBucket for every such reply, also that of a proxy without a route.
+		return fmt.Errorf("%s: %w (HTTP status 404 without an S3 error; check the endpoint and its proxy)", subject, ErrUnavailable)
 	case response.Code == minio.NoSuchKey:
 		cause = fs.ErrNotExist
 	case status == http.StatusPreconditionFailed:

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"slices"
 	"strconv"
@@ -88,7 +89,11 @@ func newHoldReleaseCommand() *cobra.Command {
 		if !slices.ContainsFunc(response.GetHolds(), func(hold *tidemarkv1.Hold) bool { return hold.GetId() == id }) {
 			return meta.NewError(meta.CodeConditionFailed, "hold %d does not exist; see 'tidemark hold list'", id)
 		}
-		if _, err := node.Directory.ReleaseHold(command.Context(), &tidemarkv1.ReleaseHoldRequest{HoldId: id}); err != nil {
+		_, err = node.Directory.ReleaseHold(command.Context(), &tidemarkv1.ReleaseHoldRequest{HoldId: id})
+		// Unlike a *rpcclient.ConnectError, a node's own answer can follow the proposal of the release.
+		if _, isUnsent := errors.AsType[*rpcclient.ConnectError](err); !isUnsent && errors.Is(err, &meta.Error{Code: meta.CodeUnavailable}) {
+			return meta.NewError(meta.CodeOutcomeUnknown, "hold %d may or may not be released: %v", id, err)
+		} else if err != nil {
 			return err
 		}
 		return printLine(command.OutOrStdout(), "Released hold %d.", id)
