@@ -84,6 +84,10 @@ func (wt *writer) submitWrite(rangeID meta.RangeID, pending pendingWrite) {
 	}
 }
 
+func (wt *writer) recordsAbsentSum(write *meta.Write) bool {
+	return write.HasRequestID() && !write.IsIncrement && wt.deps.Versions.IsActive(clusterversion.RecordedAbsentSums)
+}
+
 // proposeWrites stamps writes and appends them to the log in one step, and returns those that must wait.
 func (wt *writer) proposeWrites(r *localReplica, writes []pendingWrite) []pendingWrite {
 	if len(writes) == 0 || !wt.availability.isWritable(r) {
@@ -120,9 +124,7 @@ func (wt *writer) proposeWrites(r *localReplica, writes []pendingWrite) []pendin
 			break
 		}
 		command.Writes = append(command.Writes, pending.convertToStamped(timestamp))
-		if pending.write.HasRequestID() && !pending.write.IsIncrement {
-			command.Writes[stampedCount].RecordsAbsentSum = wt.deps.Versions.IsActive(clusterversion.RecordedAbsentSums)
-		}
+		command.Writes[stampedCount].RecordsAbsentSum = wt.recordsAbsentSum(pending.write)
 		if timestamp < pending.write.MinTimestamp {
 			// The entry cannot commit the write. It finds the first result of the request ID, or records the refusal.
 			command.Writes[stampedCount].MaxTimestamp = timestamp - 1
