@@ -1,0 +1,58 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+	v1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+// delayingProxy fails each call, and keeps its request for a later delivery.
+type delayingProxy struct {
+	v1.UnimplementedAdminServer
+	requests chan *v1.SetSettingRequest
+}
+
+func (p delayingProxy) SetSetting(_ context.Context, request *v1.SetSettingRequest) (*v1.SetSettingResponse, error) {
+	p.requests <- request
+	return nil, status.Error(codes.DeadlineExceeded, "the proxy has not delivered the request yet")
+}
+
+// A request without a ticket has nothing by which a node could distinguish it from a new one.
+func TestKnownIssueRequestDelayedBeforeItsGatewayUndoesALaterOne(t *testing.T) {
+	node, ctx := startCluster(t, 1)[0], newContext(t)
+	proxy, server := delayingProxy{requests: make(chan *v1.SetSettingRequest, 1)}, grpc.NewServer()
+	v1.RegisterAdminServer(server, proxy)
+	listener := requireValue(net.Listen("tcp", "127.0.0.1:0"))
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	connection := requireValue(grpc.NewClient("passthrough:///"+listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy()))
+	t.Cleanup(func() { _ = connection.Close() })
+	if _, err := v1.NewAdminClient(connection).SetSetting(ctx, &v1.SetSettingRequest{Name: "retention", Value: "30m"}); status.Code(err) != codes.DeadlineExceeded {
+		t.Fatalf("the call through the proxy returns %v, expected a timeout", err)
+	}
+	// setSetting repeats request after a timeout of the node.
+	setSetting := func(request *v1.SetSettingRequest) (err error) {
+		testkit.WaitUntil(t, testTimeout, "the setting has a definite outcome", func() bool {
+			_, err = v1.NewAdminClient(node.dialNode()).SetSetting(ctx, request)
+			return err == nil || apiconvert.FromStatus(err).Code != meta.CodeUnavailable && apiconvert.FromStatus(err).Code != meta.CodeOutcomeUnknown
+		})
+		return err
+	}
+	testkit.RequireNoError(t, setSetting(&v1.SetSettingRequest{Name: "retention", Value: "1h"}))
+	var violation error
+	if delayed := <-proxy.requests; setSetting(delayed) == nil {
+		violation = fmt.Errorf("the delayed retention %s has replaced the acknowledged 1h", delayed.GetValue())
+	}
+	testkit.RequireKnownIssue(t, violation)
+}
