@@ -2,16 +2,19 @@
 
 **Found by** the fault scenario `client-limits`, in which 50 Go clients send batches of 15 MB. An independent tester (a model) found that it fails when short of processor time.
 
-**Causes.** A trace of each write's attempts showed the last two.
+**Causes.** A trace of each write's attempts showed the last three.
 
 1. A refused write of 1 MiB was uploaded again about five times a second by each client, which took the processors from the admitted ones.
 2. A batch resent writes until 1.25 s of 5 were left, but an overloaded node queues a write for up to 2 s.
 3. The load made the leaseholder degraded. After its lease had moved, the queued writes went from node to node until their timeout, past the throttle.
 4. The client abandoned the writes in flight to that node before their refusals arrived. Their outcome was then unknown, and the next leaseholder refused their repeats.
+5. A node that suspects itself refuses with `unavailable`, which was repeated until the timeout.
 
-**Fix.** Probes with large writes back off, up to a second. A batch leaves a large write 3 s, but at most half of its timeout. After that time, a large write that was refused goes to no other node. A client awaits the answer of a degraded node that has just refused large writes.
+**Fix.** Probes with large writes back off, up to a second. A batch leaves a large write 3 s, but at most half of its timeout. After that time, a large write that was refused in either way goes to no other node. A client awaits the answer of a degraded node that has just refused large writes.
 On two cores, the first two changes alone failed 3 of 6 runs, and the first three 2 of 10.
 
 **Cost.** Under overload, a batch of large values gets `overloaded` after half of a 5 s timeout instead of three quarters.
 
-**Tests.** `TestRefusedLargeWritesBackOff`, `TestLargeWriteOfABatchIsNotResentTooLateForTheQueueOfItsNode`, `TestThrottledLargeWriteDoesNotGoToANewLeaseholderAfterItsDeadline`, `TestLargeWriteAwaitsTheRefusalOfAnOverloadedNodeThatHasLostItsLease`.
+**What remains.** A write that is unanswered when its degraded leaseholder hands over must be repeated, and has no priority at the overloaded successor. On two shared cores, that can still fail the scenario.
+
+**Tests.** `TestRefusedLargeWritesBackOff`, `TestLargeWriteOfABatchIsNotResentTooLateForTheQueueOfItsNode`, `TestThrottledLargeWriteDoesNotGoToANewLeaseholderAfterItsDeadline`, `TestLargeWriteAwaitsTheRefusalOfAnOverloadedNodeThatHasLostItsLease`, `TestLargeWriteThatASlowLeaseholderKeepsRefusingIsOverloaded`.

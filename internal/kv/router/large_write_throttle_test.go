@@ -74,3 +74,9 @@ func TestLargeWriteAwaitsTheRefusalOfAnOverloadedNodeThatHasLostItsLease(t *test
 		l.expectLargeBatchOverloaded(t)
 	})
 }
+
+func TestLargeWriteThatASlowLeaseholderKeepsRefusingIsOverloaded(t *testing.T) {
+	runWithRefusingLeaseholder(t, meta.NewSlowNodeError(errNodeBusy), 5*time.Second, func(t *testing.T, l *refusingLeaseholder) {
+		l.expectLargeBatchOverloaded(t)
+	})
+}

@@ -162,6 +162,9 @@ func (c *connection) throttleWriteLocked(frame dataprotocol.Frame, now hlc.Insta
 		return false
 	}
 	throttle, refusal := c.getThrottle(request.getWrite()), decodeCapacityError(frame)
+	if refusal == nil && request.getWrite().isLarge() {
+		throttle.recordSlowNodeRefusal(request.getWrite(), frame, now)
+	}
 	if refusal == nil || namesOtherLeaseholder(refusal, c.node) {
 		if throttle.firstRefusedAt, throttle.nextProbeAt = 0, 0; throttle.countWrites() > 0 {
 			creditBytes := request.getWrite().reservedBytes
@@ -187,6 +190,17 @@ func (c *connection) throttleWriteLocked(frame dataprotocol.Frame, now hlc.Insta
 	request.encodedBytes = 0
 	throttle.queueWrite(c.slots, frame.CallID)
 	return true
+}
+
+// recordSlowNodeRefusal notes a refusal for capacity that does not queue write, because the lease is likely to move.
+func (t *writeThrottle) recordSlowNodeRefusal(write *writeCall, frame dataprotocol.Frame, now hlc.Instant) {
+	if frame.Kind != dataprotocol.KindError {
+		return
+	}
+	if cause, err := dataprotocol.DecodeError(frame.Body); err == nil && meta.IsSlowNodeError(cause) {
+		write.refusal = meta.NewError(meta.CodeOverloaded, "%s", cause.Message)
+		t.refusal, t.refusedAt = write.refusal, now
+	}
 }
 
 // decodeCapacityError returns nil unless frame refuses a request because the node is busy.

@@ -170,7 +170,7 @@ func (h *health) newCapacityError(overloaded *meta.Error) *meta.Error {
 	if !h.isSuspect.Load() {
 		return overloaded
 	}
-	return meta.NewError(meta.CodeUnavailable, "%s, and is much slower than its peers", overloaded.Message)
+	return meta.NewSlowNodeError(overloaded)
 }
 
 // GetDegradation returns nil while the node is healthy.
