@@ -80,3 +80,22 @@ func TestLargeWriteThatASlowLeaseholderKeepsRefusingIsOverloaded(t *testing.T) {
 		l.expectLargeBatchOverloaded(t)
 	})
 }
+
+func TestKnownIssueRepeatedWriteHasNoPriorityAtAnOverloadedSuccessor(t *testing.T) {
+	runWithRefusingLeaseholder(t, errNodeBusy, 5*time.Second, func(t *testing.T, l *refusingLeaseholder) {
+		l.cluster.GetNode(2).InterceptWrites(func(*meta.Write, applyFunc) (hlc.Timestamp, *meta.Error) { return 0, errNodeBusy })
+		l.cluster.GetNode(1).InterceptWrites(func(*meta.Write, applyFunc) (hlc.Timestamp, *meta.Error) {
+			if l.refusalCount.Add(1) == 1 {
+				l.cluster.SetDegradedNodes(1)
+				l.cluster.MoveLease("", 2)
+				time.Sleep(2 * time.Second)
+			}
+			return 0, errNodeBusy
+		})
+		_, violation := l.db.Put(t.Context(), []byte("a"), make([]byte, meta.MaxValueBytes), router.WriteOptions{})
+		if !errors.Is(violation, router.ErrOutcomeUnknown) {
+			violation = nil
+		}
+		testkit.RequireKnownIssue(t, violation)
+	})
+}
