@@ -36,7 +36,34 @@ func TestRestoreThatIsCanceledBeforeItsRecordWritesNoRow(t *testing.T) {
 	c.runBackup(directory)
 	c.runBackup(directory)
 	c.cli.requireSuccess("delete-range", "--all")
-	// The restore blocks on this FIFO while it has only its start hold.
+	finishRestore := c.startBlockedRestore(directory)
+	c.cli.requireSuccess("restore", "--cancel")
+	if err := finishRestore(); !errors.Is(err, client.ErrConditionFailed) || len(c.readRows("", 0)) > 0 {
+		t.Errorf("the canceled restore has ended with %v and %d rows", err, len(c.readRows("", 0)))
+	}
+	c.requireNoLastingHold()
+}
+
+func TestRestoreContinuesAfterAnotherAttemptHasReplacedItsStartHold(t *testing.T) {
+	testkit.SkipIfShort(t)
+	t.Parallel()
+	c, directory := startBackupCluster(t, 1), t.TempDir()
+	c.putRows("a/", 10, 10)
+	rows := c.readRows("", 0)
+	c.runBackup(directory)
+	c.runBackup(directory)
+	c.cli.requireSuccess("delete-range", "--all")
+	finishRestore := c.startBlockedRestore(directory)
+	c.interruptRestoreAt("Restoring", backup.RestoreOptions{Location: objectstore.Location{Directory: directory}})
+	testkit.RequireNoError(t, finishRestore())
+	c.requireRows(rows)
+	c.requireNoLastingHold()
+}
+
+// startBlockedRestore returns once a restore has only its start hold, and reads the first manifest, which is a FIFO only for that read.
+func (c backupCluster) startBlockedRestore(directory string) (finishRestore func() error) {
+	t := c.t
+	t.Helper()
 	paths, err := filepath.Glob(filepath.Join(directory, "manifests", "*1"))
 	testkit.RequireNoError(t, err)
 	requireMatches(t, "first manifest", len(paths))
@@ -49,11 +76,10 @@ func TestRestoreThatIsCanceledBeforeItsRecordWritesNoRow(t *testing.T) {
 	}()
 	fifo, err := os.OpenFile(paths[0], os.O_WRONLY, 0)
 	testkit.RequireNoError(t, err)
-	c.cli.requireSuccess("restore", "--cancel")
-	_, err = fifo.WriteString(manifest)
-	testkit.RequireNoError(t, errors.Join(err, fifo.Close()))
-	if err := <-result; !errors.Is(err, client.ErrConditionFailed) || len(c.readRows("", 0)) > 0 {
-		t.Errorf("the canceled restore has ended with %v and %d rows", err, len(c.readRows("", 0)))
+	testkit.RequireNoError(t, errors.Join(os.Remove(paths[0]), os.WriteFile(paths[0], []byte(manifest), 0o600)))
+	return func() error {
+		_, err := fifo.WriteString(manifest)
+		testkit.RequireNoError(t, errors.Join(err, fifo.Close()))
+		return <-result
 	}
-	c.requireNoLastingHold()
 }

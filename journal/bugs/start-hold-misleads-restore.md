@@ -10,6 +10,8 @@
 **Fix.** A resumed restore that restores no row because all keys have changed ends its record, and exits with 3; the next command starts anew.
 A command renews its hold after it has begun its record, and stops if that fails. `--cancel` looks for a record again after it has released the hold, so one of the two sees the other.
 
+That renewal first took a concurrent attempt's replacement of the start hold for a cancellation, and ended the running restore (another independent tester; case `repeated-restore-ends-running-restore`). It now continues with the record's hold.
+
 Treating a deleted interval as a request for a new restore was rejected: it would undo an application's deletion.
 
 **Cost.** One call per restore.

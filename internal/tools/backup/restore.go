@@ -92,9 +92,16 @@ func (c *Cluster) RunRestore(ctx context.Context, options RestoreOptions) (Resto
 func (r *restoreRun) checkCancellation(ctx context.Context) error {
 	err := r.cluster.renewHold(ctx, r.hold.id, r.holdDuration)
 	if errors.Is(err, router.ErrConditionFailed) {
-		return cmp.Or(r.cluster.endRestore(ctx, r.record, r.options.Keys.getStartLabelPrefix()),
-			error(meta.NewError(meta.CodeConditionFailed, "the restore has been canceled, or its hold released")))
-	} else if err != nil {
+		// A concurrent attempt of the same restore may have replaced the start hold by that of the record.
+		r.hasRecordHold = false
+		if err = r.findStartTimestamp(ctx); err == nil && !r.hasRecordHold {
+			return cmp.Or(r.cluster.endRestore(ctx, r.record, r.options.Keys.getStartLabelPrefix()),
+				error(meta.NewError(meta.CodeConditionFailed, "another command has canceled or finished the restore, or released its hold")))
+		} else if err == nil {
+			err = r.maintainHold(ctx, r.record.GetHoldLabel())
+		}
+	}
+	if err != nil {
 		return r.addResumeAdvice(err)
 	}
 	return nil
