@@ -135,3 +135,15 @@ func checkIntervalDeletion(t *testing.T, cluster *localcluster.Cluster, cli prog
 	requireRowCount(0, client.ReadOptions{})
 	requireRowCount(12_000, client.ReadOptions{Timestamp: before})
 }
+
+func TestExpiredRowOfAnExportDeletesNoLiveRow(t *testing.T) {
+	testkit.SkipIfShort(t)
+	t.Parallel()
+	cli := startBackupCluster(t, 1).cli
+	cli.requireSuccess("put", "a", "live")
+	output := cli.withStdin(`{"key":"a","value":"old","expires_at":"1700000000000000000"}`).requireSuccess("import", "-", "--json")
+	if counts := decodeJSON[map[string]any](t, output); counts["expired_rows"] != 1.0 {
+		t.Errorf("import printed %s, expected one expired row", output)
+	}
+	requireContains(t, cli.requireSuccess("get", "a"), "live")
+}

@@ -10,6 +10,8 @@
 | `import-stores-total-row` | `Total,2,100` became shipment 2 | Only the key's cell was checked | The first cell is checked too. "Total" is also a company's name, so by itself it counts only in the last row, or beside a blank cell |
 | `import-refuses-ordinary-tables` | Seven files of the listed sources were refused | The delimiter came from one line; similar names hid an exact one; a cell `No` looked like the header `No.`; the header was found by lines | Later rows decide the delimiter, or else `--delimiter`. An exact name wins. A key with a digit is no header. A header cell may have a line break |
 
+An export's row whose TTL had ended deleted the live row of its key, and counted as imported. It is now counted separately, and not written (`TestExpiredRowOfAnExportDeletesNoLiveRow`).
+
 A JSON row that lacks `id` was also stored under its `_id`. The key must now come from the same member in every line.
 
 **Regressions of the first fix** (another independent tester; case `import-guesses-delimiter-and-encoding`). A line break in a value made later rows choose the comma over the true pipe, so they now choose only a tab or a pipe.

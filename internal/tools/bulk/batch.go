@@ -66,11 +66,26 @@ func (b *batch) addRow(row Row) {
 // writeRows writes the rows, and closes done.
 func (b *batch) writeRows(ctx context.Context, writer BatchWriter, options ImportOptions, limit *concurrencyLimit) {
 	defer close(b.done)
-	if b.options = options; options.SkipExisting {
+	b.options = options
+	b.removeExpiredRows(writer.ReadClock())
+	switch {
+	case len(b.rows) == 0:
+		limit.releaseToken(0)
+	case options.SkipExisting:
 		b.err = b.insertRows(ctx, writer, limit)
-	} else {
+	default:
 		b.err = b.overwriteRows(ctx, writer, limit)
 	}
+}
+
+// removeExpiredRows keeps a row whose TTL has ended from deleting the live row of its key.
+func (b *batch) removeExpiredRows(now client.Timestamp) {
+	rowCount := len(b.rows)
+	b.rows = slices.DeleteFunc(b.rows, func(row Row) bool {
+		_, expiresAt := b.options.getExpiry(row)
+		return expiresAt != 0 && expiresAt <= now
+	})
+	b.result.ExpiredCount = int64(rowCount - len(b.rows))
 }
 
 // insertRows gives all attempts one request ID: only its recorded result tells an earlier attempt's version from that

@@ -38,6 +38,8 @@ type ImportOptions struct {
 type ImportResult struct {
 	// SkippedCount counts the rows that SkipExisting has not written.
 	WrittenCount, SkippedCount int64
+	// ExpiredCount counts the rows that are not written because their TTL has ended.
+	ExpiredCount int64
 	// LastFile and LastLine locate the last of them. After an error, some later rows may be written too.
 	LastFile string
 	LastLine int
@@ -97,6 +99,7 @@ func (m *importer) waitForBatches(maxCount int) error {
 		}
 		m.result.WrittenCount += oldest.result.WrittenCount
 		m.result.SkippedCount += oldest.result.SkippedCount
+		m.result.ExpiredCount += oldest.result.ExpiredCount
 		if oldest.result.LastLine != 0 {
 			m.result.LastFile, m.result.LastLine = oldest.result.LastFile, oldest.result.LastLine
 		}

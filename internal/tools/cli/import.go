@@ -38,10 +38,11 @@ type importRun struct {
 
 type importOutput struct {
 	Input string `json:"input"`
-	// RowCount is the sum of the next three counts, except in a dry run, which writes and skips nothing.
+	// RowCount is the sum of the next four counts, except in a dry run, which writes and skips nothing.
 	RowCount      int64   `json:"rows"`
 	WrittenCount  int64   `json:"written_rows"`
 	SkippedCount  int64   `json:"skipped_rows"`
+	ExpiredCount  int64   `json:"expired_rows"`
 	ReplacedCount int64   `json:"replaced_rows"`
 	Seconds       float64 `json:"seconds"`
 	IsDryRun      bool    `json:"dry_run"`
@@ -168,7 +169,7 @@ func (r *importRun) writeInput(cluster *client.Client, plan *bulk.Plan) error {
 	if err != nil {
 		return newIncompleteImportError(err, result)
 	}
-	r.document.WrittenCount, r.document.SkippedCount = result.WrittenCount, result.SkippedCount
+	r.document.WrittenCount, r.document.SkippedCount, r.document.ExpiredCount = result.WrittenCount, result.SkippedCount, result.ExpiredCount
 	return nil
 }
 
@@ -194,6 +195,9 @@ func (r *importRun) printResult(duration time.Duration) error {
 		summary = fmt.Sprintf("Checked %s, and wrote nothing", formatQuantity(int(r.document.RowCount), "row"))
 	case r.options.SkipExisting:
 		summary += fmt.Sprintf(", and skipped %s whose keys exist", formatCount(int(r.document.SkippedCount)))
+	}
+	if r.document.ExpiredCount > 0 {
+		summary += fmt.Sprintf(". The TTL of another %s has ended; --extend-expiry imports those too", formatQuantity(int(r.document.ExpiredCount), "row"))
 	}
 	if r.document.ReplacedCount > 0 {
 		summary += fmt.Sprintf(". --keep-last drops %s whose key a later row repeats", formatQuantity(int(r.document.ReplacedCount), "row"))
