@@ -69,3 +69,23 @@ Three alternating pairs on the same kind of machine. Cells are the median CPU ti
 | Uncached gets with writes | 169; 162 | 306; 304 | 241; 228 | 274; 278 |
 
 Only the Pipeline's get was at least as expensive in every pair (52, 54, 52 against 55, 54, 56), which fits its [timeout per call](bugs/write-starts-after-timeout.md).
+
+## From 27f54bb7 to 333d9d5c
+
+These commits have the fixes of abandoned writes, real-time order, holds, `recover`, the cluster time, the range cache, validation, disk space and memory.
+
+```sh
+go run ./benchmarks/steady --pacing-interval 500us --reads-per-second 400000 --retention 5s --warm-up 15s --duration 20s
+```
+
+Three alternating pairs on an otherwise idle 32-core AMD EPYC virtual machine, without CPU steal. Each run served 400,000 reads and 32,000 writes a second, with no failed request and no wrong answer in 7 million checked reads.
+
+| Measure, in the order of the runs | 27f54bb7 | 333d9d5c |
+|---|---|---|
+| Reads per CPU-second | 262,459; 257,320; 247,216 | 253,650; 218,575; 249,846 |
+| Read p99, ms | 10.97; 3.75; 3.77 | 4.59; 4.76; 4.64 |
+| Read p99.9, ms | 19.5; 7.9; 7.6 | 13.5; 13.8; 12.8 |
+| Write p99, ms | 234; 229; 229 | 230; 230; 230 |
+| Largest node, MiB | 1,569; 1,495; 1,525 | 1,534; 1,525; 1,553 |
+
+The median CPU cost per read is 3% higher, which is within the earlier commit's range, and one run was 18% higher. The median read p99 rose by 0.9 ms, and the p99.9 by 5.6 ms. That was not traced, and the fixes were not measured one by one.
