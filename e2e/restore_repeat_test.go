@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -57,6 +58,28 @@ func TestRestoreContinuesAfterAnotherAttemptHasReplacedItsStartHold(t *testing.T
 	c.interruptRestoreAt("Restoring", backup.RestoreOptions{Location: objectstore.Location{Directory: directory}})
 	testkit.RequireNoError(t, finishRestore())
 	c.requireRows(rows)
+	c.requireNoLastingHold()
+}
+
+func TestRestoreThatIsCanceledDuringItsVerificationLeavesNoHold(t *testing.T) {
+	testkit.SkipIfShort(t)
+	t.Parallel()
+	c, directory := startBackupCluster(t, 1), t.TempDir()
+	c.putRows("a/", 10, 10)
+	c.runBackup(directory)
+	c.cli.requireSuccess("delete-range", "--all")
+	options := backup.RestoreOptions{Location: objectstore.Location{Directory: directory}}
+	canceler := c.dialBackupCluster(func(string) {})
+	cancelRestore := sync.OnceValue(func() error { return canceler.CancelRestore(t.Context(), options.Keys) })
+	_, err := c.dialBackupCluster(func(stage string) {
+		if stage == "Verifying" {
+			_ = cancelRestore() // It is checked below.
+		}
+	}).RunRestore(t.Context(), options)
+	testkit.RequireNoError(t, cancelRestore())
+	if err == nil || len(c.readRows("", 0)) > 0 {
+		t.Errorf("the canceled restore has ended with %v and %d rows", err, len(c.readRows("", 0)))
+	}
 	c.requireNoLastingHold()
 }
 

@@ -12,6 +12,8 @@ A command renews its hold after it has begun its record, and stops if that fails
 
 That renewal first took a concurrent attempt's replacement of the start hold for a cancellation, and ended the running restore (another independent tester; case `repeated-restore-ends-running-restore`). It now continues with the record's hold.
 
+A cancellation during the verification left the record's hold and the split keys, which the running command created afterwards (the same tester; case `restore-canceled-in-verification-leaks-hold`). A command whose record is gone now removes both.
+
 Treating a deleted interval as a request for a new restore was rejected: it would undo an application's deletion.
 
 **Cost.** One call per restore.

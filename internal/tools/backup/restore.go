@@ -82,7 +82,7 @@ func (c *Cluster) RunRestore(ctx context.Context, options RestoreOptions) (Resto
 	r.tasks = planRestoreTasks(snapshot.span, snapshot.segments, taskBytes)
 	for _, runStep := range []func(context.Context) error{r.verifySegments, r.replaceStartHold, r.splitRanges, r.writeRows, r.unsplitRanges} {
 		if err := runStep(ctx); err != nil {
-			return RestoreResult{}, r.addResumeAdvice(err)
+			return RestoreResult{}, r.handleFailedStep(ctx, err)
 		}
 	}
 	return r.result, cmp.Or(c.endRestore(ctx, r.record, options.Keys.getStartLabelPrefix()), r.checkAnyRowRestored())
@@ -105,6 +105,17 @@ func (r *restoreRun) checkCancellation(ctx context.Context) error {
 		return r.addResumeAdvice(err)
 	}
 	return nil
+}
+
+// handleFailedStep removes the hold and the split keys that the command has created after another has ended its record.
+func (r *restoreRun) handleFailedStep(ctx context.Context, stepErr error) error {
+	if !r.hasRecordHold || IsTransient(stepErr) {
+		return r.addResumeAdvice(stepErr)
+	}
+	if state, err := r.cluster.updateState(ctx, backupstate.Command{}); err != nil || state.FindRestore(r.record.Prefix).ID == r.record.ID {
+		return r.addResumeAdvice(stepErr)
+	}
+	return errors.Join(stepErr, r.cluster.releaseHolds(ctx, r.record.GetHoldLabel(), hlc.MaxTimestamp), r.unsplitListedRanges(ctx))
 }
 
 // checkAnyRowRestored fails for an operator who has cleared the keys after a failure, and expects a new restore.
@@ -254,7 +265,7 @@ type restoreRun struct {
 	// startTimestamp is that of the first attempt's checkEmpty.
 	startTimestamp hlc.Timestamp
 	holdDuration   time.Duration
-	// hasRecordHold is true if an earlier attempt may have written rows.
+	// hasRecordHold is true if this or an earlier attempt may have written rows.
 	hasRecordHold bool
 	hold          lastingHold
 

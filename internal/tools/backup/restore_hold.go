@@ -81,6 +81,7 @@ func (r *restoreRun) replaceStartHold(ctx context.Context) error {
 		if err := r.maintainHold(ctx, r.record.GetHoldLabel()); err != nil {
 			return err
 		}
+		r.hasRecordHold = true
 	}
 	return r.cluster.releaseHolds(ctx, r.options.Keys.getStartLabelPrefix(), hlc.MaxTimestamp)
 }
