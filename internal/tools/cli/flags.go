@@ -92,6 +92,16 @@ func (t *timestampValue) Set(text string) (err error) {
 // If that time precedes a correction of the cluster time, it raises a bound, and refuses any other.
 // If canWait is true, it waits until the deadline of ctx for node to get the cluster time.
 func (t *timestampValue) checkTimeOfDay(ctx context.Context, node *rpcclient.Client, isBound, canWait bool) error {
+	return t.checkAgainstTopology(ctx, func(ctx context.Context) (*tidemarkv1.Topology, error) {
+		response, err := node.Directory.GetTopology(ctx, &tidemarkv1.GetTopologyRequest{})
+		return response.GetTopology(), err
+	}, isBound, canWait)
+}
+
+// checkAgainstTopology is checkTimeOfDay for the node that answers fetchTopology.
+func (t *timestampValue) checkAgainstTopology(
+	ctx context.Context, fetchTopology func(context.Context) (*tidemarkv1.Topology, error), isBound, canWait bool,
+) error {
 	const pollInterval = 50 * time.Millisecond
 	if !t.isTimeOfDay {
 		return nil
@@ -99,14 +109,13 @@ func (t *timestampValue) checkTimeOfDay(ctx context.Context, node *rpcclient.Cli
 	deadline, _ := ctx.Deadline()
 	var refusal error
 	for {
-		response, err := node.Directory.GetTopology(ctx, &tidemarkv1.GetTopologyRequest{})
+		topology, err := fetchTopology(ctx)
 		if err != nil {
 			if time.Now().Before(deadline) {
 				return err
 			}
 			return cmp.Or(refusal, err)
 		}
-		topology := response.GetTopology()
 		timestamp := t.timestamp
 		if isBound {
 			timestamp = max(timestamp, hlc.Timestamp(topology.GetTimeOfDayFloor()))

@@ -15,7 +15,6 @@ import (
 
 	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/base/atomicfile"
-	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/server/httpapi"
 	"github.com/tidemark-db/tidemark/internal/tools/rpcclient"
 )
@@ -111,16 +110,12 @@ func (f *watchFlags) dialCluster(command *cobra.Command) (*client.Client, error)
 	return client.Dial(ctx, client.Config{Addresses: []string{config.Address}, TLS: config.TLS, Token: config.Token, Timeout: config.Timeout})
 }
 
-// recheckUntil fails if a step of the cluster time has passed an RFC 3339 --until during the watch.
+// recheckUntil repeats the check of an RFC 3339 --until, because the cluster time may have left the wall clocks during the watch.
+// It asks the nearest node, since that of --host may have failed.
 func (f *watchFlags) recheckUntil(command *cobra.Command, cluster *client.Client) error {
-	if !f.until.isTimeOfDay {
-		return nil
-	}
-	topology, err := cluster.FetchTopology(command.Context())
-	if err != nil {
-		return err
-	}
-	return meta.CheckPastTimeOfDay(f.until.timestamp, client.Timestamp(topology.GetTimeOfDayFloor()))
+	ctx, cancel := newReadContext(command)
+	defer cancel()
+	return f.until.checkAgainstTopology(ctx, cluster.FetchTopology, false, true)
 }
 
 func runWatch(command *cobra.Command, flags *watchFlags) error {
