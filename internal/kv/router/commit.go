@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"math/rand/v2"
@@ -49,6 +50,10 @@ func (c *Client) Commit(ctx context.Context, request CommitRequest) (Timestamp, 
 		startedAt: now, deadline: c.getDeadline(ctx, now), canceled: ctx.Done(),
 	}}
 	timestamp, err := commit.runCommit(&request)
+	if err != nil && err.Code == meta.CodeUnavailable {
+		// The end of the client's lifetime ends each wait like a timeout, but no retry can succeed.
+		err = cmp.Or(c.getStopError(), err)
+	}
 	return timestamp, addContextError(ctx, exportError(err))
 }
 
