@@ -160,6 +160,8 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A restarted second node accepted the first one's old disk](restarted-witness-accepts-old-sole-voter.md)
 - [A refused or cancelled decommission ended the wait for a witness](reversible-decommission-ends-wait.md)
 - [Cursors, clients and backup chains continued on a rolled-back cluster (partly open)](rollback-with-seals-goes-unnoticed.md)
+- [A Go client that a rollback had stopped answered a commit with `unavailable`](stopped-client-commit-was-retryable.md)
+- [`decommission` printed its notice of data loss on one line](write-off-notice-had-escaped-newlines.md)
 - [A running majority waited for witnesses](running-majority-waits.md)
 - [A second init succeeded](second-init.md)
 - [Set-aside data kept a node from getting its replicas back](set-aside-data-blocks-repair.md)
@@ -347,5 +349,6 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [The start of a watch could lose changes](watch-start-lost-changes.md)
 - [A watch waited on each cut-off node of its region](watch-stayed-on-cut-off-nodes.md)
 - [`watch --until` took a time of day for cluster time](watch-until-ignored-clock-offset.md)
+- [`watch --until` missed a clock offset that began during the watch](watch-until-ignored-later-clock-offset.md)
 - [A Python or Node.js client had only 1,023 watches per node](watches-exhaust-client-streams.md)
 - [After one node died, the watches of its region never advanced](watches-stalled-on-distant-replica.md)

@@ -184,7 +184,7 @@ func (h *handover) printResult(command *cobra.Command, progress *tidemarkv1.Prog
 		IsNeededForMajority: progress.GetIsNeededForMajority(), IsWrittenOff: progress.GetIsWrittenOff(),
 	}
 	if document.IsWrittenOff {
-		_ = printLine(command.ErrOrStderr(), writeOffNotice, document.Node.ID) // The result follows, also if this fails.
+		_, _ = fmt.Fprintf(command.ErrOrStderr(), writeOffNotice+"\n", document.Node.ID) // The result follows, also if this fails.
 	}
 	switch output := command.OutOrStdout(); {
 	case h.isJSON:
