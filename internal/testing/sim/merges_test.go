@@ -12,8 +12,12 @@ import (
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 )
 
-// mergeDuration covers all steps of a merge at the latencies of newParameters.
-const mergeDuration = 525 * time.Millisecond
+const (
+	// mergeDuration bounds the time until a merge commits at the latencies of newParameters.
+	mergeDuration = 400 * time.Millisecond
+	// mergeFaultSpan is the interval after the begin of a merge in which faults are injected. It covers all steps of the merge.
+	mergeFaultSpan = 525 * time.Millisecond
+)
 
 // newMergeParameters has two ranges that meet at splitKey, and no planner.
 func newMergeParameters(machineCount int) parameters {
@@ -98,7 +102,7 @@ func runAtEachMergeStep(t *testing.T, inject func(s *scenario)) {
 	t.Helper()
 	p := newParameters(3)
 	p.initialRangeCount = 2
-	for delay := time.Duration(0); delay < mergeDuration; delay += 25 * time.Millisecond {
+	for delay := time.Duration(0); delay < mergeFaultSpan; delay += 25 * time.Millisecond {
 		runScenario(t, p, func(s *scenario) {
 			s.writeKeys(0, splitKey)
 			s.beginMerge()
