@@ -44,10 +44,13 @@ var connectionCases = map[string]connectionCase{
 	"node is outdated at a refresh":       {"watch", "ok", becomeOutdatedDuringAWatch},
 }
 
-func TestConnections(t *testing.T) {
+func TestConnections(t *testing.T) { runConnectionCases(t, connectionCases) }
+
+func runConnectionCases(t *testing.T, cases map[string]connectionCase) {
+	t.Helper()
 	runForEachLanguage(t, func(t *testing.T, commands language) {
 		t.Helper()
-		for name, test := range connectionCases {
+		for name, test := range cases {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
 				node := &fakeNode{}

@@ -10,6 +10,6 @@
 
 **Cost.** One comparison per commit. A `read_timestamp` from before a recovery conflicts also if nothing was lost. A node that an earlier release has recovered or admitted has no floor.
 
-**What remains.** In Python and Node.js, the reads of a transaction without writes can still [straddle a recovery](transaction-spans-recovery.md), like any two reads at one timestamp above the printed one.
+Transactions without writes have [their own fix](transaction-spans-recovery.md).
 
 **Test.** `TestCommitWithReadsFromBeforeARecoveryConflicts`.

@@ -10,4 +10,4 @@
 
 **Test.** `TestReadOnlyTransactionRunsAgainAfterARecovery`.
 
-**What remains.** gRPC replies have no generation, so the Python and Node.js clients cannot compare them.
+The Python and Node.js clients have [their own fix](grpc-transaction-spans-recovery.md).

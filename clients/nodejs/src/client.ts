@@ -187,6 +187,7 @@ export abstract class Operations {
       minTimestamp: lastCommit > this.sessionTimestamp ? lastCommit : this.sessionTimestamp,
       conflictCount: 0,
       firstReadTimestamp: 0n,
+      generation: 0,
       freshness: new Freshness(this),
     };
     for (;;) {

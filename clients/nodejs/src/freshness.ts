@@ -6,6 +6,7 @@
 
 import type { Operations } from "./client.js";
 import { requireTidemarkError } from "./errors.js";
+import { RunGeneration } from "./generation.js";
 import { convertToInterval, convertToSpan, SpanSet, widenSpan, type Span } from "./spans.js";
 import type { ReadResult } from "./types.js";
 
@@ -57,9 +58,12 @@ export class RowSummary {
 export class SnapshotRead {
   readonly rows = new RowSummary();
   readonly selection: string[] | TextInterval;
+  /** Shared by all reads of a run. */
+  readonly generation: RunGeneration;
 
-  constructor(selection: string[] | TextInterval) {
+  constructor(selection: string[] | TextInterval, generation = new RunGeneration()) {
     this.selection = selection;
+    this.generation = generation;
   }
 
   /** Only a row shows that its key has had no write. An absent key may have been put and deleted. */
@@ -153,11 +157,11 @@ export class Freshness {
   }
 
   /** The repeat is strong if timestamp is 0n. A scan then needs no rows. */
-  async #repeatRead({ selection, rows: original }: SnapshotRead, timestamp: bigint, getTimeout: GetTimeout): Promise<RowSummary> {
+  async #repeatRead({ selection, rows: original, generation }: SnapshotRead, timestamp: bigint, getTimeout: GetTimeout): Promise<RowSummary> {
     const rows = new RowSummary();
     const getOptions = () => ({ ...(timestamp ? { timestamp } : {}), ...getTimeout() });
     if (Array.isArray(selection)) {
-      rows.addResult(await this.#operations.getMany(selection.map(convertToKey), getOptions()));
+      rows.addResult(generation.checkResult(await this.#operations.getMany(selection.map(convertToKey), getOptions())));
       return rows;
     }
     const interval = { prefix: convertToKey(selection.prefix), start: convertToKey(selection.start), end: convertToKey(selection.end) };
@@ -165,7 +169,7 @@ export class Freshness {
     for (let cursor = ""; rows.rowCount < maxRowCount; ) {
       const pageSize = Math.min(maxRowCount - rows.rowCount, maxPageSize);
       const page = await this.#operations.scanPage({ ...interval, pageSize, cursor, keysOnly: true, ...getOptions() });
-      rows.addResult(page);
+      rows.addResult(generation.checkResult(page));
       if (!timestamp || !(cursor = page.cursor)) break;
     }
     return rows;

@@ -3,6 +3,7 @@
 import type { Operations } from "./client.js";
 import { ConditionFailedError, TidemarkError } from "./errors.js";
 import { containsKey, convertToKey, convertToText, type Freshness, getMaximum, SnapshotRead } from "./freshness.js";
+import { RunGeneration } from "./generation.js";
 import { checkOptionNames, encodeData, encodeInterval, encodeKey, encodeKeys, refuseArgument } from "./messages.js";
 import type { CommitWrite, Data, Interval, Item, PutOptions, ReadOptions, ReadResult, TransactionScanOptions } from "./types.js";
 
@@ -16,6 +17,8 @@ export interface TransactionHistory {
   minTimestamp: bigint;
   conflictCount: number;
   firstReadTimestamp: bigint;
+  /** The highest cluster generation that has caused another run. */
+  generation: number;
   readonly freshness: Freshness;
 }
 
@@ -33,6 +36,7 @@ export class Transaction {
   readonly #readKeys = new Set<string>();
   readonly #readIntervals = new Map<object, Interval>();
   readonly #reads = new Set<SnapshotRead>();
+  readonly #generation = new RunGeneration();
   #isFinished = false;
 
   /** @internal */
@@ -64,7 +68,7 @@ export class Transaction {
     const storedTexts = texts.filter((text) => !this.#writes.has(text));
     if (storedTexts.length > 0) {
       const storedKeys = storedTexts.map(convertToKey);
-      const record = new SnapshotRead(storedTexts);
+      const record = new SnapshotRead(storedTexts, this.#generation);
       const { items } = await this.#readSnapshot(record, (options) => this.#history.operations.getMany(storedKeys, options));
       for (const text of storedTexts) this.#readKeys.add(text);
       for (const item of items) found.set(convertToText(item.key), item);
@@ -81,7 +85,7 @@ export class Transaction {
     const { pageSize = 0, ...bounds } = options;
     const interval = encodeInterval(bounds);
     const [prefix = "", start = "", end = ""] = [interval.prefix, interval.start, interval.end].map(convertToText);
-    const record = new SnapshotRead({ prefix, start, end });
+    const record = new SnapshotRead({ prefix, start, end }, this.#generation);
     const isSelected = (text: string) => containsKey({ prefix, start, end }, text);
     const writes = new Map([...this.#writes.keys()].filter(isSelected).map((text) => [text, this.#findWrite(text)]));
     let cursor = "";
@@ -125,7 +129,7 @@ export class Transaction {
   }
 
   async #readSnapshot<Result extends ReadResult>(record: SnapshotRead, read: (options: ReadOptions) => Promise<Result>): Promise<Result> {
-    const result = await this.#readAtTimestamp(record, read);
+    const result = this.#generation.checkResult(await this.#readAtTimestamp(record, read));
     if (!this.#isFinished) {
       this.#reads.add(record);
       record.rows.addResult(result);
@@ -159,14 +163,23 @@ export class Transaction {
     return isFinal || (await this.#confirmSnapshot()) !== undefined;
   }
 
-  #confirmSnapshot(): Promise<bigint | undefined> {
-    return this.#history.freshness.confirmSnapshot([...this.#reads], this.#readTimestamp, () => this.#getTimeout());
+  /** Each recovery causes one more run. Nodes that stay in different generations cause an error. */
+  async #confirmSnapshot(): Promise<bigint | undefined> {
+    const [history, generation] = [this.#history, this.#generation];
+    try {
+      if (generation.error) throw generation.error;
+      return await history.freshness.confirmSnapshot([...this.#reads], this.#readTimestamp, () => this.#getTimeout());
+    } catch (error) {
+      if (generation.nextGeneration <= history.generation) throw error;
+      history.generation = generation.nextGeneration;
+      return undefined;
+    }
   }
 
   /** @internal Returns undefined after a conflict or a stale snapshot. */
   async tryCommit(): Promise<bigint | undefined> {
     this.#isFinished = true;
-    if (this.#writes.size === 0) return this.#confirmSnapshot();
+    if (this.#writes.size === 0 || this.#generation.error) return this.#confirmSnapshot();
     const history = this.#history;
     const writes = Array.from(this.#writes, ([text, value]): CommitWrite => {
       const key = convertToKey(text);

@@ -166,6 +166,8 @@ export interface ReadResult {
   items: Item[];
   readTimestamp: bigint;
   servedBy: ServedBy[];
+  /** @internal The cluster generation, or undefined from a node of an earlier release. */
+  generation?: number | undefined;
 }
 
 export interface Page extends ReadResult {

@@ -24,11 +24,27 @@ async function getAfterBurst(): Promise<void> {
   await getUntilFound();
 }
 
+/** Prints the values of the last run. The function ignores the errors of its reads. */
+async function readInTransaction(): Promise<void> {
+  const { value } = await client.transact(async (transaction) => {
+    const items = [];
+    try {
+      items.push(...(await transaction.getMany(["a"])), ...(await transaction.getMany(["b"])));
+      for await (const item of transaction.scan({ prefix: "c" })) items.push(item);
+    } catch (error) {
+      if (!(error instanceof TidemarkError)) throw error;
+    }
+    return items.map((item) => item.value.toString()).join("");
+  });
+  process.stdout.write(`${value} `);
+}
+
 const actions: Record<string, () => Promise<unknown>> = {
   get: getUntilFound,
   burst: getAfterBurst,
   "put-large": () => client.put("key", largeValue),
   "put-large-without-id": () => client.put("key", largeValue, { skipRequestId: true }),
+  transact: readInTransaction,
   watch: () => openWatches(1),
   "watch-many": () => openWatches(300),
 };

@@ -3,8 +3,9 @@
 import asyncio
 import sys
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 
-from tidemark import AsyncClient, TidemarkError
+from tidemark import AsyncClient, AsyncTransaction, TidemarkError
 
 LARGE_VALUE = bytes(100_000)
 
@@ -28,11 +29,26 @@ async def get_after_burst(client: AsyncClient) -> None:
     await get_until_found(client)
 
 
+async def read_in_transaction(client: AsyncClient) -> None:
+    """Prints the values of the last run. The function ignores the errors of its reads."""
+
+    async def read_values(transaction: AsyncTransaction) -> list[bytes]:
+        items = []
+        with suppress(TidemarkError):
+            items += await transaction.get_many(["a"])
+            items += await transaction.get_many(["b"])
+            items += [item async for item in transaction.scan(prefix="c")]
+        return [item.value for item in items]
+
+    print(b"".join((await client.transact(read_values)).value).decode(), end=" ")
+
+
 ACTIONS: dict[str, Callable[[AsyncClient], Awaitable[object]]] = {
     "get": get_until_found,
     "burst": get_after_burst,
     "put-large": lambda client: client.put("key", LARGE_VALUE),
     "put-large-without-id": lambda client: client.put("key", LARGE_VALUE, skip_request_id=True),
+    "transact": read_in_transaction,
     "watch": lambda client: open_watches(client, 1),
     "watch-many": lambda client: open_watches(client, 300),
 }

@@ -43,9 +43,8 @@ func (c *Client) readOneKey(ctx context.Context, key []byte, options *ReadOption
 		return ReadResult{}, exportError(budget.ErrExhausted)
 	}
 	answer.timestamp, answer.items[0], answer.servedBy[0] = single.ReadTimestamp, single.Item, single.ServedBy
-	result := answer.getResult()
-	result.source = single.source
-	return result, nil
+	answer.source = single.source
+	return answer.getResult(), nil
 }
 
 // singleResult holds the parts of the ReadResult of one key in one allocation.
@@ -54,13 +53,14 @@ type singleResult struct {
 	// items[0] is the zero value if the key is absent.
 	items    [1]Item
 	servedBy [1]ServedBy
+	source   readGeneration
 	// client and localReads belong to readLocally.
 	client     *Client
 	localReads [1]meta.PointRead
 }
 
 func (r *singleResult) getResult() ReadResult {
-	result := ReadResult{ReadTimestamp: r.timestamp, ServedBy: r.servedBy[:]}
+	result := ReadResult{ReadTimestamp: r.timestamp, ServedBy: r.servedBy[:], source: r.source}
 	if r.items[0].Key != nil {
 		result.Items = r.items[:]
 	}

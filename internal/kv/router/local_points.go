@@ -82,6 +82,7 @@ func (b *getBatch) WritePoint(read *meta.PointRead, result meta.ReadResult, valu
 		return false
 	}
 	answer := GetResult{IsFound: timestamp != 0, ReadTimestamp: result.Timestamp, ServedBy: b.client.NewLocalServedBy(read.RangeID, result)}
+	answer.source = readGeneration{result.Generation, true}
 	if answer.IsFound {
 		answer.Item = Item{Key: read.Key, Value: value, Timestamp: timestamp, ExpiresAt: expiresAt}
 	}
@@ -111,6 +112,7 @@ func (r *singleResult) WritePoint(read *meta.PointRead, result meta.ReadResult, 
 		r.items[0] = Item{Key: row[:len(read.Key):len(read.Key)], Value: row[len(read.Key):], Timestamp: timestamp, ExpiresAt: expiresAt}
 	}
 	r.timestamp, r.servedBy[0] = result.Timestamp, r.client.NewLocalServedBy(read.RangeID, result)
+	r.source = readGeneration{result.Generation, true}
 	return true
 }
 
@@ -158,8 +160,11 @@ func (r *keyRead) readLocalGroups(groups []keyGroup) []keyGroup {
 	return remaining
 }
 
-// WritePoint implements meta.PointWriter. It leaves it to a call to report a limit.
+// WritePoint implements meta.PointWriter. It leaves it to a call to report a limit or a second generation.
 func (r *localGroupRead) WritePoint(read *meta.PointRead, result meta.ReadResult, value []byte, timestamp, expiresAt hlc.Timestamp) bool {
+	if r.checkGeneration(result.Generation) != nil {
+		return false
+	}
 	r.isLeaseholder[read.Index] = result.IsLeaseholder
 	if timestamp == 0 {
 		return true

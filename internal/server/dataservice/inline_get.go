@@ -93,7 +93,7 @@ func (g *InlineGetter) readResponse(reply []byte, read *meta.Read, store reader,
 	if requestErr != nil {
 		return nil, requestErr == meta.ErrNotCached
 	}
-	g.appendFields(&tidemarkv1.GetResponse{ReadTimestamp: int64(result.Timestamp)})
+	g.appendFields(&tidemarkv1.GetResponse{ReadTimestamp: int64(result.Timestamp), Generation: new(uint32(result.Generation))})
 	if g.appendServedBy(read.RangeID, result.IsLeaseholder); result.IsLeaseholder {
 		return g.finishResponse(1, 0), false
 	}

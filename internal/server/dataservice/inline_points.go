@@ -22,6 +22,7 @@ type inlinePoints struct {
 	isLeaseholder [dataprotocol.MaxSmallReadRows]bool
 	sortedIndexes [dataprotocol.MaxSmallReadRows]int
 	timestamp     hlc.Timestamp
+	generation    uint32
 }
 
 var inlinePointsPool = sync.Pool{New: func() any { return &inlinePoints{} }}
@@ -43,7 +44,7 @@ func (p *inlinePoints) appendResponse(g *InlineGetter, reply []byte, keys [][]by
 	}
 	slices.SortFunc(sortedIndexes, func(a, b int) int { return bytes.Compare(keys[a], keys[b]) })
 	sortedIndexes = slices.CompactFunc(sortedIndexes, func(a, b int) bool { return reads[a].RangeID == reads[b].RangeID })
-	g.appendFields(&tidemarkv1.GetResponse{ReadTimestamp: int64(p.timestamp)})
+	g.appendFields(&tidemarkv1.GetResponse{ReadTimestamp: int64(p.timestamp), Generation: &p.generation})
 	leaseholderCount := 0
 	for _, index := range sortedIndexes {
 		if g.appendServedBy(reads[index].RangeID, p.isLeaseholder[index]); p.isLeaseholder[index] {
@@ -55,7 +56,7 @@ func (p *inlinePoints) appendResponse(g *InlineGetter, reply []byte, keys [][]by
 
 // WritePoint implements meta.PointWriter. The store answers reads in their order.
 func (p *inlinePoints) WritePoint(read *meta.PointRead, result meta.ReadResult, value []byte, timestamp, expiresAt hlc.Timestamp) bool {
-	p.timestamp, p.isLeaseholder[read.Index] = result.Timestamp, result.IsLeaseholder
+	p.timestamp, p.generation, p.isLeaseholder[read.Index] = result.Timestamp, uint32(result.Generation), result.IsLeaseholder
 	if timestamp != 0 {
 		p.getter.WriteRow(read.Key, value, timestamp, expiresAt)
 	}

@@ -19,6 +19,7 @@ func (s *kvServer) Get(ctx context.Context, request *tidemarkv1.GetRequest) (*ti
 	}
 	return &tidemarkv1.GetResponse{
 		ReadTimestamp: int64(result.ReadTimestamp), Items: encodeItems(result.Items), ServedBy: encodeServedBy(result.ServedBy),
+		Generation: router.GetReadGeneration(&result),
 	}, nil
 }
 
@@ -36,6 +37,7 @@ func (s *kvServer) Scan(ctx context.Context, request *tidemarkv1.ScanRequest) (*
 	}
 	return &tidemarkv1.ScanResponse{
 		ReadTimestamp: int64(page.ReadTimestamp), Items: encodeItems(page.Items), ServedBy: encodeServedBy(page.ServedBy), Cursor: page.Cursor,
+		Generation: router.GetReadGeneration(&page),
 	}, nil
 }
 

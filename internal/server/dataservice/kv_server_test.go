@@ -63,6 +63,7 @@ func TestKVWritesAndReads(t *testing.T) {
 		ReadTimestamp: put.GetTimestamp(),
 		Items:         []*v1.Item{{Key: []byte("a"), Value: []byte("1"), Timestamp: put.GetTimestamp()}},
 		ServedBy:      []*v1.ServedBy{{RangeId: 1, NodeId: 3, Region: "eu-west", Role: "follower", IsFirstAttempt: true}},
+		Generation:    new(uint32(0)),
 	}
 	if err != nil || !proto.Equal(response, expected) {
 		t.Fatalf("Get returned %v, %v, expected %v", response, err, expected)

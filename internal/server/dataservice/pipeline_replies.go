@@ -62,9 +62,10 @@ type replyQueue struct {
 	status                     error
 	isInputClosed, isDiscarded bool
 	// The messages of addGetResult are reused, so that a point read allocates nothing here.
-	response tidemarkv1.GetResponse
-	items    [1]*tidemarkv1.Item
-	servedBy [1]*tidemarkv1.ServedBy
+	response   tidemarkv1.GetResponse
+	items      [1]*tidemarkv1.Item
+	servedBy   [1]*tidemarkv1.ServedBy
+	generation uint32
 }
 
 // replyMessage is an encoded PipelineResponse. It is its own mem.BufferPool, which is how grpc-go reports the write.
@@ -171,6 +172,7 @@ func (q *replyQueue) addGetResult(id uint64, result *router.GetResult) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.response.ReadTimestamp, q.response.Items, q.response.ServedBy = int64(result.ReadTimestamp), nil, q.servedBy[:]
+	q.generation, q.response.Generation = router.GetPointGeneration(result), &q.generation
 	setServedBy(q.servedBy[0], &result.ServedBy)
 	if result.IsFound {
 		setItem(q.items[0], &result.Item)

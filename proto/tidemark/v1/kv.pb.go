@@ -435,8 +435,11 @@ type GetResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ReadTimestamp int64                  `protobuf:"varint,1,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
 	// The keys that exist, in request order.
-	Items         []*Item     `protobuf:"bytes,2,rep,name=items,proto3" json:"items,omitempty"`
-	ServedBy      []*ServedBy `protobuf:"bytes,3,rep,name=served_by,json=servedBy,proto3" json:"served_by,omitempty"`
+	Items    []*Item     `protobuf:"bytes,2,rep,name=items,proto3" json:"items,omitempty"`
+	ServedBy []*ServedBy `protobuf:"bytes,3,rep,name=served_by,json=servedBy,proto3" json:"served_by,omitempty"`
+	// The cluster generation of the replicas that have answered. Two reads at one timestamp form a snapshot only if
+	// their generations are equal, because a recovery can drop writes. Nodes of earlier releases omit it.
+	Generation    *uint32 `protobuf:"varint,4,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -490,6 +493,13 @@ func (x *GetResponse) GetServedBy() []*ServedBy {
 		return x.ServedBy
 	}
 	return nil
+}
+
+func (x *GetResponse) GetGeneration() uint32 {
+	if x != nil && x.Generation != nil {
+		return *x.Generation
+	}
+	return 0
 }
 
 type ScanRequest struct {
@@ -604,7 +614,9 @@ type ScanResponse struct {
 	Items    []*Item     `protobuf:"bytes,2,rep,name=items,proto3" json:"items,omitempty"`
 	ServedBy []*ServedBy `protobuf:"bytes,3,rep,name=served_by,json=servedBy,proto3" json:"served_by,omitempty"`
 	// Empty on the last page. A page may have fewer than limit items and still have a cursor.
-	Cursor        string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// As in GetResponse.
+	Generation    *uint32 `protobuf:"varint,5,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -665,6 +677,13 @@ func (x *ScanResponse) GetCursor() string {
 		return x.Cursor
 	}
 	return ""
+}
+
+func (x *ScanResponse) GetGeneration() uint32 {
+	if x != nil && x.Generation != nil {
+		return *x.Generation
+	}
+	return 0
 }
 
 type CountRequest struct {
@@ -2535,11 +2554,15 @@ const file_tidemark_v1_kv_proto_rawDesc = "" +
 	"\n" +
 	"GetRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x122\n" +
-	"\aoptions\x18\x02 \x01(\v2\x18.tidemark.v1.ReadOptionsR\aoptions\"\x91\x01\n" +
+	"\aoptions\x18\x02 \x01(\v2\x18.tidemark.v1.ReadOptionsR\aoptions\"\xc5\x01\n" +
 	"\vGetResponse\x12%\n" +
 	"\x0eread_timestamp\x18\x01 \x01(\x03R\rreadTimestamp\x12'\n" +
 	"\x05items\x18\x02 \x03(\v2\x11.tidemark.v1.ItemR\x05items\x122\n" +
-	"\tserved_by\x18\x03 \x03(\v2\x15.tidemark.v1.ServedByR\bservedBy\"\xe6\x01\n" +
+	"\tserved_by\x18\x03 \x03(\v2\x15.tidemark.v1.ServedByR\bservedBy\x12#\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\rH\x00R\n" +
+	"generation\x88\x01\x01B\r\n" +
+	"\v_generation\"\xe6\x01\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -2548,12 +2571,16 @@ const file_tidemark_v1_kv_proto_rawDesc = "" +
 	"\x06cursor\x18\x05 \x01(\tR\x06cursor\x122\n" +
 	"\aoptions\x18\x06 \x01(\v2\x18.tidemark.v1.ReadOptionsR\aoptions\x12\x18\n" +
 	"\areverse\x18\a \x01(\bR\areverse\x12\x1b\n" +
-	"\tkeys_only\x18\b \x01(\bR\bkeysOnly\"\xaa\x01\n" +
+	"\tkeys_only\x18\b \x01(\bR\bkeysOnly\"\xde\x01\n" +
 	"\fScanResponse\x12%\n" +
 	"\x0eread_timestamp\x18\x01 \x01(\x03R\rreadTimestamp\x12'\n" +
 	"\x05items\x18\x02 \x03(\v2\x11.tidemark.v1.ItemR\x05items\x122\n" +
 	"\tserved_by\x18\x03 \x03(\v2\x15.tidemark.v1.ServedByR\bservedBy\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\x82\x01\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12#\n" +
+	"\n" +
+	"generation\x18\x05 \x01(\rH\x00R\n" +
+	"generation\x88\x01\x01B\r\n" +
+	"\v_generation\"\x82\x01\n" +
 	"\fCountRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -2837,6 +2864,8 @@ func file_tidemark_v1_kv_proto_init() {
 		(*ReadOptions_MaxStaleness)(nil),
 		(*ReadOptions_MinTimestamp)(nil),
 	}
+	file_tidemark_v1_kv_proto_msgTypes[4].OneofWrappers = []any{}
+	file_tidemark_v1_kv_proto_msgTypes[6].OneofWrappers = []any{}
 	file_tidemark_v1_kv_proto_msgTypes[9].OneofWrappers = []any{}
 	file_tidemark_v1_kv_proto_msgTypes[14].OneofWrappers = []any{
 		(*Mutation_Put)(nil),

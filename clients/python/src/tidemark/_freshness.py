@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
 from ._errors import TidemarkError
+from ._generation import RunGeneration
 from ._spans import Span, SpanSet, convert_to_interval, convert_to_span, widen_span
 from ._types import Interval, ReadOptions, ReadResult
 from .v1 import kv_pb2
@@ -53,6 +54,8 @@ class SnapshotRead:
     keys: list[bytes] = field(default_factory=list)
     interval: kv_pb2.Interval = field(default_factory=kv_pb2.Interval)
     rows: RowSummary = field(default_factory=RowSummary)
+    generation: RunGeneration = field(default_factory=RunGeneration)
+    """Shared by all reads of a run."""
 
     def needs_comparison(self, strong_repeat: RowSummary) -> bool:
         """Only a row shows that its key has had no write. An absent key may have been put and deleted."""
@@ -137,7 +140,7 @@ class Freshness:
         if timestamp:
             options["timestamp"] = timestamp
         if read.keys:
-            rows.add_result(await self._operations.get_many(read.keys, **options))
+            rows.add_result(read.generation.check_result(await self._operations.get_many(read.keys, **options)))
             return rows
         interval = Interval(prefix=read.interval.prefix, start=read.interval.start, end=read.interval.end)
         max_row_count, cursor = read.rows.row_count + (not read.rows.is_partial) if timestamp else 1, ""
@@ -145,7 +148,7 @@ class Freshness:
             page = await self._operations.scan_page(
                 **interval, page_size=page_size, cursor=cursor, keys_only=True, **options
             )
-            rows.add_result(page)
+            rows.add_result(read.generation.check_result(page))
             if not timestamp or not (cursor := page.cursor):
                 break
         return rows

@@ -241,4 +241,6 @@ def decode_get_result(response: kv_pb2.GetResponse) -> GetResult:
 
 def decode_read_result(response: kv_pb2.GetResponse | kv_pb2.ScanResponse, cursor: str = "") -> ReadResult:
     items = [Item(item.key, item.value, item.timestamp, item.expires_at) for item in response.items]
-    return ReadResult(items, response.read_timestamp, list(map(_decode_served_by, response.served_by)), cursor)
+    served_by = list(map(_decode_served_by, response.served_by))
+    generation = response.generation if response.HasField("generation") else None
+    return ReadResult(items, response.read_timestamp, served_by, cursor, generation)

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Unpack
 
 from ._errors import ConditionFailedError, TidemarkError
 from ._freshness import Freshness, SnapshotRead
+from ._generation import RunGeneration
 from ._messages import contains_key, create_argument_error, encode_data, encode_interval, encode_key, encode_keys
 from ._types import Data, Delete, Interval, Item, Put, ReadOptions, ReadResult, TransactionScanOptions
 
@@ -29,6 +30,8 @@ class TransactionHistory:
     skips_request_id: bool
     conflict_count: int = 0
     first_read_timestamp: int = 0
+    generation: int = 0
+    """The highest cluster generation that has caused another run."""
     freshness: Freshness = field(init=False)
 
     def __post_init__(self) -> None:
@@ -56,6 +59,7 @@ class AsyncTransaction:
         self._read_keys: set[bytes] = set()
         self._read_intervals: dict[object, Interval] = {}
         self._reads: list[SnapshotRead] = []
+        self._generation = RunGeneration()
         self._is_finished = False
 
     def put(self, key: Data, value: Data, *, ttl: float | None = None) -> None:
@@ -76,7 +80,7 @@ class AsyncTransaction:
         encoded_keys = encode_keys(keys)
         found = {key: Item(key, value, 0) for key in encoded_keys if (value := self._writes.get(key)) is not None}
         if stored_keys := [key for key in encoded_keys if key not in self._writes]:
-            operations, record = self._history.operations, SnapshotRead(stored_keys)
+            operations, record = self._history.operations, SnapshotRead(stored_keys, generation=self._generation)
             result = await self._read_snapshot(record, lambda options: operations.get_many(stored_keys, **options))
             self._read_keys.update(stored_keys)
             found.update((item.key, item) for item in result.items)
@@ -96,7 +100,7 @@ class AsyncTransaction:
             for key, value in self._writes.items()
             if contains_key(bounds, key)
         }
-        cursor, record = "", SnapshotRead(interval=bounds)
+        cursor, record = "", SnapshotRead(interval=bounds, generation=self._generation)
 
         async def read_page(options: ReadOptions) -> ReadResult:
             return await self._history.operations.scan_page(**interval, page_size=page_size, cursor=cursor, **options)
@@ -125,7 +129,7 @@ class AsyncTransaction:
         return Put(key, value) if (ttl := self._ttls[key]) is None else Put(key, value, ttl=ttl)
 
     async def _read_snapshot(self, record: SnapshotRead, read: _ReadFunction) -> ReadResult:
-        result = await self._read_at_timestamp(record, read)
+        result = self._generation.check_result(await self._read_at_timestamp(record, read))
         if not self._is_finished:
             if not record.rows.read_timestamp:
                 self._reads.append(record)
@@ -153,12 +157,22 @@ class AsyncTransaction:
         return is_final or await self._confirm_snapshot() is not None
 
     async def _confirm_snapshot(self) -> int | None:
-        return await self._history.freshness.confirm_snapshot(self._reads, self._read_timestamp)
+        """Each recovery causes one more run. Nodes that stay in different generations cause an error."""
+        history, generation = self._history, self._generation
+        try:
+            if generation.error:
+                raise generation.error
+            return await history.freshness.confirm_snapshot(self._reads, self._read_timestamp)
+        except TidemarkError:
+            if generation.next_generation <= history.generation:
+                raise
+            history.generation = generation.next_generation
+            return None
 
     async def _try_commit(self) -> int | None:
         """Returns None after a conflict or a stale snapshot."""
         self._is_finished, history = True, self._history
-        if not self._writes:
+        if not self._writes or self._generation.error:
             return await self._confirm_snapshot()
         try:
             return await history.operations.commit(

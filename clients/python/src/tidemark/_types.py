@@ -172,6 +172,8 @@ class ReadResult:
     served_by: list[ServedBy]
     cursor: str
     """Continues a scan. Empty on its last page, and for get_many."""
+    _generation: int | None = field(default=None, repr=False, compare=False)
+    """The cluster generation, or None from a node of an earlier release."""
 
 
 @dataclass(slots=True)

@@ -75,14 +75,16 @@ class GetRequest(_message.Message):
     def __init__(self, keys: _Optional[_Iterable[bytes]] = ..., options: _Optional[_Union[ReadOptions, _Mapping]] = ...) -> None: ...
 
 class GetResponse(_message.Message):
-    __slots__ = ("read_timestamp", "items", "served_by")
+    __slots__ = ("read_timestamp", "items", "served_by", "generation")
     READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     ITEMS_FIELD_NUMBER: _ClassVar[int]
     SERVED_BY_FIELD_NUMBER: _ClassVar[int]
+    GENERATION_FIELD_NUMBER: _ClassVar[int]
     read_timestamp: int
     items: _containers.RepeatedCompositeFieldContainer[Item]
     served_by: _containers.RepeatedCompositeFieldContainer[ServedBy]
-    def __init__(self, read_timestamp: _Optional[int] = ..., items: _Optional[_Iterable[_Union[Item, _Mapping]]] = ..., served_by: _Optional[_Iterable[_Union[ServedBy, _Mapping]]] = ...) -> None: ...
+    generation: int
+    def __init__(self, read_timestamp: _Optional[int] = ..., items: _Optional[_Iterable[_Union[Item, _Mapping]]] = ..., served_by: _Optional[_Iterable[_Union[ServedBy, _Mapping]]] = ..., generation: _Optional[int] = ...) -> None: ...
 
 class ScanRequest(_message.Message):
     __slots__ = ("prefix", "start", "end", "limit", "cursor", "options", "reverse", "keys_only")
@@ -105,16 +107,18 @@ class ScanRequest(_message.Message):
     def __init__(self, prefix: _Optional[bytes] = ..., start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., limit: _Optional[int] = ..., cursor: _Optional[str] = ..., options: _Optional[_Union[ReadOptions, _Mapping]] = ..., reverse: bool = ..., keys_only: bool = ...) -> None: ...
 
 class ScanResponse(_message.Message):
-    __slots__ = ("read_timestamp", "items", "served_by", "cursor")
+    __slots__ = ("read_timestamp", "items", "served_by", "cursor", "generation")
     READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     ITEMS_FIELD_NUMBER: _ClassVar[int]
     SERVED_BY_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
+    GENERATION_FIELD_NUMBER: _ClassVar[int]
     read_timestamp: int
     items: _containers.RepeatedCompositeFieldContainer[Item]
     served_by: _containers.RepeatedCompositeFieldContainer[ServedBy]
     cursor: str
-    def __init__(self, read_timestamp: _Optional[int] = ..., items: _Optional[_Iterable[_Union[Item, _Mapping]]] = ..., served_by: _Optional[_Iterable[_Union[ServedBy, _Mapping]]] = ..., cursor: _Optional[str] = ...) -> None: ...
+    generation: int
+    def __init__(self, read_timestamp: _Optional[int] = ..., items: _Optional[_Iterable[_Union[Item, _Mapping]]] = ..., served_by: _Optional[_Iterable[_Union[ServedBy, _Mapping]]] = ..., cursor: _Optional[str] = ..., generation: _Optional[int] = ...) -> None: ...
 
 class CountRequest(_message.Message):
     __slots__ = ("prefix", "start", "end", "options")

@@ -54,6 +54,7 @@ export interface GetResponse {
   readTimestamp: bigint;
   items: Item[];
   servedBy: ServedBy[];
+  generation?: number | undefined;
 }
 
 export interface ScanRequest {
@@ -72,6 +73,7 @@ export interface ScanResponse {
   items: Item[];
   servedBy: ServedBy[];
   cursor: string;
+  generation?: number | undefined;
 }
 
 export interface CountRequest {
@@ -598,7 +600,7 @@ export const GetRequest: MessageFns<GetRequest> = {
 };
 
 function createBaseGetResponse(): GetResponse {
-  return { readTimestamp: 0n, items: [], servedBy: [] };
+  return { readTimestamp: 0n, items: [], servedBy: [], generation: undefined };
 }
 
 export const GetResponse: MessageFns<GetResponse> = {
@@ -614,6 +616,9 @@ export const GetResponse: MessageFns<GetResponse> = {
     }
     for (const v of message.servedBy) {
       ServedBy.encode(v!, writer.uint32(26).fork()).join();
+    }
+    if (message.generation !== undefined) {
+      writer.uint32(32).uint32(message.generation);
     }
     return writer;
   },
@@ -653,6 +658,14 @@ export const GetResponse: MessageFns<GetResponse> = {
             }
 
             message.servedBy.push(ServedBy.decode(reader, reader.uint32()));
+            continue;
+          }
+          case 4: {
+            if (tag !== 32) {
+              break;
+            }
+
+            message.generation = reader.uint32();
             continue;
           }
         }
@@ -801,7 +814,7 @@ export const ScanRequest: MessageFns<ScanRequest> = {
 };
 
 function createBaseScanResponse(): ScanResponse {
-  return { readTimestamp: 0n, items: [], servedBy: [], cursor: "" };
+  return { readTimestamp: 0n, items: [], servedBy: [], cursor: "", generation: undefined };
 }
 
 export const ScanResponse: MessageFns<ScanResponse> = {
@@ -820,6 +833,9 @@ export const ScanResponse: MessageFns<ScanResponse> = {
     }
     if (message.cursor !== "") {
       writer.uint32(34).string(message.cursor);
+    }
+    if (message.generation !== undefined) {
+      writer.uint32(40).uint32(message.generation);
     }
     return writer;
   },
@@ -867,6 +883,14 @@ export const ScanResponse: MessageFns<ScanResponse> = {
             }
 
             message.cursor = reader.string();
+            continue;
+          }
+          case 5: {
+            if (tag !== 40) {
+              break;
+            }
+
+            message.generation = reader.uint32();
             continue;
           }
         }
