@@ -77,11 +77,12 @@ func (c *connection) checkLimits(frame dataprotocol.Frame) *meta.Error {
 }
 
 // chargeAccess takes the bounds of a range from the store, so that a client cannot declare a request to be part of a longer interval.
+// A part may end beyond its range, as it does after a split, because it causes no work in any other range.
 func (c *connection) chargeAccess(access *frameAccess) *meta.Error {
 	if len(access.spans) > 0 {
 		span := access.spans[0]
 		info, isLocal := c.service.FindRange(span.Start)
-		if isLocal && bytes.Equal(info.Descriptor.Span.Start, span.Start) && bytes.Equal(info.Descriptor.Span.End, span.End) {
+		if isLocal && bytes.Equal(info.Descriptor.Span.Start, span.Start) && span.ContainsSpan(info.Descriptor.Span) {
 			if requestErr := c.caller.ChargeRange(info.Descriptor.RangeID); requestErr != nil {
 				return requestErr
 			}

@@ -61,3 +61,20 @@ func TestOnlyAProbeBetweenOwnKeysCrossesAGap(t *testing.T) {
 		}
 	}
 }
+
+func TestPartWithBoundsFromBeforeASplitIsChargedAsItsRange(t *testing.T) {
+	const rate, rangeCount = 5, 100
+	synctest.Test(t, func(t *testing.T) {
+		c, admittedCount := newLimitedConnection(t, security.Limits{Rate: rate}), 0
+		for index := range 4 * rate * rangeCount {
+			start := byte(1 + index%rangeCount)
+			// Each pass has other ends, which must not increase the rate.
+			if checkScanLimits(c, meta.Span{Start: []byte{start}, End: []byte{start + byte(2+index/rangeCount)}}, 1) == nil {
+				admittedCount++
+			}
+		}
+		if admittedCount != rate*rangeCount {
+			t.Errorf("%d scans were admitted, expected %d", admittedCount, rate*rangeCount)
+		}
+	})
+}
