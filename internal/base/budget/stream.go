@@ -24,17 +24,24 @@ const (
 type StreamPool struct {
 	limitBytes int64
 	memory     *semaphore.Weighted
+	// snapshotMemory limits snapshot pages to half of memory. They wait for it first, so no batch of changes queues behind them.
+	snapshotMemory *semaphore.Weighted
 
 	mutex sync.Mutex
 	// users counts the reservations of each stream that hold memory or wait for it.
 	users       map[*Stream]int
 	waiterCount int
 	isSweeping  bool
+	// hasRefusedPage is true if a snapshot page was refused since the last sweep, which counts as a waiter.
+	hasRefusedPage bool
 }
 
 // NewStreamPool returns a pool of limitBytes. A larger message takes the whole pool.
 func NewStreamPool(limitBytes int) *StreamPool {
-	return &StreamPool{limitBytes: int64(limitBytes), memory: semaphore.NewWeighted(int64(limitBytes)), users: map[*Stream]int{}}
+	return &StreamPool{
+		limitBytes: int64(limitBytes), memory: semaphore.NewWeighted(int64(limitBytes)),
+		snapshotMemory: semaphore.NewWeighted(int64(limitBytes / 2)), users: map[*Stream]int{},
+	}
 }
 
 // Consumer is the receiving end of a Stream. Its functions must not block.
@@ -107,7 +114,19 @@ func (p *StreamPool) addUsers(stream *Stream, userCount, waiterCount int) {
 	if p.users[stream] += userCount; p.users[stream] == 0 {
 		delete(p.users, stream)
 	}
-	if p.waiterCount += waiterCount; p.waiterCount > 0 && !p.isSweeping {
+	p.waiterCount += waiterCount
+	p.scheduleSweepLocked()
+}
+
+func (p *StreamPool) recordRefusedPage() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.hasRefusedPage = true
+	p.scheduleSweepLocked()
+}
+
+func (p *StreamPool) scheduleSweepLocked() {
+	if (p.waiterCount > 0 || p.hasRefusedPage) && !p.isSweeping {
 		p.isSweeping = true
 		time.AfterFunc(streamSweepInterval, p.sweepStreams)
 	}
@@ -116,7 +135,7 @@ func (p *StreamPool) addUsers(stream *Stream, userCount, waiterCount int) {
 func (p *StreamPool) sweepStreams() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.isSweeping = p.waiterCount > 0; !p.isSweeping {
+	if p.isSweeping, p.hasRefusedPage = p.waiterCount > 0 || p.hasRefusedPage, false; !p.isSweeping {
 		return
 	}
 	for stream := range p.users {
@@ -127,12 +146,31 @@ func (p *StreamPool) sweepStreams() {
 
 // StreamReservation is the memory of one message at a time. One goroutine at a time may use it.
 type StreamReservation struct {
-	stream    *Stream
-	heldBytes int64
+	stream     *Stream
+	heldBytes  int64
+	isSnapshot bool
 }
 
 // NewReservation returns an empty reservation.
 func (s *Stream) NewReservation() *StreamReservation { return &StreamReservation{stream: s} }
+
+// NewSnapshotReservation returns an empty reservation for the pages of a snapshot.
+func (s *Stream) NewSnapshotReservation() *StreamReservation {
+	return &StreamReservation{stream: s, isSnapshot: true}
+}
+
+// CountUnreservedItems returns how many of the itemCount items in a message of byteCount need no reservation, at their mean size.
+func CountUnreservedItems(itemCount, byteCount int) int {
+	return itemCount * maxUnreservedStreamBytes / byteCount
+}
+
+// getSnapshotBytes returns the part of snapshotMemory that the reservation has while it holds byteCount bytes.
+func (r *StreamReservation) getSnapshotBytes(byteCount int64) int64 {
+	if !r.isSnapshot {
+		return 0
+	}
+	return min(byteCount, r.stream.pool.limitBytes/2)
+}
 
 // getMissingBytes returns what the reservation lacks for a message of byteCount.
 func (r *StreamReservation) getMissingBytes(byteCount int) int64 {
@@ -148,17 +186,23 @@ func (r *StreamReservation) TryReserve(byteCount int) bool {
 	if missingBytes == 0 {
 		return true
 	}
-	if !r.stream.pool.memory.TryAcquire(missingBytes) {
+	pool, snapshotBytes := r.stream.pool, r.getSnapshotBytes(r.heldBytes+missingBytes)-r.getSnapshotBytes(r.heldBytes)
+	if snapshotBytes > 0 && !pool.snapshotMemory.TryAcquire(snapshotBytes) {
+		pool.recordRefusedPage()
+		return false
+	}
+	if !pool.memory.TryAcquire(missingBytes) {
+		pool.snapshotMemory.Release(snapshotBytes)
 		return false
 	}
 	if r.heldBytes == 0 {
-		r.stream.pool.addUsers(r.stream, 1, 0)
+		pool.addUsers(r.stream, 1, 0)
 	}
 	r.heldBytes += missingBytes
 	return true
 }
 
-// WaitForBytes returns once the reservation holds byteCount bytes, or ctx has ended. It holds nothing while it waits, so no wait is circular.
+// WaitForBytes returns once the reservation holds byteCount bytes, or ctx has ended. It holds no memory while it waits, so no wait is circular.
 func (r *StreamReservation) WaitForBytes(ctx context.Context, byteCount int) error {
 	r.ReleaseBytes()
 	missingBytes := r.getMissingBytes(byteCount)
@@ -167,7 +211,7 @@ func (r *StreamReservation) WaitForBytes(ctx context.Context, byteCount int) err
 	}
 	pool := r.stream.pool
 	pool.addUsers(r.stream, 1, 1)
-	if err := pool.memory.Acquire(ctx, missingBytes); err != nil {
+	if err := pool.acquireBytes(ctx, missingBytes, r.getSnapshotBytes(missingBytes)); err != nil {
 		pool.addUsers(r.stream, -1, -1)
 		return err
 	}
@@ -176,11 +220,26 @@ func (r *StreamReservation) WaitForBytes(ctx context.Context, byteCount int) err
 	return nil
 }
 
+func (p *StreamPool) acquireBytes(ctx context.Context, byteCount, snapshotBytes int64) error {
+	// A request for zero bytes would queue behind the waiting pages.
+	if snapshotBytes > 0 {
+		if err := p.snapshotMemory.Acquire(ctx, snapshotBytes); err != nil {
+			return err
+		}
+	}
+	err := p.memory.Acquire(ctx, byteCount)
+	if err != nil {
+		p.snapshotMemory.Release(snapshotBytes)
+	}
+	return err
+}
+
 // ReleaseBytes empties the reservation.
 func (r *StreamReservation) ReleaseBytes() {
 	if r.heldBytes > 0 {
 		r.stream.pool.addUsers(r.stream, -1, 0)
 		r.stream.pool.memory.Release(r.heldBytes)
+		r.stream.pool.snapshotMemory.Release(r.getSnapshotBytes(r.heldBytes))
 		r.heldBytes = 0
 	}
 }

@@ -119,7 +119,7 @@ func (c *Client) sendSnapshot(ctx context.Context, position *watchCursor, hasRow
 		scan.Limit = 1
 	}
 	stream := budget.GetStream(ctx)
-	memory := stream.NewReservation()
+	memory := stream.NewSnapshotReservation()
 	defer memory.ReleaseBytes()
 	for isDone := false; !isDone; {
 		changes, nextCursor, err := c.readSnapshotPage(ctx, position, scan, hasRows)
@@ -133,8 +133,11 @@ func (c *Client) sendSnapshot(ctx context.Context, position *watchCursor, hasRow
 			break
 		}
 		if sizeBytes := watch.EstimateBatchBytes(stream, changes); !memory.TryReserve(sizeBytes) {
-			if err := memory.WaitForBytes(ctx, sizeBytes); err != nil {
-				return err
+			// A slow consumer holds its page for long, so this one continues with a shorter page, and waits only for a single large row.
+			if scan.Limit = max(budget.CountUnreservedItems(len(changes), sizeBytes), 1); scan.Limit == 1 {
+				if err := memory.WaitForBytes(ctx, watch.EstimateBatchBytes(stream, changes[:1])); err != nil {
+					return err
+				}
 			}
 			continue
 		}
@@ -150,6 +153,7 @@ func (c *Client) sendSnapshot(ctx context.Context, position *watchCursor, hasRow
 			return err
 		}
 		memory.ReleaseBytes()
+		scan.Limit = min(2*scan.Limit, DefaultScanLimit)
 	}
 	return send(WatchBatch{ResolvedTimestamp: position.timestamp, Cursor: position.encodeCursor()})
 }

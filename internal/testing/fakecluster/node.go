@@ -97,7 +97,7 @@ func (n *Node) Start() {
 	p.gateway = router.NewGateway(router.GatewayConfig{
 		EarlierCommitsEnd: earlierCommitsEnd,
 		NodeID:            n.id, Region: n.region, Time: n.time, Clock: n.time, Local: p.service, Directory: directory{node: n},
-		MaxWatchCount:        1,
+		MaxWatchCount:        100,
 		IsLive:               func() bool { return !n.hasLostLiveness.Load() },
 		GetExcessClockOffset: func() time.Duration { return 0 },
 		Dial: func(ctx context.Context, _ meta.NodeID, address string) (net.Conn, error) {

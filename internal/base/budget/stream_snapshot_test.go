@@ -1,0 +1,61 @@
+package budget
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestChangesDoNotWaitBehindSnapshotPages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const halfBytes = 1 << 20
+		stream := NewStreamPool(2 * halfBytes).NewStream(Consumer{})
+		page, batch := stream.NewSnapshotReservation(), stream.NewReservation()
+		if !page.TryReserve(halfBytes/2) || !page.TryReserve(halfBytes) {
+			t.Fatal("expected a page to get half of the pool")
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		go func() { _ = stream.NewSnapshotReservation().WaitForBytes(ctx, halfBytes) }()
+		synctest.Wait()
+		if err := batch.WaitForBytes(ctx, halfBytes); err != nil {
+			t.Fatalf("a batch has waited behind a page: %v", err)
+		}
+		<-ctx.Done()
+		synctest.Wait()
+		page.ReleaseBytes()
+		ctx, cancel = context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if !batch.TryReserve(2*halfBytes) || page.TryReserve(halfBytes) || page.WaitForBytes(ctx, halfBytes) == nil {
+			t.Error("expected a batch to get the whole pool, and no page beside it")
+		}
+		if batch.ReleaseBytes(); !page.TryReserve(2 * halfBytes) {
+			t.Error("a refused or canceled page has leaked memory")
+		}
+	})
+}
+
+func TestRefusedPagesDisconnectAStalledConsumer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const halfBytes = 1 << 20
+		pool, disconnected := NewStreamPool(2*halfBytes), make(chan struct{})
+		stalled := pool.NewStream(Consumer{GetProgress: new(atomic.Int64).Load, Disconnect: func() { close(disconnected) }})
+		held := stalled.NewSnapshotReservation()
+		held.TryReserve(halfBytes)
+		go func() {
+			defer held.ReleaseBytes()
+			_ = stalled.RunSend(func() error {
+				<-disconnected
+				return nil
+			})
+		}()
+		page := pool.NewStream(Consumer{}).NewSnapshotReservation()
+		for start := time.Now(); !page.TryReserve(halfBytes); time.Sleep(streamSweepInterval / 3) {
+			if time.Since(start) > (stalledSweepCount+2)*streamSweepInterval {
+				t.Fatal("the stalled consumer still holds its page")
+			}
+		}
+	})
+}
