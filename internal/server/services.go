@@ -64,6 +64,7 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 		Region:               p.config.Region,
 		Time:                 p.time,
 		Clock:                r.node.Clock,
+		GetFirstSample:       r.node.Clock.GetFirstSample,
 		Versions:             p.versions,
 		GetExcessClockOffset: getExcessClockOffset,
 		EarlierCommitsEnd:    p.earlierCommitsEnd,

@@ -21,7 +21,7 @@ func newRollbackError(advice string) *Error {
 // It follows each read, because the node may learn the cluster time only while the read waits.
 func (c *Client) advanceTimeMark(mark *hlc.TimeMark) *Error {
 	reading := c.getReading(c.time.ReadMonotonic())
-	if reading.IsRolledBackFrom(*mark) {
+	if reading.IsRolledBackFrom(*mark) || c.gateway != nil && c.gateway.GetFirstSample != nil && c.gateway.GetFirstSample().IsRolledBackFrom(*mark) {
 		return newRollbackError("start the scan again, or the watch with a snapshot")
 	}
 	if present := reading.GetTimeMark(); present.Expiration > mark.Expiration &&
