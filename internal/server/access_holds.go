@@ -33,7 +33,7 @@ func (f *frontend) applyHoldOwner(ctx context.Context, request any, method strin
 }
 
 func formatOwnedLabel(owner, label string) string {
-	label = strings.TrimSuffix(owner+": "+label, ": ")
+	label = owner + ": " + label
 	return strings.ToValidUTF8(label[:min(len(label), collection.MaxLabelBytes)], "")
 }
 
@@ -53,7 +53,7 @@ func (f *frontend) checkHoldOwner(ctx context.Context, caller *security.Caller, 
 	}
 	response, err := running.admin.ListHolds(ctx, &tidemarkv1.ListHoldsRequest{})
 	for _, hold := range response.GetHolds() {
-		if owner, _, _ := strings.Cut(hold.GetLabel(), ": "); hold.GetId() == holdID && owner != formatOwnedLabel(caller.Name, "") {
+		if hold.GetId() == holdID && !strings.HasPrefix(hold.GetLabel(), formatOwnedLabel(caller.Name, "")) {
 			return denyRelease()
 		}
 	}

@@ -75,7 +75,7 @@ func TestOnlyItsOwnerAndAdministratorsReleaseAHold(t *testing.T) {
 	}
 	for _, owner := range names {
 		for _, name := range names {
-			hold := requireValue(directories[owner].CreateHold(ctx, &tidemarkv1.CreateHoldRequest{Timestamp: int64(timestamp), Label: "backup chain 1"})).GetHold()
+			hold := requireValue(directories[owner].CreateHold(ctx, &tidemarkv1.CreateHoldRequest{Timestamp: int64(timestamp), Label: name})).GetHold()
 			renewal := &tidemarkv1.RenewHoldRequest{HoldId: hold.GetId(), Ttl: durationpb.New(time.Hour)}
 			requireValue(directories[owner].RenewHold(ctx, renewal))
 			_, releaseErr := directories[name].ReleaseHold(ctx, &tidemarkv1.ReleaseHoldRequest{HoldId: hold.GetId()})

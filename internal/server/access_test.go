@@ -235,7 +235,7 @@ func TestGoClientWorksWithinItsPrefixes(t *testing.T) {
 			holds = requireValue(administrator.ListHolds(ctx, nil)).GetHolds()
 			return len(holds) <= 1
 		})
-		if len(holds) != 1 || holds[0].GetLabel() != "billing" {
+		if len(holds) != 1 || holds[0].GetLabel() != "billing: " {
 			t.Errorf("the holds are %v, expected one of billing", holds)
 		}
 		testkit.RequireNoError(t, hold.Release(ctx))

@@ -10,3 +10,5 @@ Found in a trial with two teams ([operator-year](../operator-year.md)).
 That also protects existing holds, and keeps a reader from forging the label of a backup or restore. The check starts with cluster version 8, because older nodes name only identities with prefixes.
 
 **Cost.** One more commit of the system group for each release by a reader or writer. **Test.** `TestOnlyItsOwnerAndAdministratorsReleaseAHold`.
+
+A reader named like a whole label, such as `export`, at first counted as its owner (another independent tester). An owned label now always has the separator, and the test labels each hold with the name of the identity that releases it.
