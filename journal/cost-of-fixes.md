@@ -89,3 +89,15 @@ Three alternating pairs on an otherwise idle 32-core AMD EPYC virtual machine, w
 | Largest node, MiB | 1,569; 1,495; 1,525 | 1,534; 1,525; 1,553 |
 
 The median CPU cost per read is 3% higher, which is within the earlier commit's range, and one run was 18% higher. The median read p99 rose by 0.9 ms, and the p99.9 by 5.6 ms. That was not traced, and the fixes were not measured one by one.
+
+Commits were compared with 1eee2e87, in the same way, with up to 2% of CPU steal: `go run ./benchmarks/transactions --keys 500000 --kill=false`. It offers 30,000 writes a second, which is at the cluster's capacity for commits.
+
+| Measure, in the order of the runs | 27f54bb7 | 1eee2e87 |
+|---|---|---|
+| Commits per second | 24,177; 28,775; 29,123 | 24,838; 27,499; 24,574 |
+| Failed commits in that period | 56,125; 715; 265 | 26,506; 4,391; 37,890 |
+| CPU time per commit, µs | 520; 439; 433 | 497; 459; 498 |
+| The same per batch of puts | 243; 153; 153 | 161; 146; 162 |
+| The same per increment | 36; 36; 38 | 36; 35; 43 |
+
+The median commit costs 13% more, and so many more fail at that rate. The ranges overlap, and the cause was not traced.
