@@ -85,7 +85,7 @@ func (c *Cluster) RunRestore(ctx context.Context, options RestoreOptions) (Resto
 			return RestoreResult{}, r.handleFailedStep(ctx, err)
 		}
 	}
-	return r.result, cmp.Or(c.endRestore(ctx, r.record, options.Keys.getStartLabelPrefix()), r.checkAnyRowRestored())
+	return r.result, cmp.Or(c.endRestore(ctx, r.record, options.Keys.getStartLabelPrefix()), r.checkMostRowsRestored())
 }
 
 // checkCancellation follows beginRecord. Before that, CancelRestore could only release the start hold.
@@ -118,14 +118,15 @@ func (r *restoreRun) handleFailedStep(ctx context.Context, stepErr error) error 
 	return errors.Join(stepErr, r.cluster.releaseHolds(ctx, r.record.GetHoldLabel(), hlc.MaxTimestamp), r.unsplitListedRanges(ctx))
 }
 
-// checkAnyRowRestored fails for an operator who has cleared the keys after a failure, and expects a new restore.
-func (r *restoreRun) checkAnyRowRestored() error {
-	if !r.result.IsResumed || r.result.RowCount > 0 || r.result.SupersededRowCount == 0 {
+// checkMostRowsRestored fails for an operator who has cleared the keys after a failure, and expects a new restore.
+// RowCount includes the keys to which a client has given the value of the backup.
+func (r *restoreRun) checkMostRowsRestored() error {
+	if !r.result.IsResumed || r.result.SupersededRowCount <= r.result.RowCount {
 		return nil
 	}
-	return meta.NewError(meta.CodeConditionFailed, "no row was restored: the command has resumed a restore that began at %s, and all %d keys have been "+
-		"written or deleted since. That restore has now ended, so to restore the rows anyway, repeat the command",
-		formatTime(r.startTimestamp), r.result.SupersededRowCount)
+	return meta.NewError(meta.CodeConditionFailed, "%d of %d rows were not restored: the command has resumed a restore that began at %s, and their keys "+
+		"have been written or deleted since. That restore has now ended, so a repeat of the command starts a new one",
+		r.result.SupersededRowCount, r.result.SupersededRowCount+r.result.RowCount, formatTime(r.startTimestamp))
 }
 
 // beginAttempt finds or chooses the start timestamp, and holds it. It precedes the reads of the manifests, which can take long.
