@@ -36,12 +36,16 @@ func TestPartTasksFollowRangesAndKeepOnlyTheFirstPosition(t *testing.T) {
 }
 
 func TestRestoreTasksHaveEveryOverlappingSegment(t *testing.T) {
+	// Each segment counts exactly segmentBytes, so that two of them equal the target size.
+	const segmentBytes = 1 << 20
 	var segments []*controlv1.BackupSegment
 	for _, name := range []string{"eg", "a", "ce", "bc", "df"} {
-		segments = append(segments, &controlv1.BackupSegment{PartName: name, Span: newSpan(name[:1], name[1:]), RecordBytes: 1 << 20})
+		segment := &controlv1.BackupSegment{PartName: name, Span: newSpan(name[:1], name[1:]), RecordBytes: segmentBytes}
+		segment.RecordBytes -= measureDescription(segment)
+		segments = append(segments, segment)
 	}
 	var actual []string
-	for _, task := range planRestoreTasks(meta.Span{Start: []byte("b")}, segments, 2<<20) {
+	for _, task := range planRestoreTasks(meta.Span{Start: []byte("b")}, segments, 2*segmentBytes) {
 		text := fmt.Appendf(nil, "%s-%s inherits %d:", task.span.Start, task.span.End, task.inheritedCount)
 		for _, segment := range task.segments {
 			text = fmt.Append(text, " ", segment.GetPartName())
