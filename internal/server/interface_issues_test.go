@@ -1,0 +1,67 @@
+package server
+
+import (
+	"fmt"
+	"net/http"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+	"github.com/tidemark-db/tidemark/internal/tools/localcluster/clustertest"
+)
+
+// The caller's clock is correct, and the only node's is an hour ahead.
+func TestKnownIssueEquallyWrongClocksShiftAnRFC3339Read(t *testing.T) {
+	t.Parallel()
+	testkit.SkipIfShort(t)
+	n := newTestNode(t, func(c *Config) { c.ClockOffset, c.Retention = time.Hour, 2*time.Hour }).startNode()
+	testkit.RequireNoError(t, n.requestInit(1))
+	waitUntilReady(n)
+	n.putValue("a", "delivered")
+	n.expectValue("a", "delivered")
+	afterPut := time.Now().UTC().Format(time.RFC3339Nano)
+	var violation error
+	if reply := n.expectHTTP("/v1/get?key=a&timestamp="+afterPut, "", http.StatusOK, "read_timestamp"); !strings.Contains(reply, "delivered") {
+		violation = fmt.Errorf("a read at %s lacks a put that was acknowledged before that time: %s", afterPut, reply)
+	}
+	testkit.RequireKnownIssue(t, violation)
+}
+
+func TestKnownIssueHTTPCommitLacksExpiresAt(t *testing.T) {
+	const write = `{"key": "a", "value": "1", "expires_at": "4102444800000000000"}`
+	n := startCluster(t, 1)[0]
+	n.expectHTTP("/v1/put", write, http.StatusOK, "timestamp")
+	n.expectHTTP("/v1/commit", `{"writes": [{"key": "a", "value": "1", "ttl": "1h"}]}`, http.StatusOK, "timestamp")
+	var violation error
+	if status, reply := n.callHTTP("/v1/commit", `{"writes": [`+write+`]}`); status != http.StatusOK {
+		if status != http.StatusBadRequest || !strings.Contains(reply, "expires_at") {
+			t.Fatalf("the commit returned %d %s, expected status 400 for the field expires_at", status, reply)
+		}
+		violation = fmt.Errorf("a commit refuses the expires_at that a put accepts: %s", reply)
+	}
+	testkit.RequireKnownIssue(t, violation)
+}
+
+// The token's prefixes permit the first row, but not the second. A transient failure of the first row needs another trial.
+func TestKnownIssueFailedImportKeepsWritesWithoutExitCode5(t *testing.T) {
+	testkit.SkipIfShort(t)
+	const permissionDeniedExitCode = 6
+	c := startSharedCluster(t, 1)
+	testkit.SearchForKnownIssue(t, func() error {
+		command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "import", "-", "--host", c.nodes[0].config.ListenAddress,
+			"--certs-dir", c.certsDirectory, "--timeout", testTimeout.String())
+		command.Env = append(command.Environ(), "TIDEMARK_TOKEN="+c.tokens["billing"])
+		command.Stdin = strings.NewReader("key,value\nbilling/1,paid\norders/2,open\n")
+		output, err := command.CombinedOutput()
+		if command.ProcessState.ExitCode() != permissionDeniedExitCode {
+			t.Fatalf("the import returned %v with output %q, expected exit code %d", err, output, permissionDeniedExitCode)
+		}
+		if !requireValue(c.dialClient("admin").Get(newContext(t), []byte("billing/1"), client.ReadOptions{})).IsFound {
+			return nil
+		}
+		return fmt.Errorf("the first row remains after exit code %d: %s", permissionDeniedExitCode, output)
+	})
+}

@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+// The oracle compares the recovered replica, and all later reads, with the history.
+func TestKnownIssueRecoveryFromAMinorityLosesAnAcknowledgedWrite(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runScenario(t, newParameters(3), func(s *scenario) {
+		s.cutOneWay(s.holder, s.follower, raftChannel|snapshotChannel, time.Minute)
+		put := s.startPut(s.holder, 0)
+		s.requireEvent(5*time.Second, "an acknowledgement", func() bool { return put.acknowledgedAt != 0 })
+		oracle.Require(put.call.IsInHistory(), "the history lacks the acknowledged put before the loss")
+		for _, m := range []*machine{s.holder, s.otherFollower} {
+			m.crashProcess()
+			m.isRetired = true
+		}
+		oracle.Require(s.recoverFromLoss(0), "no node has survived")
+		if !put.call.IsInHistory() {
+			violation = fmt.Errorf("the recovered cluster lacks the put that was acknowledged at %d", put.acknowledgedAt)
+		}
+	})
+	testkit.RequireKnownIssue(t, violation)
+}
+
+// The copy of the isolated leaseholder has the put in its log. The successor evaluates a retry after another put, and refuses it.
+func TestKnownIssueRestoreFromCopiesCommitsARefusedWrite(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runScenario(t, newParameters(3), func(s *scenario) {
+		s.isolateMachine(s.holder, storeChannels, time.Minute)
+		write := s.makePut(0)
+		write.HasCondition, write.IfTimestamp = true, s.model.GetVersionTimestamp(0)
+		replaceNonce(&write, 0)
+		put := s.newWriter(0, write)
+		put.sendAttempt(s.holder, 0, func() {})
+		s.runFor(100 * time.Millisecond)
+		var copies []*disk
+		for _, m := range s.machines {
+			copies = append(copies, m.copyDisk())
+		}
+		s.holder.restartAfter(time.Hour)
+		s.requireEvent(availabilityTimeout, "a takeover", func() bool {
+			successor := s.getLeaseholder(0)
+			return successor != s.holder && successor.getReplicaStatus(0).IsServing
+		})
+		s.writeKeys(0)
+		put.sendAttempt(s.getLeaseholder(0), 0, func() {})
+		s.requireEvent(5*time.Second, "the result of the retry", func() bool { return put.isDecided })
+		oracle.Require(s.counts[getErrorCounter(meta.CodeConditionFailed)] == 1 && !put.call.IsInHistory(), "the retry did not get condition_failed")
+		s.holder.startProcess()
+		s.isRestoring = true
+		for index, m := range s.machines {
+			copies[index].isCopy = true
+			m.restoreDisk(copies[index], 0)
+		}
+		s.recoverFromCopies()
+		if put.call.IsInHistory() {
+			violation = fmt.Errorf("the restored cluster has the put of %q, which got condition_failed", write.Value)
+		}
+	})
+	testkit.RequireKnownIssue(t, violation)
+}
+
+// The system group keeps its majority, and the right half has no replica on the failed node, so only the shared range waits.
+func TestKnownIssueRebootBesideAFailedNodeStopsTheirSharedRange(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runScenario(t, newTwoRangeParameters(), func(s *scenario) {
+		s.moveRightHalf()
+		s.otherFollower.crashProcess()
+		s.follower.restartAfter(0)
+		s.runFor(20 * time.Second)
+		s.requireWritable(availabilityTimeout, s.listRanges()[1:])
+		puts := []*writer{s.startPut(s.holder, 0), s.startPut(s.follower, 0)}
+		if !s.waitUntil(5*time.Second, func() bool { return puts[0].acknowledgedAt != 0 || puts[1].acknowledgedAt != 0 }) {
+			awaited := s.follower.process.listAwaitedNodes()
+			oracle.Require(slices.Equal(awaited, []meta.NodeID{s.otherFollower.disk.nodeID}), "%v awaits nodes %v, expected %v", s.follower, awaited, s.otherFollower)
+			violation = fmt.Errorf("a range with two running voters of three acknowledges no write 20 s after the reboot of %v", s.follower)
+		}
+		s.otherFollower.startProcess()
+		s.requireProgress()
+	})
+	testkit.RequireKnownIssue(t, violation)
+}
