@@ -334,6 +334,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A `Transact` that committed nothing missed acknowledged writes](transact-missed-acknowledged-writes.md)
 - [A read-only transaction mixed rows from before and after `recover` (partly open)](transaction-spans-recovery.md)
 - [A commit's validation compared rows, and not their changes](validation-compares-rows.md)
+- [A commit's validation passed every deleted key of its intervals](validation-walks-deleted-keys.md)
 - [Each lease transfer postponed the deletion of a vote](vote-outlives-lease-transfers.md)
 
 ## Watches

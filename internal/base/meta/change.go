@@ -56,6 +56,8 @@ type ChangeQuery struct {
 	// MaxBytes ends the page. It can reach twice that, plus one change and its deleted spans.
 	// Those are limited to that much for each layer of the storage, plus twice the ones that contain its first key.
 	MaxBytes int
+	// MayOmitAbsentKeys permits omitting the deletions of keys that have no row at After or later. Such keys are then skipped as in a scan.
+	MayOmitAbsentKeys bool
 }
 
 // ChangePosition follows all changes of the keys below Key, and those of Key at or below Timestamp.

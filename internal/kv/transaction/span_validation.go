@@ -36,7 +36,8 @@ func (r Rows) validateSpans(spans []meta.Span, readAt, at, validUntil hlc.Timest
 
 // findWriteConflict returns a conflict if a write in (readAt, at] has added, changed or removed a row of span, even if a later one has undone that.
 func (r Rows) findWriteConflict(span meta.Span, readAt, at hlc.Timestamp) (*meta.Failure, error) {
-	key, err := r.findInChanges(span, readAt, at, func(changes []meta.Change) ([]byte, error) {
+	query := meta.ChangeQuery{Span: span, After: readAt, Through: at, MayOmitAbsentKeys: true}
+	key, err := r.findInChanges(query, func(changes []meta.Change) ([]byte, error) {
 		for _, change := range changes {
 			if key, err := r.findAffectedKey(&change, readAt); key != nil || err != nil {
 				return key, err

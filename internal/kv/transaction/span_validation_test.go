@@ -121,3 +121,33 @@ func TestValidationOfALargeSpanScansFewOfItsRows(t *testing.T) {
 		t.Errorf("failure %+v and error %v after %d rows, expected neither, and at most %d rows", verdict.Failure, err, s.scannedRowCount, maxScannedRowCount)
 	}
 }
+
+func TestValidationSkipsDeletedKeysAndFindsAChangeOnALaterPage(t *testing.T) {
+	const fillerCount = 10_000
+	s := openStoredRows(t, fillerCount)
+	// The last 1,000 filler rows remain, and take two pages.
+	for index := range fillerCount - 1000 {
+		s.batch.Delete(fmt.Appendf(nil, "\x00%06d", index), 2)
+	}
+	s.batch.Put([]byte{1}, nil, 4)
+	s.batch.Commit()
+	pageCount := 0
+	s.ReadChanges = func(query meta.ChangeQuery) (meta.ChangePage, error) {
+		pageCount++
+		return s.versions.ReadChanges(query)
+	}
+	verdict, err := Validate(&meta.Transaction{ReadTimestamp: 3, ReadSpans: []meta.Span{{}}}, 5, s.Rows)
+	if err != nil || verdict.Failure == nil || verdict.Failure.Timestamp != 4 || pageCount != 3 {
+		t.Errorf("failure %+v and error %v after %d pages, expected a conflict with version 4 on page 3", verdict.Failure, err, pageCount)
+	}
+}
+
+func TestValidUntilIsAtMostAnExpirationBeyondTheHorizon(t *testing.T) {
+	s, expiresAt := openStoredRows(t, maxScannedRowCount+1), hlc.Timestamp(0).Add(2*expiryHorizon)
+	s.batch.PutExpiring([]byte{1}, nil, 2, expiresAt)
+	s.batch.Commit()
+	verdict, err := Validate(&meta.Transaction{ReadTimestamp: 3, ReadSpans: []meta.Span{{}}}, 4, s.Rows)
+	if err != nil || verdict.Failure != nil || verdict.ValidUntil > expiresAt {
+		t.Errorf("verdict %+v and error %v, expected no failure and a ValidUntil of at most %d", verdict, err, expiresAt)
+	}
+}

@@ -23,9 +23,9 @@ type Rows struct {
 	VisitExpiryCandidates func(span meta.Span, after, through hlc.Timestamp, visit func(key []byte, expiresAt hlc.Timestamp) hlc.Timestamp) error
 }
 
-// findInChanges passes find the pages of the versions and range tombstones of span in (after, through], until it returns a key or an error.
-func (r Rows) findInChanges(span meta.Span, after, through hlc.Timestamp, find func([]meta.Change) ([]byte, error)) (key []byte, _ error) {
-	query := meta.ChangeQuery{Span: span, After: after, Through: through, MaxBytes: changePageBytes}
+// findInChanges passes find the pages of query, until it returns a key or an error.
+func (r Rows) findInChanges(query meta.ChangeQuery, find func([]meta.Change) ([]byte, error)) (key []byte, _ error) {
+	query.MaxBytes = changePageBytes
 	for {
 		page, err := r.ReadChanges(query)
 		if err == nil && len(page.Changes) > 0 {
@@ -40,7 +40,8 @@ func (r Rows) findInChanges(span meta.Span, after, through hlc.Timestamp, find f
 
 // findChangedKey returns the lowest key from first through last that has a version or a range tombstone in (after, through].
 func (r Rows) findChangedKey(first, last []byte, after, through hlc.Timestamp) (key []byte, isFound bool, _ error) {
-	key, err := r.findInChanges(newClosedSpan(first, last), after, through, func(changes []meta.Change) ([]byte, error) {
+	query := meta.ChangeQuery{Span: newClosedSpan(first, last), After: after, Through: through}
+	key, err := r.findInChanges(query, func(changes []meta.Change) ([]byte, error) {
 		return slices.MinFunc(changes, func(a, b meta.Change) int { return bytes.Compare(a.Key, b.Key) }).Key, nil
 	})
 	return key, key != nil, err

@@ -94,6 +94,8 @@ type bufferCut struct {
 	fences     fenceSet
 	tombstones *tombstoneTree
 	expiries   expiryBounds
+	// newestRecord is the highest timestamp of the records before end.
+	newestRecord hlc.Timestamp
 }
 
 type unlinkedRecord struct {
@@ -139,6 +141,7 @@ func (b *buffer) addVersion(key []byte, v Version) record {
 
 	b.unlinked = append(b.unlinked, unlinkedRecord{b.pending.end, b.getBucket(key)})
 	b.pending.end += position(sizeBytes)
+	b.pending.newestRecord = max(b.pending.newestRecord, v.Timestamp)
 	b.sizeBytes += int64(sizeBytes)
 	b.oldest, b.newest = min(b.oldest, v.Timestamp), max(b.newest, v.Timestamp)
 	return r

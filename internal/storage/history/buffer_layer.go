@@ -21,6 +21,8 @@ const (
 type bufferLayer struct {
 	*buffer
 	cut *bufferCut
+	// after makes openSource omit the runs that have no version above it. It is zero except in a cursor of changes.
+	after hlc.Timestamp
 }
 
 func (l *bufferLayer) getFences() fenceSet { return l.cut.fences }
@@ -57,8 +59,10 @@ func (l *bufferLayer) findVersion(v *view, key []byte, at hlc.Timestamp) (found 
 func (l *bufferLayer) openSource(_ *view, span meta.Span) source {
 	var sources []source
 	if l.cut.end > 0 {
-		for _, run := range l.getRuns(l.cut.end) {
-			sources = append(sources, &runSource{layer: l, run: run, span: span})
+		for _, run := range l.getRuns(l.cut) {
+			if run.newest > l.after {
+				sources = append(sources, &runSource{layer: l, run: run.positions, span: span})
+			}
 		}
 	}
 	return mergeSources(sources)

@@ -21,13 +21,19 @@ const maxRunLength = 32 << 10
 type bufferOrder struct {
 	mutex sync.Mutex
 	// runs and its elements are immutable.
-	runs [][]position
+	runs []bufferRun
 	end  position
 }
 
-// getRuns returns sorted runs that hold at least the records before end.
-func (b *buffer) getRuns(end position) [][]position {
-	o := &b.order
+// bufferRun is a sorted run of records, none of which has a timestamp above newest.
+type bufferRun struct {
+	positions []position
+	newest    hlc.Timestamp
+}
+
+// getRuns returns sorted runs that hold at least the records of cut.
+func (b *buffer) getRuns(cut *bufferCut) []bufferRun {
+	o, end := &b.order, cut.end
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.end >= end {
@@ -35,14 +41,14 @@ func (b *buffer) getRuns(end position) [][]position {
 	}
 	positions, keptCount := b.listPositions(o.end, end), len(o.runs)
 	for ; keptCount > 0; keptCount-- {
-		last := o.runs[keptCount-1]
+		last := o.runs[keptCount-1].positions
 		if len(last) > 2*len(positions) || len(last)+len(positions) > maxRunLength {
 			break
 		}
 		positions = append(positions, last...)
 	}
 	b.sortPositions(positions)
-	o.runs, o.end = append(o.runs[:keptCount:keptCount], positions), end
+	o.runs, o.end = append(o.runs[:keptCount:keptCount], bufferRun{positions, cut.newestRecord}), end
 	return o.runs
 }
 

@@ -29,7 +29,7 @@ func (s *Store) OpenChangeCursor(span meta.Span, after, through hlc.Timestamp) (
 		var hasChanges bool
 		switch l := l.(type) {
 		case *bufferLayer:
-			hasChanges = s.GetNewestWrite() > after
+			hasChanges, l.after = s.GetNewestWrite() > after, after
 		case *sortedRun:
 			hasChanges = l.newest > after && l.oldest <= through
 		default:
@@ -72,7 +72,23 @@ func (s *Store) ReadChanges(query meta.ChangeQuery) (page meta.ChangePage, err e
 	}
 	page.Changes = c.appendDeletions(page.Changes, after, through)
 	slices.SortFunc(page.Changes, meta.CompareChanges)
-	return page, c.Close()
+	if err := c.Close(); err != nil || page.IsLast || page.Next.Timestamp != 0 || !query.MayOmitAbsentKeys {
+		return page, err
+	}
+	page.Next.Key, page.IsLast, err = s.skipAbsentKeys(meta.Span{Start: page.Next.Key, End: query.Span.End}, query.After)
+	return page, err
+}
+
+// skipAbsentKeys returns the first key of span that may have a row at or above at. It uses and fills the gap cache.
+func (s *Store) skipAbsentKeys(span meta.Span, at hlc.Timestamp) (key []byte, isAtEnd bool, _ error) {
+	c, err := s.OpenScanCursor(span, at)
+	if err != nil {
+		return nil, false, err
+	}
+	if isAtEnd = !c.SeekKey(span.Start) || !c.SkipAbsentKeys(); !isAtEnd {
+		key = bytes.Clone(c.Key)
+	}
+	return key, isAtEnd, c.Close()
 }
 
 // findDeletionLimit returns the end of the cursor's span, or an earlier key before which the range tombstones in (after, through]

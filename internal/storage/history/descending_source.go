@@ -39,8 +39,8 @@ func (s *tableSource) moveToPrevious() *item { return s.finishMove(s.iterator.Pr
 
 func (l *bufferLayer) openDescendingSources(*view, meta.Span) (sources []descendingSource) {
 	if l.cut.end > 0 {
-		for _, run := range l.getRuns(l.cut.end) {
-			sources = append(sources, &runSource{layer: l, run: run})
+		for _, run := range l.getRuns(l.cut) {
+			sources = append(sources, &runSource{layer: l, run: run.positions})
 		}
 	}
 	return sources

@@ -22,6 +22,7 @@ func (m *storeMachine) drawChangeQuery(t *rapid.T) meta.ChangeQuery {
 // checkChanges requires that the pages of a query list each key's versions once, from the oldest to the newest.
 func (m *storeMachine) checkChanges(t *rapid.T) {
 	query, actual := m.drawChangeQuery(t), map[string][]Version{}
+	query.MayOmitAbsentKeys = rapid.Bool().Draw(t, "mayOmitAbsentKeys")
 	for isLast := false; !isLast; {
 		page, err := m.store.ReadChanges(query)
 		testkit.RequireNoError(t, err)
@@ -44,6 +45,14 @@ func (m *storeMachine) checkChanges(t *rapid.T) {
 		for _, v := range versions {
 			if query.Span.ContainsKey([]byte(key)) && query.After < v.Timestamp && v.Timestamp <= query.Through {
 				expected[key] = append(expected[key], v)
+			}
+		}
+	}
+	if query.MayOmitAbsentKeys {
+		rows := m.committed.listRows(query.Span, query.After)
+		for key, versions := range expected {
+			if rows[key] == 0 && len(actual[key]) == 0 && !slices.ContainsFunc(versions, func(v Version) bool { return !v.IsTombstone }) {
+				delete(expected, key)
 			}
 		}
 	}
