@@ -160,8 +160,6 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A restarted second node accepted the first one's old disk](restarted-witness-accepts-old-sole-voter.md)
 - [A refused or cancelled decommission ended the wait for a witness](reversible-decommission-ends-wait.md)
 - [Cursors, clients and backup chains continued on a rolled-back cluster (partly open)](rollback-with-seals-goes-unnoticed.md)
-- [A Go client that a rollback had stopped answered a commit with `unavailable`](stopped-client-commit-was-retryable.md)
-- [`decommission` printed its notice of data loss on one line](write-off-notice-had-escaped-newlines.md)
 - [A running majority waited for witnesses](running-majority-waits.md)
 - [A second init succeeded](second-init.md)
 - [Set-aside data kept a node from getting its replicas back](set-aside-data-blocks-repair.md)
@@ -169,7 +167,9 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A sole voter's old disk led a term that already had a leader](sole-voter-copy-repeats-term.md)
 - [Many splits multiplied a range's retry records](splits-copy-retry-records.md)
 - [A restore of all nodes from copies of different times](staggered-restore.md)
+- [A Go client that a rollback had stopped answered a commit with `unavailable`](stopped-client-commit-was-retryable.md)
 - [The third node was ready before it had its copies](third-node-ready-early.md)
+- [`decommission` printed its notice of data loss on one line](write-off-notice-had-escaped-newlines.md)
 - [One start with an unreachable `--advertise` locked a node out](wrong-advertise-locks-out.md)
 
 ## Overload and memory
@@ -203,6 +203,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A transaction committed on reads that `recover` had discarded](commit-on-reads-that-recover-discarded.md)
 - [A range seemed to serve no read after `recover`](range-stalls-after-recover.md)
 - [`recover` of another release reverted writes](recover-across-releases.md)
+- [`recover` can silently keep half of a commit after a split by an earlier release (open)](recover-after-split-of-earlier-release.md)
 - [`recover` took nodes at their connection limit for stopped](recover-at-connection-limit.md)
 - [Writes failed for 45 s after `recover`, without a cause](recover-blocks-writes.md)
 - [`recover` deleted replicas that were one entry behind](recover-deletes-older-copies.md)
@@ -290,6 +291,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 
 - [Python and Node.js accepted answers from before a pause that no clock shows (partly open)](clients-accept-answers-from-before-a-pause.md)
 - [A clock step that reached the system leader last counted twice](clock-step-counts-twice.md)
+- [A step of the wall clocks hid a rollback from cursors](clock-step-hid-rollback.md)
 - [A clock step stopped the bounded reads of a cut-off node](clock-step-stops-bounded-reads.md)
 - [A delayed report confirmed the lagging time of a resumed leader](delayed-report-breaks-notice.md)
 - [A read with an RFC 3339 bound ignored a correction that its node learned of meanwhile](floor-rises-during-a-read.md)
@@ -332,7 +334,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A read-only `Transact` ran again until its timeout](read-only-transact-never-finished.md)
 - [The repeat of a conflict in a read interval lacked its key](repeated-conflict-lacks-key.md)
 - [A `Transact` that committed nothing missed acknowledged writes](transact-missed-acknowledged-writes.md)
-- [A read-only transaction mixed rows from before and after `recover` (partly open)](transaction-spans-recovery.md)
+- [A read-only transaction mixed rows from before and after `recover`](transaction-spans-recovery.md)
 - [A commit's validation compared rows, and not their changes](validation-compares-rows.md)
 - [A commit's validation passed every deleted key of its intervals](validation-walks-deleted-keys.md)
 - [Each lease transfer postponed the deletion of a vote](vote-outlives-lease-transfers.md)
@@ -340,6 +342,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 ## Watches
 
 - [Two legal requests broke HTTP watches](http-watch-head-and-binary-bound.md)
+- [A few slow snapshot consumers stopped every busy watch of the node](slow-snapshots-stalled-other-watches.md)
 - [An interrupted `watch` left output that looked complete](watch-command-after-interruption.md)
 - [One stalled disk held a watch back by minutes](watch-crawled-behind-lagging-ranges.md)
 - [A watch resumed late, ended, or retried without end](watch-did-not-resume.md)
