@@ -8,6 +8,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [The documented CA rotation made HAProxy mark every node as down](ca-rotation-omits-load-balancers.md)
 - [The Go client's `GetMany` of a team's own keys was denied](get-many-crosses-gap-between-prefixes.md)
 - [With a rate, the Go client could not count, scan or delete an interval of many ranges](interval-charged-once-per-range.md)
+- [After splits, one interval of the Go client exceeded its rate](interval-exceeded-rate-after-splits.md)
 - [Any reader could release a backup's hold](reader-releases-hold-of-backup.md)
 
 ## Backup, restore and revert
@@ -19,6 +20,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [Many overlapping deletions made a backup unrestorable, and stopped `revert`](many-deletions-break-backup-and-revert.md)
 - [`backup --every` ended for good after errors that pass](periodic-backup-ends.md)
 - [The rotation of a CA stopped `backup --every` for good](periodic-backup-keeps-old-authority.md)
+- [A proxy's 404 made `restore` call a chain damaged](proxy-404-counts-as-missing-object.md)
 - [`restore` advised a deletion before it had checked the backup](restore-advises-deletion-too-early.md)
 - [A repeated `restore` undid deletions, or was refused](restore-loses-its-start.md)
 - [`restore` released the operator's split keys](restore-releases-requested-splits.md)
@@ -85,6 +87,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A complete hold renewed a partial one](complete-hold-renews-partial-hold.md)
 - [A hold that had timed out undid a later call](expired-hold-undoes-later-call.md)
 - [History was collected under a hold](held-history-collected.md)
+- [`hold release` exited with 4, and could still take effect](hold-release-hides-unknown-outcome.md)
 - [A lagging leader shortens the retention](lagging-leader-shortens-retention.md)
 - [A pause of the system majority expired the holds of running clients](paused-majority-expires-holds.md)
 - [A released hold was stored again](released-hold-is-stored-again.md)
@@ -97,6 +100,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [`export` at a past time did not retry its first read](export-first-read-not-retried.md)
 - [An export across `recover` was no snapshot](export-mixes-generations.md)
 - [An export understated its age after a reboot with a slow clock](export-understates-age.md)
+- [A failed `export --timestamp` released its hold](failed-export-releases-its-hold.md)
 - [`import` reported success across `recover`](import-across-recovery.md)
 - [`import` dropped or altered rows, and exited with 0](import-drops-or-alters-rows.md)
 - [`import` dropped or altered data with exit code 0, and refused ordinary files](import-guesses-wrongly.md)
@@ -326,6 +330,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [Commits with many reads cost nodes their epochs](commit-reads-stop-store-thread.md)
 - [A commit starts after its caller has disconnected](commit-starts-after-cancellation.md)
 - [The repeat of a committed commit is refused](committed-repeat-is-refused.md)
+- [Python and Node.js transactions mixed rows from before and after `recover`](grpc-transaction-spans-recovery.md)
 - [One failed link left transactions undecided, and votes undeleted](inquiries-lack-a-relay.md)
 - [A transaction whose run took over 1.5 s starved](long-transaction-starves.md)
 - [Ranges that had merged counted toward a commit's limit](merged-ranges-count-toward-commit-limit.md)
