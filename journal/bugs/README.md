@@ -221,6 +221,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [Recovered copies refused their next start](recovered-copies-refuse-restart.md)
 - [The restarted survivor of two nodes could not be exported or recovered](survivor-of-two-waits.md)
 - [After `recover`, third copies filled disks that had been low for a moment (partly open)](third-copies-fill-low-disks.md)
+- [The simulation blamed a second recovery for a loss that the first had reported](oracle-misses-unapplied-partial-commit.md)
 
 ## Replication and placement
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/recovery"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 )
@@ -38,6 +39,13 @@ func (d *disaster) commitPlannedTransactions() {
 			}
 			d.counts[CounterRecoveryCommit]++
 			d.sentParts[decision.ID].call.CheckPlannedCommit(decision.CommitTimestamp)
+		}
+	}
+	// A commit that is only in an unapplied log has no decision. The rebuild would add its missing writes to the model after RecoverSpan.
+	for _, partial := range d.plan.Transactions.Partial {
+		if call := d.sentParts[meta.PartID{Attempt: partial.Attempt}].call; !call.HasCommitTimestamp() {
+			d.tracef("the plan reports the unapplied commit of %v at %d as partial, without the keys %q", call, partial.Timestamp, partial.MissingKeys)
+			call.CheckPlannedCommit(partial.Timestamp)
 		}
 	}
 }

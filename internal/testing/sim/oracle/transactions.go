@@ -99,6 +99,9 @@ func (c *TransactionCall) CheckCommit(nodeID meta.NodeID, timestamp hlc.Timestam
 	}
 }
 
+// HasCommitTimestamp reports whether the model has seen the transaction commit.
+func (c *TransactionCall) HasCommitTimestamp() bool { return c.committedAt != 0 }
+
 // CheckPlannedCommit is CheckCommit for the decision of a recovery from a minority.
 func (c *TransactionCall) CheckPlannedCommit(timestamp hlc.Timestamp) {
 	if c.reopenAfterRestore(timestamp); c.committedAt == 0 {
