@@ -13,3 +13,6 @@ Found by reading, beside the same bug of `revert`.
 **Test.** `TestFailedExportOfAGivenTimestampKeepsItsHold`.
 
 **Rejected.** `backup_hold`, as for `revert`: a reader cannot list holds to continue an earlier one, so a script that fails every minute would use all 1,000.
+
+**Bugs of that fix** (another independent tester). A closed pipe ended the process before it had prolonged its hold, so the command now ignores SIGPIPE (case `export-to-closed-pipe-loses-hold`; `TestExportToAClosedPipeKeepsItsHold`).
+Each failure keeps a hold of its own, so a fast loop uses all of them (case `failed-exports-exhaust-holds`; `TestKnownIssueEachFailedExportAddsAHold`). That is open, and less harmful than the lost history. The directory should merge the holds of one label and timestamp.

@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -110,6 +112,9 @@ func (r *exportRun) exportPath(path string) error {
 	}
 	startedAt, summaryOutput := time.Now(), r.command.OutOrStdout()
 	if path == "-" {
+		if r.timestamp.isSet {
+			signal.Ignore(syscall.SIGPIPE) // A failed reader must not end the process before it has prolonged its hold.
+		}
 		err, summaryOutput = writeExport(r.command.OutOrStdout()), r.command.ErrOrStderr()
 	} else {
 		err = atomicfile.ReplaceStream(path, 0o600, writeExport)
