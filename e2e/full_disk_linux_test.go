@@ -26,7 +26,7 @@ func mountSmallDisk(t *testing.T, sizeBytes int) (directory string) {
 	t.Helper()
 	if directory = os.Getenv(smallDiskVariable); directory != "" {
 		if err := syscall.Mount("tmpfs", directory, "tmpfs", 0, fmt.Sprint("size=", sizeBytes)); err != nil {
-			t.Skipf("cannot mount a tmpfs: %v", err)
+			testkit.SkipOutsideCI(t, fmt.Sprintf("cannot mount a tmpfs: %v", err))
 		}
 		return directory
 	}
@@ -42,7 +42,7 @@ func mountSmallDisk(t *testing.T, sizeBytes int) (directory string) {
 	if _, hasFailed := errors.AsType[*exec.ExitError](err); hasFailed {
 		t.Fatalf("%v:\n%s", err, output)
 	} else if err != nil || bytes.Contains(output, []byte("--- SKIP")) {
-		t.Skipf("the system permits no mount namespace: %v\n%s", err, output)
+		testkit.SkipOutsideCI(t, fmt.Sprintf("the system permits no mount namespace: %v\n%s", err, output))
 	}
 	return ""
 }

@@ -11,7 +11,7 @@ import (
 func skipWithoutBootClock(t *testing.T) {
 	t.Helper()
 	if bootID, _ := readBootClock(); bootID == "" {
-		t.Skip("the operating system has no boot clock")
+		testkit.SkipOutsideCI(t, "the operating system has no boot clock")
 	}
 }
 

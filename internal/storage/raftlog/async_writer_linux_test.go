@@ -3,6 +3,7 @@ package raftlog
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -24,11 +25,11 @@ func TestAsyncWriterMakesSyncedWrites(t *testing.T) {
 			testkit.RequireNoError(t, os.WriteFile(path, expected, 0o600))
 			writer, err := openAsyncWriter(path)
 			if err != nil {
-				t.Skipf("AIO or direct I/O is unavailable: %v", err)
+				testkit.SkipOutsideCI(t, fmt.Sprintf("AIO or direct I/O is unavailable: %v", err))
 			}
 			defer func() { testkit.RequireNoError(t, writer.closeContext()) }()
 			if isFast && writer.fastQueue == nil {
-				t.Skip("io_uring is unavailable")
+				testkit.SkipOutsideCI(t, "io_uring is unavailable")
 			} else if isFast {
 				writer.queue, writer.fastQueue = writer.fastQueue, writer.queue
 			}
@@ -74,7 +75,7 @@ func TestFastQueueNeedsARecentWrite(t *testing.T) {
 func TestOtherFileSystemGetsAnExplicitSyncPerWrite(t *testing.T) {
 	directory, err := os.MkdirTemp("/dev/shm", "tidemark-log-") //nolint:usetesting // t.TempDir is on another file system.
 	if err != nil {
-		t.Skipf("no tmpfs is available: %v", err)
+		testkit.SkipOutsideCI(t, fmt.Sprintf("no tmpfs is available: %v", err))
 	}
 	t.Cleanup(func() { testkit.RequireNoError(t, os.RemoveAll(directory)) })
 	var syncCount atomic.Int64

@@ -27,7 +27,7 @@ var historyMutations = []Mutation{
 		newEdit("storage/history/flush_base.go", "l.getTombstones().listClipped(span)", "versions.getTombstones().listClipped(span)")),
 	newMutation("History: a flush writes to the base below an older version", historyModel,
 		newEdit("storage/history/flush_base.go", "stored != nil {", "stored != nil && l == older.layers[len(older.layers)-1] {")),
-	newMutation("History: a restart forgets the changes that a flush wrote to the base", historyModel,
+	newMutation("History: a restart forgets the changes that a flush wrote to the base", inPackage("storage/history", "TestConcurrentSortedLoadsLeaveNoSortedRun"),
 		newEdit("storage/history/series_bounds.go", "if iterator.SeekGE([]byte(seriesBoundsKey)) {", "if false {")),
 	newMutation("History: a join drops its fences", historyModel,
 		newEdit("storage/history/merge.go", "if !m.isExpiry {", "if false {")),

@@ -152,16 +152,7 @@ func FindProgram(t testing.TB, name string) string {
 	t.Helper()
 	path, err := exec.LookPath(name)
 	if err != nil {
-		SkipOutsideCI(t, name+" is not installed")
+		testkit.SkipOutsideCI(t, name+" is not installed")
 	}
 	return path
-}
-
-// SkipOutsideCI skips a test whose prerequisite is missing, except under CI=true, where it fails the test.
-func SkipOutsideCI(t testing.TB, reason string) {
-	t.Helper()
-	if os.Getenv("CI") == "true" {
-		t.Fatal(reason)
-	}
-	t.Skip(reason)
 }
