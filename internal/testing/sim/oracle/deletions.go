@@ -60,10 +60,18 @@ func (m *Model) beginRangeDelete(first *WriteCall) {
 	}
 }
 
+func (c *WriteCall) listRangeDeleteKeys() (keys KeySet) {
+	for _, call := range c.rangeDeletes {
+		keys |= 1 << call.key
+	}
+	return keys
+}
+
 // ObserveRangeTombstone is ObserveVersion for a tombstone of each key in the span.
 func (c *ProcessChecker) ObserveRangeTombstone(stored history.RangeTombstone) (changed KeySet) {
-	for key, end := c.model.ListKeys(stored.Span); key < end; key++ {
-		changed |= c.ObserveVersion(key.GetKey(), history.Version{Timestamp: stored.Timestamp, IsTombstone: true})
+	first, end := c.model.ListKeys(stored.Span)
+	for key := first; key < end; key++ {
+		changed |= c.observeVersion(key, version{timestamp: stored.Timestamp, isDelete: true, rangeDeleteKeys: 1<<end - 1<<first})
 	}
 	return changed
 }

@@ -49,6 +49,8 @@ type version struct {
 	timestamp, expiresAt hlc.Timestamp
 	value                []byte
 	isDelete             bool
+	// rangeDeleteKeys has the keys of the range tombstone that the version is a part of, if any.
+	rangeDeleteKeys KeySet
 }
 
 // getVisibleTimestamp returns the timestamp that reads and conditions see, which is zero for an absent key.

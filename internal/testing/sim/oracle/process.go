@@ -63,7 +63,10 @@ func (m *Model) NewProcessChecker(nodeID meta.NodeID) *ProcessChecker {
 
 // ObserveVersion checks a version that the process stores, and returns its key.
 func (c *ProcessChecker) ObserveVersion(encodedKey []byte, stored history.Version) KeySet {
-	key, v := getKeyIndex(encodedKey), version{timestamp: stored.Timestamp, expiresAt: stored.ExpiresAt, isDelete: stored.IsTombstone, value: stored.Value}
+	return c.observeVersion(getKeyIndex(encodedKey), version{timestamp: stored.Timestamp, expiresAt: stored.ExpiresAt, isDelete: stored.IsTombstone, value: stored.Value})
+}
+
+func (c *ProcessChecker) observeVersion(key KeyIndex, v version) KeySet {
 	if !c.isReplayOfDropped(key, v) {
 		c.model.observeVersion(c.nodeID, key, v)
 	}

@@ -95,7 +95,8 @@ func (m *Model) findRestoredCall(key KeyIndex, v version) *WriteCall {
 		if call.write.IsIncrement {
 			expected = strconv.FormatInt(base+call.write.Delta, 10)
 		}
-		if call.write.IsDelete == v.isDelete && string(v.value) == expected && !call.IsInHistory() {
+		isSameKind := call.write.IsDelete == v.isDelete && call.listRangeDeleteKeys() == v.rangeDeleteKeys
+		if isSameKind && string(v.value) == expected && !call.IsInHistory() {
 			return call
 		}
 	}

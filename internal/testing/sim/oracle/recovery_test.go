@@ -1,0 +1,22 @@
+package oracle
+
+import (
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+func TestRestoredDeleteBelongsToTheCallWithItsKeys(t *testing.T) {
+	model := NewModel(3, 0, nil)
+	model.restoredThrough = 1
+	beginRangeDelete := func(first KeyIndex) *WriteCall {
+		return model.BeginWrite(meta.Write{Key: first.GetKey(), EndKey: KeyIndex(2).GetKey(), IsDelete: true, IsRangeDelete: true})
+	}
+	pointDelete := model.BeginWrite(meta.Write{Key: KeyIndex(1).GetKey(), IsDelete: true})
+	narrowDelete, wideDelete := beginRangeDelete(1), beginRangeDelete(0)
+	for keys, expected := range map[KeySet]*WriteCall{0: pointDelete, 0b010: narrowDelete, 0b011: wideDelete.rangeDeletes[1], 0b110: nil} {
+		if actual := model.findRestoredCall(1, version{timestamp: 1, isDelete: true, rangeDeleteKeys: keys}); actual != expected {
+			t.Errorf("a delete with rangeDeleteKeys %03b belongs to the call %p, expected %p", keys, actual, expected)
+		}
+	}
+}
