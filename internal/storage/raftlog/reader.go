@@ -137,7 +137,7 @@ func (r *segmentReader) replayNewest(visit func(record []byte) error) error {
 	return cmp.Or(r.checkNextBlockIsTorn(formattedEnd), r.checkNoLaterBlock())
 }
 
-// checkNextBlockIsTorn requires that the block at r.end has an unused sector, or exceeds formattedEnd.
+// checkNextBlockIsTorn requires that the block at r.end has a sector that still ends as an unused one, or exceeds formattedEnd.
 // Without an intact header, only the first sector is known to belong to it.
 func (r *segmentReader) checkNextBlockIsTorn(formattedEnd int64) error {
 	var sector [sectorBytes]byte
@@ -148,14 +148,37 @@ func (r *segmentReader) checkNextBlockIsTorn(formattedEnd int64) error {
 		if _, err := r.file.ReadAt(sector[:], offset); err != nil {
 			return err
 		}
-		if hasValidChecksum(sector[:]) && getSectorTag(sector[:]) != uint32(r.header.marker) {
-			return nil
+		if isUnused, err := r.hasUnusedTrailer(sector[:]); isUnused || err != nil {
+			return err
 		}
 		if _, blockEnd, isIntact := r.decodeNextHeader(sector[:]); isIntact && offset == r.end {
 			end = blockEnd
 		}
 	}
 	return r.newDamageError()
+}
+
+// hasUnusedTrailer reports whether the tag and checksum of sector are from before the segment's writes.
+// Damage can produce any tag, so the tag of an earlier segment counts only if an intact sector after r.end has it.
+func (r *segmentReader) hasUnusedTrailer(sector []byte) (bool, error) {
+	tag := getSectorTag(sector)
+	switch tag {
+	case uint32(r.header.marker):
+		return false, nil
+	case unusedTag:
+		return bytes.Equal(sector[sectorDataBytes:], getUnusedSectors()[sectorDataBytes:sectorBytes]), nil
+	}
+	input := bufio.NewReaderSize(io.NewSectionReader(r.file, r.end, r.fileBytes-r.end), readBufferBytes)
+	other := make([]byte, sectorBytes)
+	for range (r.fileBytes - r.end) / sectorBytes {
+		if _, err := io.ReadFull(input, other); err != nil {
+			return false, err
+		}
+		if getSectorTag(other) == tag && hasValidChecksum(other) {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // checkNoLaterBlock searches the rest of the file for a block header. A write starts only after the

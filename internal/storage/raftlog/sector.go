@@ -5,8 +5,8 @@ import "sync"
 // Blocks are stored in sectors that each end with a tag and a checksum. The tag is the low half of the segment's marker.
 // Unused space is formatted: it holds intact sectors with another tag.
 //
-// A power loss leaves each sector of a write either new or as it was. So a torn block has an intact sector with another tag,
-// and a damaged block has none, even if it was overwritten with zeros (journal/write-cost.md).
+// A power loss leaves each sector of a write new, as it was, or new only at its start. So a torn block has a sector that still ends
+// as an unused one, and a damaged block has none, even if it was overwritten with zeros (journal/write-cost.md).
 const (
 	sectorBytes     = 512
 	tagBytes        = 4

@@ -70,16 +70,54 @@ func TestEverySubsetOfSectorsIsATornWrite(t *testing.T) {
 	}
 }
 
-// The sync has not returned, so dropping its block would lose nothing. The replay cannot tell it from damage to a synced block.
-func TestKnownIssueHalfWrittenSectorStopsTheReplay(t *testing.T) {
+// The sectors before the half-written one are new, and those after it are either all old or all new.
+func TestHalfWrittenSectorIsATornWrite(t *testing.T) {
+	for name, w := range listLastWrites(t) {
+		for index := range lastSectorCount {
+			for _, writtenBytes := range []int{1, blockHeaderBytes - 1, blockHeaderBytes, sectorBytes / 2, sectorDataBytes} {
+				offset := w.start + index*sectorBytes
+				for _, oldEnd := range []int{offset + sectorBytes, len(w.before)} {
+					data := slices.Clone(w.after)
+					copy(data[offset+writtenBytes:oldEnd], w.before[offset+writtenBytes:])
+					if recordCount, err := countNewestRecords(w.segment, data); recordCount != 1 || err != nil {
+						t.Errorf("%s, %d bytes of sector %d, old up to %d: replayed %d records with error %v, expected 1", name, writtenBytes, index, oldEnd, recordCount, err)
+					}
+				}
+			}
+		}
+	}
+}
+
+// The unused sector that pads a write to its page boundary replaces one of the removed segment.
+func TestHalfWrittenPaddingKeepsTheLastWrite(t *testing.T) {
+	w := listLastWrites(t)["reused file"]
+	data, offset := slices.Clone(w.after), w.start+lastSectorCount*sectorBytes+sectorBytes/2
+	copy(data[offset:], w.before[offset:])
+	if recordCount, err := countNewestRecords(w.segment, data); recordCount != 2 || err != nil {
+		t.Errorf("replayed %d records with error %v, expected 2", recordCount, err)
+	}
+}
+
+// The bytes of a half-written sector are damage if a later block proves that the sync had returned.
+func TestHalfWrittenSectorBeforeALaterBlockIsReported(t *testing.T) {
 	fs := vfs.NewMem()
 	log := openLog(t, fs)
-	segment := fillSegment(t, log, 2)
-	testkit.RequireNoError(t, syncRecords(log, "synced"))
-	data, start := readFile(t, fs, log.getSegmentPath(segment)), int(log.writer.end)
-	testkit.RequireNoError(t, syncRecords(log, "torn"))
-	copy(data[start:][:sectorBytes/2], readFile(t, fs, log.getSegmentPath(segment))[start:])
-	_, violation := countNewestRecords(segment, data)
+	testkit.RequireNoError(t, syncRecords(log, "first"))
+	before, offset := readFile(t, fs, log.getSegmentPath(0)), int(log.writer.end)+sectorBytes/2
+	testkit.RequireNoError(t, errors.Join(syncRecords(log, "second"), syncRecords(log, "third")))
+	data := readFile(t, fs, log.getSegmentPath(0))
+	copy(data[offset:][:sectorBytes/2], before[offset:])
+	if _, err := countNewestRecords(0, data); !errors.Is(err, ErrCorrupt) {
+		t.Errorf("the replay returned %v, expected ErrCorrupt", err)
+	}
+}
+
+// The sync has not returned, so dropping its block would lose nothing. Damage that zeroes half of a synced sector leaves the same bytes.
+func TestKnownIssueSectorWithOnlyItsEndWrittenStopsTheReplay(t *testing.T) {
+	w := listLastWrites(t)["new file"]
+	data := slices.Clone(w.after)
+	copy(data[w.start:][:sectorBytes/2], w.before[w.start:])
+	_, violation := countNewestRecords(w.segment, data)
 	if violation != nil && !errors.Is(violation, ErrCorrupt) {
 		t.Fatalf("the replay returned %v, expected nil or ErrCorrupt", violation)
 	}
@@ -92,6 +130,9 @@ func TestDamageToAnySectorOfTheLastWriteIsReported(t *testing.T) {
 		"last data byte":   func(rest []byte) { rest[sectorDataBytes-1] ^= 1 },
 		"unused tag":       func(rest []byte) { byteOrder.PutUint32(rest[sectorDataBytes:], unusedTag) },
 		"checksum":         func(rest []byte) { rest[sectorBytes-1] ^= 1 },
+		"flipped tag":      func(rest []byte) { rest[sectorDataBytes] ^= 2 },
+		"zeroed end":       func(rest []byte) { clear(rest[sectorBytes/2 : sectorBytes]) },
+		"overwritten":      func(rest []byte) { copy(rest, strings.Repeat("g", sectorBytes)) },
 		"zeroed sector":    func(rest []byte) { clear(rest[:sectorBytes]) },
 		"zeros to the end": func(rest []byte) { clear(rest) },
 	}
