@@ -28,4 +28,30 @@ That is [the wait for the only witness](../old-disks.md#options). Only an earlie
 
 Shrinking to three voters at once makes the same trade the other way, and gives one region a majority. It was not built.
 
+### A reboot beside a stopped node
+
+X has stopped, and W and Z run. Two outcomes are desirable, and no protocol has both:
+
+1. W fails, X returns, and X and Z go on. A restart without a reboot [promises that](../../internal/cluster/system/README.md#old-disks).
+2. Z reboots, and W and Z go on. Commit 5fbf26e did that, and not the first.
+
+Assume both. Cut W off, copy Z's disk with its seal, and start X. By 1, X and Z commit an entry. Stop X, reboot Z on the copy, and reconnect W.
+W and Z now have the disks and the messages of 2, so they go on without the entry. Only the length of Z's silence differs, and a suspended W cannot measure it.
+Nothing that X or Z attests at a graceful stop helps, and nothing that W has seen: all of it precedes the copy, and so is the same in both executions.
+An attestation that X will not return without W gives up 1. The same argument holds for a range, and for five voters with two in the place of each of X and W.
+
+So a cluster only chooses when to give up 1 for 2. It does so when X is dead, after `--dead-node-timeout`, or when Z gets SIGTERM. Two attempts confirmed that:
+
+| Attempt | Result |
+|---|---|
+| Exclude every unresponsive system voter once its epoch has ended | `TestKnownIssueCrashBesideCutOffSystemVotersStopsTheCluster` no longer shows its issue. `TestVoterThatFailedFirstReturnsWithinABootWithoutTheSecond` and `TestCutOffVoterReturnsWhileAnotherIsDown` fail. `TestKnownIssueRebootBesideAStoppedNodeStopsThreeNodes` still shows its issue |
+| Also end the exclusion when X is back and the group has no leader | Those two tests pass again. In the execution above, W applies another entry at an index that X and Z have committed. Only `TestDeadVoterReturnsAfterAnotherIsLost` noticed the change |
+
+Neither was kept. Not built:
+
+- A closed port as proof that W's process has ended. A firewall or a proxy gives the same answer for a running W.
+- A fourth node as a further verifier of X's return. It does not help a cluster of three.
+- For `TestKnownIssueRebootBesideAFailedNodeStopsTheirSharedRange`, the lease of W as proof that X and Z have acknowledged no write. They can still have committed an early takeover, and served reads without the entries that W has in flight.
+  W cannot tell that from Z's having acknowledged those entries, so it can neither keep nor drop them. An idle range could go on, if X's replica were removed before its log is used again.
+
 **Tests.** `witness_wait_test.go` in `internal/cluster/system`, `internal/cluster/placement` and `internal/testing/sim`.
