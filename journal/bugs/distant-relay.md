@@ -25,3 +25,6 @@ While a relay's dial hangs, the direct link is tried for only 2 s of each 5, so 
   Only tunnels that are opened before any failure would avoid those handshakes.
 - **From 600 ms on, the system group keeps no leader** once it needs an election (`TestKnownIssueSystemGroupFailsBesideAVeryDistantRelay`), against the promise that writes "continue" when one link fails.
   Every majority then answers after the election timeout. A longer timeout was not tried: it runs twice when a leader is cut off in one direction, and both runs and the election must fit in the liveness TTL.
+  One attempt lengthened only the first round trips: a successor waited two election timeouts for its votes, and a new leader began its check of the majority later by the duration of its election.
+  Of ten simulated seeds, five still lost a node's liveness at 600 ms, against seven before, and all did from 650 ms on. In one trace, the relay won each election and its handover failed.
+  In another, the leader stayed, and the node that reaches it only through the relay still lost its liveness. It was not kept.
