@@ -34,11 +34,7 @@ func TestInitRefusesSplitKeysThatExceedTheMemory(t *testing.T) {
 	cli.withStdin(splitKeys.String()).requireFailure(exitUsage, "a --memory of at least 550MiB", arguments...)
 	cli.withStdin(splitKeys.String()[:acceptedKeyCount*lineBytes]).requireSuccess(arguments...)
 
-	var residentKiB int
-	_, peakText, _ := strings.Cut(readFile(t, "/proc", fmt.Sprint(nodes[0].command.Process.Pid), "status"), "VmHWM:")
-	_, err := fmt.Sscan(peakText, &residentKiB)
-	testkit.RequireNoError(t, err)
-	if residentKiB > maxResidentKiB {
+	if residentKiB := readMemoryKiB(t, nodes[0].command.Process.Pid, "VmHWM"); residentKiB > maxResidentKiB {
 		t.Errorf("the node has used %d KiB, expected at most %d", residentKiB, maxResidentKiB)
 	}
 }

@@ -1,8 +1,11 @@
 package server
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 func TestStopWaitsForPeriodicHealthChecks(t *testing.T) {
@@ -40,4 +43,17 @@ func TestStopWaitsForPeriodicHealthChecks(t *testing.T) {
 			t.Errorf("%s: the stop waits for %s, expected %s to %s", name, wait, test.minWait, test.maxWait)
 		}
 	}
+}
+
+// The node cannot tell the first check of a load balancer from a request by hand.
+func TestKnownIssueStopIgnoresTheFirstCheckOfALoadBalancer(t *testing.T) {
+	var checkers healthCheckers
+	now := time.Now()
+	checkers.recordCheck("127.0.0.1:1", "", now)
+	checkers.recordStop(now)
+	var violation error
+	if !checkers.hasPendingChecker(now) {
+		violation = errors.New("the node stops before a caller that has seen it ready can check again")
+	}
+	testkit.RequireKnownIssue(t, violation)
 }
