@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"maps"
 	"sync"
 	"sync/atomic"
 
@@ -101,7 +102,10 @@ func (s *recoveryService) Inspect(ctx context.Context, _ *tidemarkv1.InspectRequ
 		return nil, err
 	}
 	if report.IsCopy || report.IsSuspended {
-		report.PeerAddresses = s.front.discovery.ListMovedNodes(ctx, report.NodeID, report.View)
+		addresses := map[meta.NodeID]string{}
+		maps.Copy(addresses, report.PeerAddresses)
+		maps.Copy(addresses, s.front.discovery.ListMovedNodes(ctx, report.NodeID, report.View))
+		report.PeerAddresses = addresses
 	}
 	return &tidemarkv1.InspectResponse{Report: recovery.Encode(report), Versions: s.versions.GetRange().ToProto()}, nil
 }

@@ -225,7 +225,7 @@ func TestRecoversOneRegionOfALargeCluster(t *testing.T) {
 
 // A disk that was rolled back to the stored plan may have voted in the plan's generation.
 func TestStoredPlanDoesNotCountAsReceived(t *testing.T) {
-	if NewSuspendedNode(&Report{}, nil, &NodePlan{Generation: 1}).HasReceivedPlan() {
+	if NewSuspendedNode(&Report{}, nil, &NodePlan{View: newView(1), Generation: 1}).HasReceivedPlan() {
 		t.Error("HasReceivedPlan is true without a call of Stage")
 	}
 }
@@ -247,5 +247,36 @@ func TestRangeWhoseMajorityIsRemovedNeedsARecovery(t *testing.T) {
 	moved.Info.Descriptor.Replicas = []meta.Replica{{NodeID: 4, ID: 4}}
 	if plan := previewPlan(newReplica(4, 2, moved)); plan != nil {
 		t.Errorf("an outdated replica causes the plan %q, expected none", describePlan(plan))
+	}
+}
+
+// Node 2 announces its new address only to nodes of its own generation.
+func TestUncommittedNodeNamesTheAddressesOfItsPlan(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		view := newView(3)
+		first, moved := newTestReport(view, 1), newTestReport(view, 2)
+		moved.Self.Address = "elsewhere"
+		cluster := newFakeCluster(first, moved)
+		cluster.beforeCommit = func(address string) error { return map[string]error{"node-1": errUnreachable}[address] }
+		coordinator, err := NewCoordinator(cluster, 1, Request{Addresses: []string{"node-1", "elsewhere"}, LostNodes: []meta.NodeID{3}})
+		testkit.RequireNoError(t, err)
+		if _, err := coordinator.Recover(coordinator.Preview(), func(*Plan) error { return nil }); !errors.Is(err, errUnreachable) {
+			t.Fatalf("the error is %v, expected %v", err, errUnreachable)
+		}
+		if uncommitted := cluster.nodes["node-1"]; isRestarted {
+			staged, err := LoadPlan(uncommitted)
+			testkit.RequireNoError(t, err)
+			uncommitted.suspended = NewSuspendedNode(&uncommitted.report, uncommitted, staged)
+		}
+		cluster.beforeCommit = nil
+		if _, err := NewCoordinator(cluster, 2, Request{Addresses: []string{"node-1"}, LostNodes: []meta.NodeID{2, 3}}); err == nil {
+			t.Errorf("with isRestarted %t, the running node 2 is accepted as lost", isRestarted)
+		}
+		coordinator, err = NewCoordinator(cluster, 3, Request{Addresses: []string{"node-1"}, LostNodes: []meta.NodeID{3}})
+		testkit.RequireNoError(t, err)
+		testkit.RequireNoError(t, coordinator.FinishCommit())
+		if applied := cluster.nodes["node-1"].applied; applied == nil || applied.Generation != cluster.nodes["elsewhere"].applied.Generation {
+			t.Errorf("with isRestarted %t, node 1 has not committed the plan of node 2", isRestarted)
+		}
 	}
 }

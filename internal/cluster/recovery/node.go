@@ -94,9 +94,18 @@ type SuspendedNode struct {
 func NewSuspendedNode(report *Report, disk Disk, staged *NodePlan) *SuspendedNode {
 	n := &SuspendedNode{disk: disk, report: *report}
 	if n.report.IsSuspended = true; staged != nil {
-		n.report.StagedGeneration, n.report.StagedClusterID = staged.Generation, staged.NewClusterID
+		n.reportStagedPlan(staged)
 	}
 	return n
+}
+
+// reportStagedPlan includes the plan's addresses, because the nodes that have committed it announce none to an earlier generation.
+func (n *SuspendedNode) reportStagedPlan(plan *NodePlan) {
+	n.report.StagedGeneration, n.report.StagedClusterID = plan.Generation, plan.NewClusterID
+	n.report.PeerAddresses = map[meta.NodeID]string{}
+	for _, record := range plan.View.Nodes {
+		n.report.PeerAddresses[record.ID] = record.Address
+	}
 }
 
 // GetReport returns the node's report. The caller must not modify what it refers to.
@@ -147,7 +156,7 @@ func (n *SuspendedNode) Stage(attempt AttemptID, chunk PlanChunk) error {
 	if err := n.disk.WritePlan(n.received); err != nil {
 		return err
 	}
-	n.report.StagedGeneration, n.report.StagedClusterID = plan.Generation, plan.NewClusterID
+	n.reportStagedPlan(plan)
 	n.hasReceivedPlan = true
 	return nil
 }

@@ -27,7 +27,7 @@ type Report struct {
 	AcknowledgedCounter meta.DiskCounter
 	// IsDiskFull means that the node could not finish a recovery.
 	IsDiskFull bool
-	// PeerAddresses is where a running node reaches its peers. Without a system group, View lacks nodes that are new or have moved.
+	// PeerAddresses is where the node expects its peers. Without a system group, View lacks nodes that are new or have moved.
 	PeerAddresses map[meta.NodeID]string
 	// StagedGeneration is that of the plan that the node has staged and not committed, or zero.
 	StagedGeneration meta.ClusterGeneration
