@@ -54,6 +54,20 @@ func (s *scenario) measureStrongRead(trustsLease bool) time.Duration {
 	return s.now - start
 }
 
+// Without an earlier transaction, the read would also move up to the last write when it awaits transactions.
+func TestStrongReadAfterATransferSeesTheWriteOfAFasterClock(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newTransactionParameters(3), func(s *scenario) {
+		s.requireCommit(s.newPutTransactor(firstKey, secondKey), time.Second)
+		s.requirePreparedCount(time.Second, 0)
+		s.skewClusterTime(s.holder, 400*time.Millisecond, lastingFaultDuration)
+		s.requirePut(s.holder)
+		s.requireLease(firstKey, s.follower)
+		s.holder = s.follower
+		s.measureStrongRead(false)
+	})
+}
+
 func TestStrongReadTakesOneRoundTripBesideWrites(t *testing.T) {
 	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {

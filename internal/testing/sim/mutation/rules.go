@@ -54,7 +54,7 @@ var ruleMutations = []Mutation{
 		newEdit("kv/store/ondemand.go", "timestamp, r.group.GetLastIndex()", "timestamp, r.state.AppliedIndex")),
 	newMutation("A timestamp closed on demand does not move the clock", randomSeeds,
 		newEdit("kv/store/ondemand.go", "!c.owner.clock.Advance(timestamp, expiration)", "timestamp >= expiration")),
-	newMutation("A strong read is stamped below the previous holder's writes", randomSeeds,
+	newMutation("A strong read is stamped below the previous holder's writes", inPackage("testing/sim", "TestStrongReadAfterATransferSeesTheWriteOfAFasterClock"),
 		newEdit("kv/store/ondemand.go", "c.owner.clock.Next(r.getProposalLowerBound(), expiration)", "c.owner.clock.Next(0, expiration)")),
 
 	// Retries.
