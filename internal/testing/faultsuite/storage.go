@@ -123,7 +123,7 @@ func runHotKey(s *session) {
 const lightWritesRetention = 5 * time.Second
 
 // runLightWrites expects that an expiry reads what has been written since the last, not the ranges that hold it.
-// Every sixth is followed by a compaction of up to 64 MiB, whatever the size of the data.
+// Every sixth is followed by a compaction of up to 16 MiB, whatever the size of the data.
 func runLightWrites(s *session) {
 	const periodCount = 6
 	dataBytes := float64(s.config.Scale.KeyCount * workload.DefaultValueBytes)

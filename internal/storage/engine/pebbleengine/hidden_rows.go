@@ -28,6 +28,8 @@ type tableSample struct {
 	// overlapSequence is the highest sequence number that an overlapping table had then.
 	overlapSequence pebble.SeqNum
 	hiddenBytes     uint64
+	// toleratedEntryCount newer entries hide at most the share of one sample, at the size of the largest sampled row.
+	toleratedEntryCount uint64
 }
 
 func (e *Engine) getHiddenBytes(table tableSpan) uint64 {
@@ -35,11 +37,21 @@ func (e *Engine) getHiddenBytes(table tableSpan) uint64 {
 }
 
 // updateSamples renews the oldest of the outdated samples. isComplete is false if some are left.
+// A sample outlasts a few newer entries, because light writes would otherwise cause reads in proportion to the data.
 func (e *Engine) updateSamples(tables []tableSpan) (isComplete bool, err error) {
 	overlapSequences := make([]pebble.SeqNum, len(tables))
+	newEntryCounts := make([]uint64, len(tables))
 	for index, otherIndex := range listOverlaps(tables) {
-		if sequence := tables[otherIndex].info.LargestSeqNum; index != otherIndex && sequence > tables[index].info.SmallestSeqNum {
-			overlapSequences[index] = max(overlapSequences[index], sequence)
+		table, other := tables[index].info, tables[otherIndex].info
+		if index == otherIndex || other.LargestSeqNum <= table.SmallestSeqNum {
+			continue
+		}
+		overlapSequences[index] = max(overlapSequences[index], other.LargestSeqNum)
+		if sample := e.samples[table.FileNum]; other.LargestSeqNum > sample.overlapSequence {
+			// The statistics of a new table may still be zero.
+			if newEntryCounts[index] += max(other.TableStats.NumEntries, 1); e.properties[other.FileNum].hasRangeDeletions {
+				newEntryCounts[index] += sample.toleratedEntryCount
+			}
 		}
 	}
 	var outdated []int
@@ -49,7 +61,7 @@ func (e *Engine) updateSamples(tables []tableSpan) (isComplete bool, err error) 
 			continue
 		}
 		sample := e.samples[table.info.FileNum]
-		if samples[table.info.FileNum] = sample; sample.overlapSequence < overlapSequences[index] {
+		if samples[table.info.FileNum] = sample; newEntryCounts[index] > sample.toleratedEntryCount {
 			outdated = append(outdated, index)
 		}
 	}
@@ -59,31 +71,32 @@ func (e *Engine) updateSamples(tables []tableSpan) (isComplete bool, err error) 
 	})
 	defer e.pacer.chargeWork(time.Now())
 	for _, index := range outdated[:min(len(outdated), maxSampledTableCount)] {
-		hiddenBytes, err := e.measureHiddenBytes(tables[index])
+		sample, err := e.measureHiddenBytes(tables[index])
 		// A compaction may have removed the file since.
 		if err != nil && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, errUnsupportedTable) {
 			return false, err
 		}
-		samples[tables[index].info.FileNum] = tableSample{overlapSequences[index], hiddenBytes}
+		sample.overlapSequence = overlapSequences[index]
+		samples[tables[index].info.FileNum] = sample
 	}
 	return len(outdated) <= maxSampledTableCount, nil
 }
 
 // measureHiddenBytes samples evenly spaced bytes, so that it finds a few large values among many small ones.
 // It uses Pebble's iterator and its own copy of the index, which leaves the resident indexes to the tables that clients read.
-func (e *Engine) measureHiddenBytes(table tableSpan) (hiddenBytes uint64, err error) {
+func (e *Engine) measureHiddenBytes(table tableSpan) (result tableSample, err error) {
 	path := e.files.getPath(uint64(table.info.BackingSSTNum))
 	file, err := e.config.FS.Open(path)
 	if err != nil {
-		return 0, err
+		return result, err
 	}
 	defer file.Close()
 	index, err := loadTableIndex(file, e.files.options)
 	if err != nil {
-		return 0, newCorruptionError(path, err)
+		return result, newCorruptionError(path, err)
 	}
 	if index.getBlockCount() == 0 {
-		return 0, nil
+		return result, nil
 	}
 	// The state must include the ingestion whose tables have been listed.
 	e.visibility.changeMutex.Lock()
@@ -92,7 +105,7 @@ func (e *Engine) measureHiddenBytes(table tableSpan) (hiddenBytes uint64, err er
 	defer func() { err = cmp.Or(err, state.releaseReference()) }()
 	visible, err := state.root.Clone(pebble.CloneOptions{})
 	if err != nil {
-		return 0, err
+		return result, err
 	}
 	defer func() { err = cmp.Or(visible.Close(), err) }()
 
@@ -100,11 +113,13 @@ func (e *Engine) measureHiddenBytes(table tableSpan) (hiddenBytes uint64, err er
 	sizeBytes := uint64(index.offsets[index.findBlock(table.End)+1]) - start
 	var buffer blockBuffer
 	var hiddenCount uint64
+	maxRowBytes := 1
 	for sample := range uint64(samplesPerTable) {
 		key, rowBytes, err := index.findEntryAt(descriptor{file: file}, &buffer, start+sizeBytes*(2*sample+1)/(2*samplesPerTable))
 		if err != nil {
-			return 0, newCorruptionError(path, err)
+			return result, newCorruptionError(path, err)
 		}
+		maxRowBytes = max(maxRowBytes, rowBytes)
 		if !table.Contains(bytes.Compare, pebble.MakeInternalKey(key, 0, 0)) {
 			continue
 		}
@@ -112,11 +127,13 @@ func (e *Engine) measureHiddenBytes(table tableSpan) (hiddenBytes uint64, err er
 			hiddenCount++
 		}
 		if err := visible.Error(); err != nil {
-			return 0, err
+			return result, err
 		}
 	}
 	// One sample may be chance.
-	return sizeBytes * (max(hiddenCount, 1) - 1) / (samplesPerTable - 1), nil
+	result.hiddenBytes = sizeBytes * (max(hiddenCount, 1) - 1) / (samplesPerTable - 1)
+	result.toleratedEntryCount = sizeBytes / samplesPerTable / uint64(maxRowBytes)
+	return result, nil
 }
 
 // findEntryAt returns the key and the uncompressed size of the entry at about offset in the file. The key is nil in an empty block.

@@ -1,6 +1,7 @@
 package pebbleengine
 
 import (
+	"maps"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/storage/engine"
@@ -48,4 +49,35 @@ func TestOverwritesOfEqualSizeCauseNoRewrite(t *testing.T) {
 	if count := f.GetRewriteCount(); count != 0 {
 		t.Errorf("GetRewriteCount is %d, expected 0", count)
 	}
+}
+
+func TestFewOverwritesRenewNoSample(t *testing.T) {
+	const rowCount, valueBytes = 20_000, 200
+	f := newSpaceFixture(t)
+	f.changeRows(0, rowCount, 1, valueBytes)
+	f.changeRows(0, rowCount, rowCount-1, valueBytes)
+	f.finishRewrites()
+	former := maps.Clone(f.samples)
+	if len(former) == 0 {
+		t.Fatal("no table has a sample")
+	}
+	f.changeRows(1, rowCount, 1000, valueBytes)
+	f.finishRewrites()
+	for table, expected := range former {
+		if sample := f.samples[table]; sample != expected {
+			t.Errorf("the sample of table %d is %+v, expected %+v", table, sample, expected)
+		}
+	}
+}
+
+func TestSmallChangesAddUpToANewSample(t *testing.T) {
+	const rowCount, valueBytes, changedCount = 2000, 2 << 10, 50
+	f := newSpaceFixture(t)
+	f.changeRows(0, rowCount, 1, valueBytes)
+	// Disjoint tables start no compaction, and each has fewer entries than the sample tolerates.
+	for start := 0; start < rowCount/2; start += changedCount {
+		f.changeRows(start, start+changedCount, 1, 8)
+		f.finishRewrites()
+	}
+	f.checkSpace(rowCount * valueBytes * 7 / 8)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/storage/diskspace"
+	"github.com/tidemark-db/tidemark/internal/storage/engine"
 )
 
 // MinMemoryBytes is the lowest Config.MemoryBytes.
@@ -28,6 +29,8 @@ const (
 	// maxLevelZeroFileCount starts compactions of files that barely overlap, as those of ascending keys do.
 	// Each can add a sublevel, which every read has to visit.
 	maxLevelZeroFileCount = 128
+	// maxBaseLevelBytes bounds the level below level 0. Each compaction of scattered keys rewrites all of it, however few they are.
+	maxBaseLevelBytes = engine.MaxTableBytes
 	// Compression is a quarter of the cost of a flush. Versions are temporary, so it must save more of them.
 	minSavedPercent, minSavedVersionPercent = 12, 25
 	filterPolicy                            = bloom.FilterPolicy(10)
@@ -74,6 +77,7 @@ func (e *Engine) newOptions() *pebble.Options {
 		L0CompactionThreshold:      12,
 		L0CompactionFileThreshold:  maxLevelZeroFileCount,
 		L0StopWritesThreshold:      stallSublevelCount,
+		LBaseMaxBytes:              maxBaseLevelBytes,
 		MaxOpenFiles:               min(max(e.config.MaxOpenFiles/8, minPebbleFileCount), maxPebbleFileCount),
 		CompactionConcurrencyRange: func() (int, int) { return 1, max(1, min(4, runtime.GOMAXPROCS(0)/2)) },
 		Logger:                     logger{e},

@@ -13,6 +13,7 @@ import (
 type tableProperties struct {
 	// deletedRawBytes is the uncompressed size of the rows that the table's sized deletions cover.
 	deletedRawBytes, topLevelIndexBytes uint64
+	hasRangeDeletions                   bool
 }
 
 // loadProperties updates e.properties.
@@ -50,5 +51,9 @@ func (e *Engine) readProperties(table *pebble.SSTableInfo) (tableProperties, err
 	if err = cmp.Or(err, reader.Close()); err != nil {
 		return tableProperties{}, newCorruptionError(path, err)
 	}
-	return tableProperties{properties.GetScaledProperties(uint64(fileBytes), table.Size).RawPointTombstoneValueSize, properties.TopLevelIndexSize}, nil
+	return tableProperties{
+		deletedRawBytes:    properties.GetScaledProperties(uint64(fileBytes), table.Size).RawPointTombstoneValueSize,
+		topLevelIndexBytes: properties.TopLevelIndexSize,
+		hasRangeDeletions:  properties.NumRangeDeletions > 0,
+	}, nil
 }
