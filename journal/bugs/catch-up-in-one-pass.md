@@ -9,8 +9,12 @@
 **Fix.** After 16,384 rows, the rest of a Ready continues in the next pass, on the path of the injected apply delay. Those keys are searched.
 The replica takes no further Ready meanwhile. Otherwise it would acknowledge entries faster than it applies them, and their inputs would be outdated.
 
-**What remains.** A Ready whose log has an unapplied replica change is still applied whole, because Raft counts that change as applied.
+**With a replica change.** Such a Ready was at first still applied whole (202 entries instead of 20 in the test), because Raft counts it as applied once it ends.
+It now stays in progress, with its messages, until the change has applied. Meanwhile the log is not compacted, because Raft reads the unapplied entries before it campaigns.
+Raft's `MaxCommittedSizePerReady` was rejected: the replica would again acknowledge faster than it applies.
+
+**What remains.** A leader still applies such a Ready whole, because the change can end its role. So does a replica whose Ready also has a snapshot.
 
 **Cost.** A further pass for every 16,384 rows of one Ready.
 
-**Test.** `TestCatchUpIsAppliedInSeveralPasses`. Half of the random seeds divide a Ready after 8 rows.
+**Test.** `TestCatchUpIsAppliedInSeveralPasses`, `TestCatchUpWithAReplicaChangeIsAppliedInSeveralPasses`. Half of the random seeds divide a Ready after 8 rows.

@@ -55,10 +55,17 @@ func (lc *logCompactor) compactLog(r *localReplica) {
 	if r.leader != nil {
 		r.compactableIndex = lc.findCompactableIndex(r)
 	}
-	r.group.Log.Compact(min(r.compactableIndex, r.state.AppliedIndex))
+	r.compactEntries(min(r.compactableIndex, r.state.AppliedIndex))
 	if !r.isRetaining && r.group.Log.GetCompactedIndex() < r.state.AppliedIndex {
 		r.isRetaining = true
 		lc.retaining = append(lc.retaining, r)
+	}
+}
+
+// compactEntries drops the entries through index, unless Raft may not count them as applied yet.
+func (r *localReplica) compactEntries(index meta.LogIndex) {
+	if !r.hasPartialApply || !r.isPersisting() {
+		r.group.Log.Compact(index)
 	}
 }
 
@@ -91,7 +98,7 @@ func (lc *logCompactor) limitRetainedLog() {
 			continue
 		}
 		r.isRetaining = false
-		r.group.Log.Compact(r.state.AppliedIndex)
+		r.compactEntries(r.state.AppliedIndex)
 	}
 }
 

@@ -65,7 +65,7 @@ type pipeline struct {
 // pendingReady is what remains to be done for a Ready once its records are durable.
 type pendingReady struct {
 	replica *localReplica
-	// isFromRaft is false for a snapshot that creates the replica, and for a delayed apply.
+	// isFromRaft is false for a snapshot that creates the replica, and for the parts of a Ready that do not end it.
 	isFromRaft  bool
 	snapshot    *snapshot.Snapshot
 	commitIndex meta.LogIndex
@@ -83,6 +83,9 @@ type delayedApply struct {
 	index   meta.LogIndex
 	dueAt   hlc.Instant
 	inputs  *applyInputs
+	// isFromRaft is true while the Ready must stay in progress, with its outbox, because Raft would count a replica change as applied.
+	isFromRaft bool
+	outbox     raftdriver.Outbox
 }
 
 // runStages advances all stages until nothing more can be done without a sync.
@@ -219,14 +222,18 @@ func (pl *pipeline) applyCommitted(p *pendingReady) {
 		data, inputs = p.inputs, p.inputs
 	}
 	maxRowCount := maxPassesPerApply * pl.config.MaxWritesPerPass
-	if p.commitIndex > r.state.AppliedIndex+1 && r.group.HasPendingConfigChange() {
+	if (r.leader != nil || p.snapshot != nil) && p.commitIndex > r.state.AppliedIndex+1 && r.group.HasPendingConfigChange() {
 		maxRowCount = math.MaxInt
 	}
 	if pl.applier.applyEntries(r, p.commitIndex, data, maxRowCount); r.state.AppliedIndex < p.commitIndex && !r.isDestroyed() {
 		if inputs != nil {
 			inputs.appliedIndex = r.state.AppliedIndex // They reflect the entries that were applied with them.
 		}
-		pl.delayed, r.hasPartialApply = append(pl.delayed, delayedApply{replica: r, index: p.commitIndex, dueAt: pl.now, inputs: inputs}), true
+		rest := delayedApply{replica: r, index: p.commitIndex, dueAt: pl.now, inputs: inputs}
+		if p.isFromRaft && r.group.HasPendingConfigChange() {
+			rest.isFromRaft, rest.outbox, p.isFromRaft, p.outbox = true, p.outbox, false, raftdriver.Outbox{}
+		}
+		pl.delayed, r.hasPartialApply = append(pl.delayed, rest), true
 	}
 }
 
@@ -268,7 +275,9 @@ func (pl *pipeline) hasDueApply() bool {
 func (pl *pipeline) releaseDelayedApplies() {
 	for pl.hasDueApply() {
 		if due := pl.delayed[0]; !due.replica.isDestroyed() {
-			pl.log.durable.readies = append(pl.log.durable.readies, pendingReady{replica: due.replica, commitIndex: due.index, inputs: due.inputs})
+			pl.log.durable.readies = append(pl.log.durable.readies, pendingReady{
+				replica: due.replica, commitIndex: due.index, inputs: due.inputs, isFromRaft: due.isFromRaft, outbox: due.outbox,
+			})
 		}
 		pl.delayed[0], pl.delayed = delayedApply{}, pl.delayed[1:]
 	}

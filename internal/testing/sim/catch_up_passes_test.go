@@ -8,9 +8,23 @@ import (
 )
 
 func TestCatchUpIsAppliedInSeveralPasses(t *testing.T) {
+	checkCatchUpPasses(t, 3, func(*scenario) {})
+}
+
+func TestCatchUpWithAReplicaChangeIsAppliedInSeveralPasses(t *testing.T) {
+	checkCatchUpPasses(t, 4, func(s *scenario) {
+		// A new replica that could take the lease would lack the entries, and send a snapshot.
+		s.isolateMachine(s.startReplicaMove(), snapshotChannel, time.Hour)
+		s.requireEvent(progressTimeout, "the learner", func() bool { return len(s.holder.getReplicaStatus(0).Range.Descriptor.Replicas) == 4 })
+	})
+}
+
+// checkCatchUpPasses calls afterWrites while the follower is still cut off.
+func checkCatchUpPasses(t *testing.T, nodeCount int, afterWrites func(*scenario)) {
+	t.Helper()
 	t.Parallel()
 	const missedCount, maxCountPerPass = 200, 20
-	p := newParameters(3)
+	p := newParameters(nodeCount)
 	p.node.Store.MaxWritesPerPass = 1
 	runScenario(t, p, func(s *scenario) {
 		isolationDuration := missedCount*s.parameters.regionLatency*4 + time.Second
@@ -23,6 +37,7 @@ func TestCatchUpIsAppliedInSeveralPasses(t *testing.T) {
 			w.sendAttempt(s.holder, 0, func() {})
 			s.requireEvent(progressTimeout, "the acknowledgement of a write", func() bool { return w.acknowledgedAt != 0 })
 		}
+		afterWrites(s)
 		index, lastIndex := s.follower.getReplicaStatus(0).AppliedIndex, s.holder.getReplicaStatus(0).AppliedIndex
 		oracle.Require(lastIndex-index >= missedCount, "%v has missed %d entries, expected %d", s.follower, lastIndex-index, missedCount)
 		s.requireEvent(healedAt-s.now+progressTimeout, "the catch-up", func() bool {
