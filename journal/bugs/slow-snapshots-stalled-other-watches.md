@@ -10,6 +10,9 @@ A refusal counts as a waiter, so paused consumers are still disconnected. The lo
 
 **Cost.** While that half is full, snapshots send pages of about 32 kB, and discard every other read.
 
-**Remaining limit.** Slow consumers of changes still share one queue with fast ones. A batch has about 64 KiB of changes, so filling the pool takes hundreds of them, or values near 1 MiB. A snapshot of rows above 32 kB can wait for a slow one's page.
+**Slow consumers of changes** still shared one queue with fast ones. In virtual time, 10 batches waited 320 s behind 32 consumers that took 10 s for each of theirs. It was not run on real processes.
+A stream that has held its last batch for a second now uses the half of the snapshots, until it releases one sooner. That halves the memory of slow consumers.
 
-**Tests.** `TestSlowSnapshotsDelayNoOtherWatch`, `TestChangesDoNotWaitBehindSnapshotPages`, `TestRefusedPagesDisconnectAStalledConsumer`.
+**Remaining limit.** A slow consumer's first large batch can delay the others. A snapshot of rows above 32 kB can wait for a slow consumer.
+
+**Tests.** `TestSlowSnapshotsDelayNoOtherWatch`, `TestFastConsumerDoesNotWaitBehindSlowOnes`, `TestChangesDoNotWaitBehindSnapshotPages`, `TestRefusedPagesDisconnectAStalledConsumer`.

@@ -3,6 +3,7 @@ package budget
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -15,6 +16,8 @@ const (
 	// The timeout counts sweeps, so a pause of the node itself disconnects no consumer.
 	streamSweepInterval = 500 * time.Millisecond
 	stalledSweepCount   = 4
+	// A stream is slow from a reservation that it has held for slowHoldDuration until one that it releases sooner.
+	slowHoldDuration = time.Second
 )
 
 // StreamPool bounds the messages that a node holds for the consumers of its streams. It is safe for concurrent use.
@@ -24,7 +27,8 @@ const (
 type StreamPool struct {
 	limitBytes int64
 	memory     *semaphore.Weighted
-	// snapshotMemory limits snapshot pages to half of memory. They wait for it first, so no batch of changes queues behind them.
+	// snapshotMemory limits snapshot pages and the batches of slow streams to half of memory. They wait for it first,
+	// so no batch of a fast stream queues behind them.
 	snapshotMemory *semaphore.Weighted
 
 	mutex sync.Mutex
@@ -58,6 +62,7 @@ type Consumer struct {
 type Stream struct {
 	pool     *StreamPool
 	consumer Consumer
+	isSlow   atomic.Bool
 
 	mutex           sync.Mutex
 	isSending       bool
@@ -149,6 +154,9 @@ type StreamReservation struct {
 	stream     *Stream
 	heldBytes  int64
 	isSnapshot bool
+	// isSlow is that of stream at acquiredAt, when heldBytes rose above zero.
+	isSlow     bool
+	acquiredAt time.Time
 }
 
 // NewReservation returns an empty reservation.
@@ -166,7 +174,7 @@ func CountUnreservedItems(itemCount, byteCount int) int {
 
 // getSnapshotBytes returns the part of snapshotMemory that the reservation has while it holds byteCount bytes.
 func (r *StreamReservation) getSnapshotBytes(byteCount int64) int64 {
-	if !r.isSnapshot {
+	if !r.isSnapshot && !r.isSlow {
 		return 0
 	}
 	return min(byteCount, r.stream.pool.limitBytes/2)
@@ -185,6 +193,9 @@ func (r *StreamReservation) TryReserve(byteCount int) bool {
 	missingBytes := r.getMissingBytes(byteCount)
 	if missingBytes == 0 {
 		return true
+	}
+	if r.heldBytes == 0 {
+		r.isSlow, r.acquiredAt = r.stream.isSlow.Load(), time.Now()
 	}
 	pool, snapshotBytes := r.stream.pool, r.getSnapshotBytes(r.heldBytes+missingBytes)-r.getSnapshotBytes(r.heldBytes)
 	if snapshotBytes > 0 && !pool.snapshotMemory.TryAcquire(snapshotBytes) {
@@ -210,13 +221,14 @@ func (r *StreamReservation) WaitForBytes(ctx context.Context, byteCount int) err
 		return nil
 	}
 	pool := r.stream.pool
+	r.isSlow = r.stream.isSlow.Load()
 	pool.addUsers(r.stream, 1, 1)
 	if err := pool.acquireBytes(ctx, missingBytes, r.getSnapshotBytes(missingBytes)); err != nil {
 		pool.addUsers(r.stream, -1, -1)
 		return err
 	}
 	pool.addUsers(r.stream, 0, -1)
-	r.heldBytes = missingBytes
+	r.heldBytes, r.acquiredAt = missingBytes, time.Now()
 	return nil
 }
 
@@ -241,6 +253,9 @@ func (r *StreamReservation) ReleaseBytes() {
 		r.stream.pool.memory.Release(r.heldBytes)
 		r.stream.pool.snapshotMemory.Release(r.getSnapshotBytes(r.heldBytes))
 		r.heldBytes = 0
+		if !r.isSnapshot { // A page is much larger than a batch.
+			r.stream.isSlow.Store(time.Since(r.acquiredAt) >= slowHoldDuration)
+		}
 	}
 }
 

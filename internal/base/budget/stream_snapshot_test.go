@@ -59,3 +59,40 @@ func TestRefusedPagesDisconnectAStalledConsumer(t *testing.T) {
 		}
 	})
 }
+
+func TestFastConsumerDoesNotWaitBehindSlowOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const batchBytes, slowCount, slowSendDuration = 1 << 20, 32, 10 * time.Second
+		pool := NewStreamPool(8 * batchBytes)
+		ctx, cancel := context.WithCancel(t.Context())
+		var sentCounts [slowCount]atomic.Int64
+		for index := range slowCount {
+			go func() {
+				batch := pool.NewStream(Consumer{}).NewReservation()
+				for ; batch.TryReserve(batchBytes) || batch.WaitForBytes(ctx, batchBytes) == nil; batch.ReleaseBytes() {
+					if time.Sleep(slowSendDuration); ctx.Err() != nil {
+						return
+					}
+					sentCounts[index].Add(1)
+				}
+			}()
+		}
+		time.Sleep(slowCount * slowSendDuration)
+		fast, startedAt := pool.NewStream(Consumer{}).NewReservation(), time.Now()
+		for range 10 {
+			if err := fast.WaitForBytes(ctx, batchBytes); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if duration := time.Since(startedAt); duration > 0 {
+			t.Errorf("10 batches of a fast consumer have waited for %v", duration)
+		}
+		for index := range sentCounts {
+			if sentCount := sentCounts[index].Load(); sentCount < 2 {
+				t.Errorf("slow consumer %d has got %d batches, expected at least 2", index, sentCount)
+			}
+		}
+		cancel()
+		time.Sleep(2 * slowSendDuration)
+	})
+}
