@@ -118,9 +118,8 @@ func TestCountsMustConsistOfWholeBatches(t *testing.T) {
 	}
 }
 
-func TestKnownIssueYCSBOverstatesTheRateOfAShortRun(t *testing.T) {
-	s := startCluster(t)
-	testkit.SearchForKnownIssue(t, func() error { return checkRateOfOneBatch(t, s) })
+func TestRateOfAShortRunIncludesItsFirstBatch(t *testing.T) {
+	testkit.RequireNoError(t, checkRateOfOneBatch(t, startCluster(t)))
 }
 
 // checkRateOfOneBatch returns an error if the reported rate exceeds what the reported latency allows.
@@ -134,11 +133,11 @@ func checkRateOfOneBatch(t *testing.T, s settings) error {
 	output, err := os.ReadFile(outputPath)
 	testkit.RequireNoError(t, err)
 	_, measurements, _ := strings.Cut(string(output), "BATCH_INSERT")
-	_, measurements, _ = strings.Cut(measurements, "OPS: ")
+	_, measurements, _ = strings.Cut(measurements, "Count: 1, OPS: ")
 	var reportedRate, latencyMicroseconds float64
 	_, err = fmt.Sscanf(measurements, "%f, Avg(us): %f", &reportedRate, &latencyMicroseconds)
 	testkit.RequireNoError(t, err)
-	if reportedRate*latencyMicroseconds > 1.1e6 {
+	if (reportedRate-0.05)*latencyMicroseconds > 1.1e6 { // The rate is rounded to one digit.
 		return fmt.Errorf("one thread reports %.1f batches a second, and ran %.1f", reportedRate, actualRate)
 	}
 	return nil

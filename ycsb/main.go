@@ -148,6 +148,7 @@ func (s settings) runPhase(ctx context.Context, phase string) error {
 	defer database.Close()
 	fmt.Println("Phase", phase)
 	measurement.InitMeasure(values)
+	startRateClocks(values)
 	// DbWrapper measures batches only on a BatchDB. The inner one runs their keys one by one.
 	batching := struct {
 		ycsb.DB
