@@ -2,9 +2,11 @@ package server
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/kv/router"
+	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 	v1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
@@ -36,4 +38,19 @@ func TestClientTrustsNoOtherClusterAtItsAddress(t *testing.T) {
 		t.Errorf("WarmCache returned %v, expected unavailable", err)
 	}
 	replacement.expectHTTP("/v1/scan?route=local&cursor="+page.Cursor, "", 410, "another cluster")
+}
+
+// A small get at a closed timestamp is otherwise served inline, without the interceptors.
+func TestUnaryGetRefusesAnotherClusterID(t *testing.T) {
+	n, ctx := startCluster(t, 1)[0], newContext(t)
+	kv := v1.NewKVClient(n.dialNode())
+	timestamp := requireValue(kv.Put(ctx, &v1.PutRequest{Key: []byte("a")})).GetTimestamp()
+	request := &v1.GetRequest{Keys: [][]byte{[]byte("a")}, Options: &v1.ReadOptions{Time: &v1.ReadOptions_Timestamp{Timestamp: timestamp}}}
+	n.waitForLocalValue("a", "")
+	for range 1000 { // Inline replies need a window update of the client.
+		requireValue(kv.Get(ctx, request))
+		if _, err := kv.Get(apiconvert.WithClusterID(ctx, "other"), request); err == nil || !strings.Contains(err.Error(), "the node is in cluster") {
+			t.Fatalf("the get for another cluster returned %v, expected a refusal", err)
+		}
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"github.com/tidemark-db/tidemark/internal/base/bufferpool"
+	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 )
 
 const (
@@ -78,6 +79,8 @@ func (c *conn) matchHeaders(fields []hpack.HeaderField) (authorization string, i
 			isProtobuf = field.Value == "application/grpc" || field.Value == "application/grpc+proto"
 		case "authorization":
 			authorization = field.Value
+		case apiconvert.ClusterIDHeader:
+			return "", false // An interceptor checks it.
 		case ":scheme", ":authority", "te", "user-agent", "grpc-accept-encoding", timeoutHeader:
 		default:
 			if !httpguts.ValidHeaderFieldName(field.Name) || field.Name != strings.ToLower(field.Name) {
