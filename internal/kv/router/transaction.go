@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/transaction"
 )
@@ -23,7 +25,7 @@ type Transaction struct {
 	isRepeat     bool
 
 	// snapshotMutex guards readTimestamp and freshness, which all runs share. The first read holds it until it has chosen the timestamp.
-	snapshotMutex sync.Mutex
+	snapshotMutex *semaphore.Weighted
 	readTimestamp Timestamp
 	freshness     *transaction.Freshness
 
@@ -52,7 +54,7 @@ func (c *Client) runTransaction(ctx context.Context, minTimestamp Timestamp, run
 	for conflictCount := 0; ; {
 		transaction := &Transaction{
 			client: c, minTimestamp: max(minTimestamp, c.lastCommit.Load(), freshness.Timestamp), isRepeat: firstReadTimestamp != 0,
-			freshness: freshness, writes: map[string]CommitWrite{}, readKeys: map[string]struct{}{},
+			freshness: freshness, writes: map[string]CommitWrite{}, readKeys: map[string]struct{}{}, snapshotMutex: semaphore.NewWeighted(1),
 		}
 		runErr := run(transaction)
 		request := transaction.finishRequest()
@@ -88,8 +90,8 @@ func (c *Client) runTransaction(ctx context.Context, minTimestamp Timestamp, run
 }
 
 func (t *Transaction) finishRequest() CommitRequest {
-	t.snapshotMutex.Lock()
-	defer t.snapshotMutex.Unlock()
+	_ = t.snapshotMutex.Acquire(context.Background(), 1) // Only the end of its context fails it.
+	defer t.snapshotMutex.Release(1)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.isFinished = true
@@ -140,8 +142,8 @@ func (t *Transaction) recordRead(record *transaction.SnapshotRead, result *ReadR
 }
 
 // readSnapshot is readAtTimestamp with recordRead.
-func (t *Transaction) readSnapshot(record *transaction.SnapshotRead, read func(ReadOptions) (ReadResult, error)) (ReadResult, error) {
-	result, err := t.checkResult(t.readAtTimestamp(record, read))
+func (t *Transaction) readSnapshot(ctx context.Context, record *transaction.SnapshotRead, read func(ReadOptions) (ReadResult, error)) (ReadResult, error) {
+	result, err := t.checkResult(t.readAtTimestamp(ctx, record, read))
 	if err == nil {
 		t.recordRead(record, &result)
 	}
@@ -150,8 +152,10 @@ func (t *Transaction) readSnapshot(record *transaction.SnapshotRead, read func(R
 
 // readAtTimestamp runs read at the transaction's timestamp. The first read is strong, and chooses that timestamp.
 // A repeat may trust the lease, because its minTimestamp already covers the strong read of the first run.
-func (t *Transaction) readAtTimestamp(record *transaction.SnapshotRead, read func(ReadOptions) (ReadResult, error)) (ReadResult, error) {
-	t.snapshotMutex.Lock()
+func (t *Transaction) readAtTimestamp(ctx context.Context, record *transaction.SnapshotRead, read func(ReadOptions) (ReadResult, error)) (ReadResult, error) {
+	if t.snapshotMutex.Acquire(ctx, 1) != nil {
+		return ReadResult{}, addContextError(ctx, meta.NewError(meta.CodeUnavailable, "the read has ended before the transaction's timestamp was known"))
+	}
 	if t.readTimestamp == 0 {
 		result, err := read(ReadOptions{TrustLease: t.isRepeat})
 		if err == nil {
@@ -161,12 +165,12 @@ func (t *Transaction) readAtTimestamp(record *transaction.SnapshotRead, read fun
 			t.freshness.AddStrongRead(record, result.ReadTimestamp)
 		}
 		if err != nil || result.ReadTimestamp == t.readTimestamp {
-			t.snapshotMutex.Unlock()
+			t.snapshotMutex.Release(1)
 			return result, err
 		}
 	}
 	options := ReadOptions{Timestamp: t.readTimestamp}
-	t.snapshotMutex.Unlock()
+	t.snapshotMutex.Release(1)
 	return read(options)
 }
 
@@ -184,7 +188,7 @@ func (t *Transaction) GetMany(ctx context.Context, keys [][]byte) ([]Item, error
 	found, storedKeys := t.findWrites(keys)
 	if len(storedKeys) > 0 {
 		record := &transaction.SnapshotRead{Keys: storedKeys}
-		result, err := t.readSnapshot(record, func(options ReadOptions) (ReadResult, error) { return t.client.GetMany(ctx, storedKeys, options) })
+		result, err := t.readSnapshot(ctx, record, func(options ReadOptions) (ReadResult, error) { return t.client.GetMany(ctx, storedKeys, options) })
 		if err != nil {
 			return nil, err
 		}
@@ -253,7 +257,7 @@ func (t *Transaction) Scan(ctx context.Context, request ScanRequest) iter.Seq2[I
 		}
 		record := &transaction.SnapshotRead{Span: span, IsReverse: request.Reverse}
 		stored := iterateItems(request, func(request ScanRequest) (ReadResult, error) {
-			return t.readSnapshot(record, func(options ReadOptions) (ReadResult, error) { return t.client.ScanPage(ctx, request, options) })
+			return t.readSnapshot(ctx, record, func(options ReadOptions) (ReadResult, error) { return t.client.ScanPage(ctx, request, options) })
 		})
 		for item, err := range mergeWrites(stored, t.listWrites(span), request.Reverse) {
 			if err == nil && request.Reverse {
