@@ -40,6 +40,8 @@ func TestInputsThatWouldDropOrAlterRowsAreRefused(t *testing.T) {
 		{"key,value\na,\x93\x8c\x8b\n", InputOptions{Charset: "shift_jis"}, "line 2: the text has bytes that are invalid in its character set"},
 		{"{\"key\":\"a\",\"value\":\"\xff\"}", InputOptions{Charset: "shift_jis"}, "line 1: the text has bytes that are invalid"},
 		{"\xff\xfea\x00,\x00\x00\xd8\n\x00", headless, "line 1: the text has bytes that are invalid"},
+		{"key,value\na,Zürich\n", InputOptions{Charset: "windows-1252"}, "the input seems to be UTF-8"},
+		{"key,value\na,Zürich\nb,São Paulo\nc,K\xc3\n", InputOptions{Charset: "latin1"}, "the input seems to be UTF-8"},
 		{"key,value\n4E+11,sent\n", InputOptions{}, `line 2: key "4E+11" is a number that a spreadsheet has rounded`},
 		{"id,city,weight\na,Miami,5\nTotal,,5\n", InputOptions{KeyColumns: []string{"id"}, ValueColumn: "weight"}, `line 3: key "Total" marks a summary row`},
 	} {
@@ -60,6 +62,9 @@ func TestUnambiguousInputsKeepTheirCells(t *testing.T) {
 		{"Shipments,\nvalue,key\n1,a\n", InputOptions{}, []string{"a=1"}},
 		{"a, 95\nb,100\nkey,  7\n", InputOptions{Columns: []string{"key", "value"}}, []string{"a= 95", "b=100", "key=  7"}},
 		{"key, value\r\n\r\na, \"1\r\"\r\nb, \"2\r\r\n\"\r", InputOptions{}, []string{"a=1\r", "b=2\r\r\n"}},
+		{"key,value\na,1\n", InputOptions{Charset: "windows-1252"}, []string{"a=1"}},
+		{"key,value\na,\xabCAF\xc9\xbb\n", InputOptions{Charset: "windows-1252"}, []string{"a=«CAFÉ»"}},
+		{"\ufeffkey,value\na,ü\n", InputOptions{Charset: "windows-1252"}, []string{"a=ü"}},
 		{"\ufeffkey,value\na,\ufffd\n", InputOptions{Charset: "shift_jis"}, []string{"a=\ufffd"}},
 		{`{"key":"Yg==","value":"Mg==","encoding":"base64","note":"checked"}`, InputOptions{ValueColumn: "value"}, []string{"b=2"}},
 	} {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"unicode/utf8"
 
+	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -124,11 +125,13 @@ func openSource(file Input, options InputOptions) (recordSource, error) {
 	}
 	options.Format = cmp.Or(options.Format, FormatAuto)
 	var decoder transform.Transformer = transform.Nop
+	isSingleByte := false
 	if options.Charset != "" {
 		charset, err := htmlindex.Get(options.Charset)
 		if err != nil {
 			return nil, fmt.Errorf("--charset is %q, expected a name such as windows-1252 or utf-16le", options.Charset)
 		}
+		_, isSingleByte = charset.(*charmap.Charmap)
 		// The decoder of UTF-8 would replace invalid bytes, which must be reported instead.
 		if charset != unicode.UTF8 {
 			decoder, options.isTranscoded = charset.NewDecoder(), true
@@ -144,6 +147,15 @@ func openSource(file Input, options InputOptions) (recordSource, error) {
 		_, _ = encoded.Discard(len(mark)) // Peek has buffered it.
 	case bytes.HasPrefix(mark, []byte("\xff\xfe")), bytes.HasPrefix(mark, []byte("\xfe\xff")):
 		options.isTranscoded = true
+	case isSingleByte: // Such a character set decodes UTF-8 without an error.
+		start, err := encoded.Peek(lookaheadBytes)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return nil, err
+		}
+		if isMostlyUTF8(start) {
+			return nil, fmt.Errorf("the input seems to be UTF-8, which --charset %s would garble; "+
+				"omit the flag and repair any invalid line, or convert the file with iconv", options.Charset)
+		}
 	}
 	text := encoded
 	if options.isTranscoded {
@@ -154,6 +166,20 @@ func openSource(file Input, options InputOptions) (recordSource, error) {
 		return nil, err
 	}
 	return newRecordSource(text, start, options)
+}
+
+// isMostlyUTF8 reports whether text has more characters of several bytes than invalid bytes.
+func isMostlyUTF8(text []byte) bool {
+	balance := 0
+	for len(text) > 0 {
+		character, size := utf8.DecodeRune(text)
+		if text = text[size:]; size > 1 {
+			balance++
+		} else if character == utf8.RuneError {
+			balance--
+		}
+	}
+	return balance > 0
 }
 
 func newRecordSource(text *bufio.Reader, start []byte, options InputOptions) (recordSource, error) {
