@@ -1,33 +1,58 @@
 package backup
 
 import (
+	"errors"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/router"
 	"github.com/tidemark-db/tidemark/internal/server/backupservice"
-	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 	"github.com/tidemark-db/tidemark/internal/tools/rpcclient"
 	controlv1 "github.com/tidemark-db/tidemark/proto/tidemark/control/v1"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
-func TestKnownIssueMissingMountOfOneNodeFailsATask(t *testing.T) {
-	unmounted, mounted := &rpcclient.Client{}, &rpcclient.Client{}
-	cluster := &Cluster{
-		topology: &tidemarkv1.Topology{Nodes: []*tidemarkv1.Node{{Id: 1, Address: "first", IsLive: true}, {Id: 2, Address: "second", IsLive: true}}},
-		nodes:    map[string]*nodeState{"first": {client: unmounted}, "second": {client: mounted}},
+// runTaskBesideMissingMounts returns the error and the number of calls of a task, if the first unmountedCount nodes lack the backup.
+func runTaskBesideMissingMounts(t *testing.T, nodeCount, unmountedCount int, candidates []meta.NodeID) (callCount int, _ error) {
+	t.Helper()
+	cluster, nodeIDs := &Cluster{topology: &tidemarkv1.Topology{}, nodes: map[string]*nodeState{}}, map[*rpcclient.Client]int{}
+	for id := 1; id <= nodeCount; id++ {
+		client := &rpcclient.Client{}
+		cluster.topology.Nodes = append(cluster.topology.Nodes, &tidemarkv1.Node{Id: uint32(id), Address: strconv.Itoa(id), IsLive: true})
+		cluster.nodes[strconv.Itoa(id)], nodeIDs[client] = &nodeState{client: client}, id
 	}
-	service := backupservice.New(backupservice.Config{NodeID: 1})
 	source := &controlv1.BackupSource{ChainId: "chain", Location: &controlv1.BackupLocation{Directory: filepath.Join(t.TempDir(), "mount")}}
-	violation := cluster.runTask(t.Context(), func(node *rpcclient.Client) (err error) {
-		if node == unmounted {
+	err := cluster.callNode(t.Context(), candidates, func(node *rpcclient.Client) (err error) {
+		if callCount++; nodeIDs[node] <= unmountedCount {
+			service := backupservice.New(backupservice.Config{NodeID: meta.NodeID(nodeIDs[node])})
 			_, err = service.VerifySegments(t.Context(), &controlv1.VerifySegmentsRequest{Source: source})
 		}
 		return err
 	})
-	if violation != nil && !strings.Contains(violation.Error(), "node 1 does not find the command's backup") {
-		t.Fatalf("the task fails with %v, expected the missing directory of node 1", violation)
+	return callCount, err
+}
+
+func TestAnotherNodeTakesTheTaskOfOneWithoutTheMount(t *testing.T) {
+	for _, test := range []struct {
+		nodeCount, unmountedCount int
+		candidates                []meta.NodeID
+		expectedCallCount         int
+		expectsRefusal            bool
+	}{
+		{2, 1, nil, 2, false},
+		{3, 2, nil, 3, false},
+		{4, 2, []meta.NodeID{1, 4}, 2, false},
+		{4, 2, []meta.NodeID{1, 2}, 2, true},
+		{1, 1, nil, 1, true},
+		{9, 9, nil, maxRefusalCount, true},
+	} {
+		callCount, err := runTaskBesideMissingMounts(t, test.nodeCount, test.unmountedCount, test.candidates)
+		isRefusal := errors.Is(err, router.ErrInvalidArgument) && strings.Contains(err.Error(), "node 1 does not find the command's backup")
+		if callCount != test.expectedCallCount || isRefusal != test.expectsRefusal || err != nil && !isRefusal {
+			t.Errorf("case %+v made %d calls, and returned %v", test, callCount, err)
+		}
 	}
-	testkit.RequireKnownIssue(t, violation)
 }
