@@ -8,6 +8,6 @@ Case: `dead-gateway-locks-key-for-seconds`.
 **Fix.** When that delay ends for one part, its range logs a refusal of the unprepared parts that wait behind it. A live coordinator retries at once, with its priority. The put takes 0.5 s.
 Dropping the steps of a closed connection would miss a paused gateway.
 
-**Cost.** One more attempt for the live commits in that queue. With 10 and 30 callers on hot keys across three regions, the commit rate did not fall.
+**Cost.** One more attempt for the live commits in that queue, [unless their sender is busy](commits-collapse-at-capacity.md). With 10 and 30 callers on hot keys across three regions, the commit rate did not fall.
 
 **Test.** `TestQueuedPartsOfADeadCoordinatorShareOneRecoveryDelay`.

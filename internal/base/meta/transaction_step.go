@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -186,6 +187,8 @@ type StepRequest struct {
 	// Only the home part, which has the transaction's lowest written key, carries a Nonce or a RequestID.
 	Header Write
 	Step
+	// SenderActiveAt, unless nil, holds the hlc.Instant of the latest step on the request's connection. It is local to a node.
+	SenderActiveAt *atomic.Int64
 }
 
 // AppendTo appends the request's encoding to buffer.

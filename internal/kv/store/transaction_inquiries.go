@@ -41,6 +41,8 @@ type inquiry struct {
 	tally transaction.Tally
 	// isUnconfirmed is true once an inquiryProgress has accepted an inquiryDecided.
 	isUnconfirmed bool
+	// lacksReplica marks the participants that have answered inquiryDecided before replicationTimeout, and are not asked again until then.
+	lacksReplica []bool
 }
 
 // isObsolete reports whether the leader no longer needs the answers.
@@ -82,7 +84,7 @@ func (iq *inquirer) startInquiry(q *inquiry) {
 
 func (iq *inquirer) endInquiry(q *inquiry) { delete(iq.byID, q.id) }
 
-// sendQuestions asks all voters, any of which may have become the leaseholder. Only the first inquiryProgress relies on the hint.
+// sendQuestions asks all voters, any of which may have become the leaseholder. An inquiryProgress relies on the hint until a question stays unanswered.
 func (iq *inquirer) sendQuestions(q *inquiry) {
 	age, interval := iq.now.Sub(q.startedAt), maxInquiryInterval
 	if q.kind == inquiryQuery {
@@ -90,8 +92,15 @@ func (iq *inquirer) sendQuestions(q *inquiry) {
 	}
 	q.retryAt = iq.now.Add(interval)
 	for index, participant := range q.participants {
+		isRepeat := age > 0
+		if q.lacksReplica != nil && q.lacksReplica[index] {
+			if age < replicationTimeout {
+				continue
+			}
+			q.lacksReplica[index], isRepeat = false, false
+		}
 		for i, nodeID := range participant.Voters {
-			if !q.hasAnswered[index] && (i == 0 || age > 0 || q.kind == inquiryQuery) {
+			if !q.hasAnswered[index] && (i == 0 || isRepeat || q.kind == inquiryQuery) {
 				iq.sendQuestion(q, index, nodeID)
 			}
 		}
@@ -126,6 +135,9 @@ func (iq *inquirer) retryInquiries() {
 	isLookupDue := iq.now.Sub(iq.lookedUpAt) >= maxInquiryInterval
 	clear(iq.locks.unansweredRanges)
 	iq.active = slices.DeleteFunc(iq.active, func(q *inquiry) bool {
+		if q.lacksReplica != nil && iq.now < q.retryAt && iq.now.Sub(q.startedAt) < replicationTimeout {
+			return false // While a node is down, most votes of the last replicationTimeout have such an inquiry.
+		}
 		if iq.byID[q.id] == nil || q.isObsolete() {
 			iq.endInquiry(q)
 			return true

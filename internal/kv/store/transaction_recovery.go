@@ -5,12 +5,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/transaction"
 )
 
-// maxStuckTransactions bounds Status.StuckTransactions.
-const maxStuckTransactions = 20
+const (
+	// maxStuckTransactions bounds Status.StuckTransactions.
+	maxStuckTransactions = 20
+	// senderIdleTimeout is the time without a step after which the sender of a queued part may have died.
+	senderIdleTimeout = 100 * time.Millisecond
+)
 
 // StuckTransaction is a prepared part whose leaseholder cannot learn the outcome. Its range closes no timestamp meanwhile.
 type StuckTransaction struct {
@@ -45,24 +50,26 @@ func (tr *transactionResolver) superviseTransactions(r *localReplica) {
 	tr.scheduler.wakeAfter(r, retransmitTimeout)
 	for _, part := range r.machine.Transactions.ListPrepared() {
 		lock := locks.parts[part.Step.ID]
-		if dueAt := lock.Owner.heldSince.Add(meta.RecoveryDelay + part.Step.ExtraRecoveryDelay); dueAt > tr.now {
+		dueAt := lock.Owner.heldSince.Add(meta.RecoveryDelay + part.Step.ExtraRecoveryDelay)
+		if dueAt > tr.now {
 			tr.scheduler.scheduleWake(r, dueAt)
 			if part.Step.ExtraRecoveryDelay == 0 {
 				break // The remaining parts are younger, so none is due earlier.
 			}
 			continue
 		}
-		if !lock.Owner.isRecovered && lock.Owner.decisionLease == 0 {
-			tr.abortQueuedParts(r, lock)
+		if lock.Owner.decisionLease == 0 {
+			tr.abortQueuedParts(r, lock, dueAt)
 		}
 		tr.startRecovery(r, lock)
 	}
 }
 
-// abortQueuedParts logs a refusal of each unprepared part that waits for lock, whose coordinator is late. They may share
-// that coordinator, and each would then hold the keys for its own meta.RecoveryDelay. A live one retries at once, with the same priority.
-func (tr *transactionResolver) abortQueuedParts(r *localReplica, lock *rangeLock) {
-	if r.waiting == nil {
+// abortQueuedParts logs a refusal of each unprepared part that has waited for lock since dueAt, when its coordinator became late.
+// They may share that coordinator, and each would then hold the keys for its own meta.RecoveryDelay. A live one retries at once, with the same priority.
+// The parts of a sender that keeps sending steps are spared: an overload makes many locks late, and the retries would add to it.
+func (tr *transactionResolver) abortQueuedParts(r *localReplica, lock *rangeLock, dueAt hlc.Instant) {
+	if r.waiting == nil || len(r.waiting.blocked) == 0 {
 		return
 	}
 	isDelayed := map[*rangeLock]bool{lock: true}
@@ -70,10 +77,19 @@ func (tr *transactionResolver) abortQueuedParts(r *localReplica, lock *rangeLock
 		if !isDelayed[pending.lock.Owner.blocker] {
 			continue
 		}
-		if isDelayed[pending.lock] = true; pending.step != nil && pending.step.Kind == meta.StepPrepare {
-			query := &meta.StepRequest{Header: meta.Write{Key: bytes.Clone(pending.write.Key)}, Step: meta.Step{Kind: meta.StepQuery, ID: pending.step.ID}}
-			tr.writer.submitStep(r.getRangeID(), query, func(meta.Vote, *meta.Error) {}) // After an error, the part keeps waiting.
+		step := pending.step
+		if isDelayed[pending.lock] = true; step == nil || step.Kind != meta.StepPrepare || step.isAborting || pending.lock.Owner.createdAt > dueAt {
+			continue
 		}
+		if step.senderActiveAt != nil {
+			if idleAt := hlc.Instant(step.senderActiveAt.Load()).Add(senderIdleTimeout); idleAt > tr.now {
+				tr.scheduler.scheduleWake(r, idleAt)
+				continue
+			}
+		}
+		step.isAborting = true
+		query := &meta.StepRequest{Header: meta.Write{Key: bytes.Clone(pending.write.Key)}, Step: meta.Step{Kind: meta.StepQuery, ID: step.ID}}
+		tr.writer.submitStep(r.getRangeID(), query, func(meta.Vote, *meta.Error) {}) // After an error, the part keeps waiting.
 	}
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
@@ -19,7 +20,10 @@ type pendingStep struct {
 	// requestedFailure is the Failure that the coordinator has sent.
 	requestedFailure *meta.Failure
 	hasWaitedForLock bool
-	vote             meta.Vote
+	// senderActiveAt is that of meta.StepRequest. isAborting is true once abortQueuedParts has refused the part.
+	senderActiveAt *atomic.Int64
+	isAborting     bool
+	vote           meta.Vote
 }
 
 // ExecuteStep proposes a valid request of a coordinator, and calls done as Write does. A vote with a timestamp waits until
@@ -38,7 +42,7 @@ func (s *Store) ExecuteStep(rangeID meta.RangeID, request *meta.StepRequest, don
 
 // submitStep is safe for concurrent use.
 func (wt *writer) submitStep(rangeID meta.RangeID, request *meta.StepRequest, done func(meta.Vote, *meta.Error)) {
-	step := &pendingStep{header: request.Header, ValidatedStep: replica.ValidatedStep{Step: request.Step}, requestedFailure: request.Failure}
+	step := &pendingStep{header: request.Header, ValidatedStep: replica.ValidatedStep{Step: request.Step}, requestedFailure: request.Failure, senderActiveAt: request.SenderActiveAt}
 	step.RecordsConflictKey = step.Kind == meta.StepCommit && wt.deps.Versions.IsActive(clusterversion.RecordedConflictKeys)
 	step.header.IsBelowFairShare = step.header.IsBelowFairShare || !step.HasPart()
 	wt.submitWrite(rangeID, pendingWrite{write: &step.header, step: step, done: func(_ hlc.Timestamp, requestErr *meta.Error) { done(step.vote, requestErr) }})

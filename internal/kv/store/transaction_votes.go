@@ -100,6 +100,10 @@ func (s *voteSweep) addDueVote(id meta.PartID, now hlc.Instant) {
 func (vs *voteSweeper) handleProgress(q *inquiry, answer *inquiryMessage) {
 	if answer.kind == inquiryDecided {
 		if vs.now.Sub(q.startedAt) < replicationTimeout {
+			if q.lacksReplica == nil {
+				q.lacksReplica = make([]bool, len(q.participants))
+			}
+			q.lacksReplica[answer.part.Index] = true
 			return
 		}
 		q.isUnconfirmed = true

@@ -54,6 +54,9 @@ type connection struct {
 	// scope is that of caller, for the goroutines that send replies.
 	scope atomic.Pointer[security.Scope]
 
+	// lastStepAt is the meta.StepRequest.SenderActiveAt of the connection's steps.
+	lastStepAt atomic.Int64
+
 	// writeMutex keeps frames whole.
 	writeMutex sync.Mutex
 	// isAccepted is true once the hello has been answered. writeMutex guards it.

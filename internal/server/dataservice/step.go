@@ -33,7 +33,8 @@ func (c *connection) startStep(frame dataprotocol.Frame) {
 		return
 	}
 	step.startedAt = c.service.config.Time.ReadMonotonic()
-	step.request.Header.IsBelowFairShare = c.memory.IsBelowFairShare()
+	c.lastStepAt.Store(int64(step.startedAt))
+	step.request.Header.IsBelowFairShare, step.request.SenderActiveAt = c.memory.IsBelowFairShare(), &c.lastStepAt
 	c.service.config.Store.ExecuteStep(rangeID, &step.request, step.completeRequest)
 }
 

@@ -41,6 +41,9 @@ func (p *process) Send(to meta.NodeID, channel meta.Channel, payload []byte) {
 	if channel == meta.ChannelRaft || channel == meta.ChannelSnapshot || channel == meta.ChannelTransaction {
 		s.rangeMessageCount++
 	}
+	if channel == meta.ChannelTransaction {
+		s.inquiryMessageCount++
+	}
 	if channel == meta.ChannelSystemReply {
 		p.observeReply(payload)
 	}

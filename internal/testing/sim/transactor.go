@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -33,6 +34,8 @@ type transactor struct {
 	// delay is the time that a request or its answer takes. getDelay returns that of a request, or false to lose it.
 	delay    time.Duration
 	getDelay func(*meta.StepRequest) (time.Duration, bool)
+	// senderActiveAt is that of meta.StepRequest.
+	senderActiveAt *atomic.Int64
 	// isFaulty enables wrong routes, outdated ranges, early timeouts, repeated requests and crashes.
 	isFaulty bool
 	// onResult, if not nil, follows the end of the call.
@@ -233,6 +236,7 @@ func (t *transactor) sendRequest(request *meta.StepRequest, isResend bool) {
 func (t *transactor) deliverRequest(p *process, request *meta.StepRequest, done func(meta.Vote, *meta.Error)) {
 	s, received := t.simulation, meta.DecodeStepRequest(wire.NewDecoder(request.AppendTo(nil)))
 	oracle.Require(received.Validate() == nil, "the coordinator sends an invalid request: %v", received.Validate())
+	received.SenderActiveAt = t.senderActiveAt
 	delay, isDelivered := t.getDelay(request)
 	if !isDelivered {
 		return
