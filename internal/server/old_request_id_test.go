@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -40,30 +41,44 @@ func (n *testNode) restartAtClusterVersion(version clusterversion.Version) {
 	waitUntilReady(n)
 }
 
-func TestKnownIssueIncrementWithTheRequestIDOfAnOldPutReturnsZero(t *testing.T) {
+// Before clusterversion.RecordedAbsentSums, the record of a put or delete equals that of an earlier release's increment to 0.
+func TestIncrementWithTheRequestIDOfAnOldPutReturnsNoSum(t *testing.T) {
 	t.Parallel()
 	testkit.SkipIfShort(t)
-	n := newTestNode(t, func(config *Config) { config.Retention = minRetention }).startNode()
+	n := newTestNode(t, func(config *Config) { config.Retention = time.Hour }).startNode()
 	testkit.RequireNoError(t, n.requestInit(1))
 	waitUntilReady(n)
 	n.restartAtClusterVersion(clusterversion.RecordedAbsentSums - 1)
-	database, key, options := n.dialClient(), []byte("counter"), client.WriteOptions{RequestID: "put"}
-	timestamp := requireValue(database.Put(newContext(t), key, []byte("5"), options))
+	database, key := n.dialClient(), []byte("counter")
+	increment := requireValue(database.Increment(newContext(t), key, 0, client.WriteOptions{RequestID: "increment"}))
+	requireValue(database.Delete(newContext(t), key, client.WriteOptions{RequestID: "delete"}))
+	timestamp := requireValue(database.Put(newContext(t), key, []byte("5"), client.WriteOptions{RequestID: "put"}))
 	testkit.WaitUntil(t, testTimeout, "the latest version is active", func() bool {
 		response, err := n.getAdmin().FinalizeUpgrade(t.Context(), &tidemarkv1.FinalizeUpgradeRequest{})
 		return err == nil && clusterversion.Version(response.GetActiveVersion()) == clusterversion.Latest
 	})
 	n.putValue("counter", "6")
+	expectRepeats := func(expectedErr error) {
+		t.Helper()
+		for _, requestID := range []string{"put", "delete"} {
+			options := client.WriteOptions{RequestID: requestID}
+			if result, err := database.Increment(newContext(t), key, 1, options); !errors.Is(err, expectedErr) {
+				t.Errorf("an increment with request ID %q returned %+v and error %v, expected %v", requestID, result, err, expectedErr)
+			}
+			results := requireValue(database.WriteBatch(newContext(t), []client.Write{{Key: key, IsIncrement: true, Delta: 1, WriteOptions: options}}))
+			if !errors.Is(results[0].Err, expectedErr) {
+				t.Errorf("a batch with request ID %q returned %+v, expected %v", requestID, results[0], expectedErr)
+			}
+		}
+		if repeated := requireValue(database.Increment(newContext(t), key, 0, client.WriteOptions{RequestID: "increment"})); repeated != increment {
+			t.Errorf("the repeated increment returned %+v, expected %+v", repeated, increment)
+		}
+	}
+	expectRepeats(client.ErrConditionFailed)
+	requireValue(n.getAdmin().SetSetting(newContext(t), &tidemarkv1.SetSettingRequest{Name: "retention", Value: minRetention.String()}))
 	testkit.WaitUntil(t, testTimeout, "the put's timestamp is collected", func() bool {
 		_, err := database.Get(t.Context(), key, client.ReadOptions{Timestamp: timestamp})
 		return errors.Is(err, client.ErrHistoryCollected)
 	})
-	var violation error
-	if result, err := database.Increment(newContext(t), key, 1, options); !errors.Is(err, client.ErrConditionFailed) {
-		if err != nil || result.Value != 0 || result.Timestamp != timestamp {
-			t.Fatalf("the increment returned %+v and error %v, expected 0 at the put's timestamp %s", result, err, timestamp)
-		}
-		violation = errors.New("an increment of 6 by 1 returned 0, expected condition_failed")
-	}
-	testkit.RequireKnownIssue(t, violation)
+	expectRepeats(client.ErrOutcomeUnknown)
 }

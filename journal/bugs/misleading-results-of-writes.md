@@ -3,8 +3,7 @@
 Found by independent testers (models), the third by reading. Each has a cost only in the case described.
 
 - **An increment with the `request_id` of a put, delete or commit returned 0.** The recorded result has no kind, and the value of those writes is zero.
-  After a result of 0 with a `request_id`, `Increment` now reads the key at the result's timestamp, and fails with `condition_failed` unless it finds `0`.
-  That read fails after the retention, so from cluster version 8 on the record of a put, delete or commit also has a flag, at which the replica refuses the increment. It costs up to a byte in the log and in the record.
-  Only the read protects an older record, for the 24 hours that it lasts. Tests: `TestIncrementRefusesTheRequestIDOfAnotherWrite`, `TestIncrementRefusesTheRequestIDOfACollectedWrite`.
+  From cluster version 8 on, the record of a put, delete or commit has a flag, at which the replica refuses the increment. It costs up to a byte in the log and in the record.
+  Older records have [another check](increment-trusts-old-record.md). Tests: `TestIncrementRefusesTheRequestIDOfAnotherWrite`, `TestIncrementRefusesTheRequestIDOfACollectedWrite`.
 - **A put with `expires_at` in Unix seconds was acknowledged, and deleted the key.** Numbers that are plausible in a coarser unit are now refused. Test: `TestExpiryInACoarserUnitIsRefused`.
 - **10,000 errors that quote binary keys exceeded gRPC's 4 MiB,** which would hide the results of a batch. Their messages now share 3 MiB. Test: `TestReplyWithTheMostErrorsFitsTheDefaultLimitOfGRPC`.

@@ -34,7 +34,7 @@ const (
 	CodeWriteExpired Code = "write_expired"
 )
 
-// CodeRequestIDExpired means that the range may have deleted the record of the write's RequestID.
+// CodeRequestIDExpired means that the range may have deleted the record of the write's RequestID, or the version that verifies it.
 // The attempt has no effect, and a router reports CodeOutcomeUnknown without a retry.
 const CodeRequestIDExpired Code = "request_id_expired"
 

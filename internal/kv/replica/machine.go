@@ -56,6 +56,8 @@ const (
 
 	// OutcomeRequestIDReused refuses an increment whose request ID belongs to a committed put, delete or commit. It is not stored.
 	OutcomeRequestIDReused
+	// OutcomeSumUnverified answers an increment whose request ID has a record of a commit with neither a sum nor HasNoSum. It is not stored.
+	OutcomeSumUnverified
 )
 
 // Result is the outcome of a write.

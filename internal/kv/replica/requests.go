@@ -30,6 +30,8 @@ type RequestRecord struct {
 	// HasNoSum distinguishes the result of a put, delete or commit from that of an increment to 0.
 	// It is false in every record from before clusterversion.RecordedAbsentSums.
 	HasNoSum bool
+	// HasZeroSum marks a committed increment to 0. An earlier release does not set it.
+	HasZeroSum bool
 }
 
 // GetRetentionStart returns the timestamp from which the record's age counts. An ID from a fast clock is kept longer,
@@ -79,8 +81,10 @@ func (m *Machine) findRequestResult(write *StampedWrite, data Data) (Result, boo
 	record, isFound, err := data.FindRequest(key)
 	// A replay finds the record that this very write has made.
 	if err != nil || isFound && record.RecordedAt < write.Timestamp {
-		if write.IsIncrement && record.HasNoSum && record.Result.Outcome == OutcomeCommitted {
-			record.Result.Outcome = OutcomeRequestIDReused
+		if write.IsIncrement && record.Result.Outcome == OutcomeCommitted && record.Result.Value == 0 && !record.HasZeroSum {
+			if record.Result.Outcome = OutcomeSumUnverified; record.HasNoSum {
+				record.Result.Outcome = OutcomeRequestIDReused
+			}
 		}
 		return record.Result, true, err
 	}
@@ -92,7 +96,10 @@ func (m *Machine) findRequestResult(write *StampedWrite, data Data) (Result, boo
 
 func (m *Machine) recordRequestResult(write *StampedWrite, result Result, recordedAt hlc.Timestamp, data Data) {
 	key := RequestKey{Key: write.Key, Digest: write.RequestID.Digest}
-	data.WriteRequest(key, RequestRecord{Result: result, RecordedAt: recordedAt, IssuedAt: write.RequestID.IssuedAt, HasNoSum: write.RecordsAbsentSum})
+	data.WriteRequest(key, RequestRecord{
+		Result: result, RecordedAt: recordedAt, IssuedAt: write.RequestID.IssuedAt, HasNoSum: write.RecordsAbsentSum,
+		HasZeroSum: write.IsIncrement && result.Outcome == OutcomeCommitted && result.Value == 0,
+	})
 	m.State.SizeBytes += key.GetSizeBytes()
 	m.Requests.Oldest = GetEarlier(m.Requests.Oldest, recordedAt)
 }

@@ -72,18 +72,7 @@ func (c *Client) Delete(ctx context.Context, key []byte, options WriteOptions) (
 // Increment implements client.Client.Increment.
 func (c *Client) Increment(ctx context.Context, key []byte, delta int64, options WriteOptions) (IncrementResult, error) {
 	result := c.writeOne(ctx, Write{Key: key, IsIncrement: true, Delta: delta, WriteOptions: options})
-	if result.Err == nil && result.Value == 0 && options.RequestID != "" && c.isOtherWrite(ctx, key, result.Timestamp) {
-		return IncrementResult{}, meta.NewError(meta.CodeConditionFailed,
-			"request_id %.64q belongs to a put, delete or commit of the key at timestamp %s", options.RequestID, result.Timestamp)
-	}
 	return IncrementResult{Value: result.Value, Timestamp: result.Timestamp}, result.Err
-}
-
-// isOtherWrite reports whether a read proves that the write of key at timestamp did not store 0.
-// Before clusterversion.RecordedAbsentSums, the recorded result of a put, delete or commit equals that of an increment to 0.
-func (c *Client) isOtherWrite(ctx context.Context, key []byte, timestamp Timestamp) bool {
-	read, err := c.Get(ctx, key, ReadOptions{Timestamp: timestamp, Route: RouteLeaseholder})
-	return err == nil && string(read.Value) != "0"
 }
 
 func (c *Client) writeOne(ctx context.Context, write Write) WriteResult {

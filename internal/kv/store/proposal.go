@@ -20,6 +20,7 @@ type proposer struct {
 	admission *flowcontrol.Admission
 	closing   *closer
 	results   *writeResults
+	storage   *storage
 	// checkSize follows each acknowledgement.
 	checkSize func(*localReplica)
 
@@ -138,6 +139,21 @@ func (pr *proposer) startWaitingForFollowers(r *localReplica) {
 	pr.scheduler.wakeAfter(r, retransmitTimeout)
 }
 
+// verifyZeroSum resolves replica.OutcomeSumUnverified by the version of key that the recorded write has left at timestamp.
+// It can wait for the disk, but only for a record from before clusterversion.RecordedAbsentSums.
+func (pr *proposer) verifyZeroSum(r *localReplica, key []byte, timestamp hlc.Timestamp) replica.Outcome {
+	var counter replica.Counter
+	switch {
+	case !r.state.Descriptor.Span.ContainsKey(key):
+		return replica.OutcomeOutsideRange
+	case timestamp < r.state.CollectionThreshold || pr.storage.data.Get([][]byte{key}, timestamp, &counter) != nil:
+		return replica.OutcomeSumUnverified
+	case counter.Timestamp == timestamp && !counter.IsInvalid && counter.Value == 0:
+		return replica.OutcomeCommitted
+	}
+	return replica.OutcomeRequestIDReused
+}
+
 // answerWrite translates the result of an applied write. latency is that of the oldest write of its entry,
 // because the newest may have arrived just before its range's turn, and would hide a queue.
 func (pr *proposer) answerWrite(r *localReplica, pending *pendingWrite, latency time.Duration) {
@@ -154,6 +170,9 @@ func (pr *proposer) answerWrite(r *localReplica, pending *pendingWrite, latency 
 	if result.Outcome == replica.OutcomeSpanDivided && r.state.Descriptor.Span.ContainsSpan(pending.write.GetDeletedSpan()) {
 		// A later merge has moved it above the interval, so a retry succeeds.
 		result.Outcome = replica.OutcomeLeaseChanged
+	}
+	if result.Outcome == replica.OutcomeSumUnverified {
+		result.Outcome = pr.verifyZeroSum(r, pending.write.Key, result.Timestamp)
 	}
 	var requestErr *meta.Error
 	switch result.Outcome {
@@ -172,6 +191,9 @@ func (pr *proposer) answerWrite(r *localReplica, pending *pendingWrite, latency 
 		requestErr = pending.write.RequestID.NewExpiredError(result.Timestamp)
 	case replica.OutcomeRequestIDReused:
 		requestErr = meta.NewError(meta.CodeConditionFailed, "the request_id belongs to a put, delete or commit of the key at timestamp %s", result.Timestamp)
+	case replica.OutcomeSumUnverified:
+		requestErr = meta.NewError(meta.CodeRequestIDExpired,
+			"the request_id belongs to a put, delete, commit or increment to 0 at timestamp %s, whose version is no longer readable", result.Timestamp)
 	case replica.OutcomeNotInteger:
 		requestErr = meta.NewError(meta.CodeConditionFailed, "the value of key %.64q is not a decimal 64-bit integer", pending.write.Key)
 		requestErr.Timestamp = result.Timestamp

@@ -64,14 +64,14 @@ func appendRecord(buffer []byte, record replica.RequestRecord) []byte {
 	if record.HasNoSum {
 		outcome |= noSumFlag
 	}
-	if record.Result.Value != 0 {
+	if record.Result.Value != 0 || record.HasZeroSum {
 		outcome |= valueFlag
 	}
 	if record.Result.ConflictKey != "" {
 		outcome |= conflictKeyFlag
 	}
 	buffer = wire.AppendInt(wire.AppendInt(buffer, outcome), record.Result.Timestamp)
-	if buffer = wire.AppendInt(wire.AppendInt(buffer, record.RecordedAt), record.IssuedAt); record.Result.Value != 0 {
+	if buffer = wire.AppendInt(wire.AppendInt(buffer, record.RecordedAt), record.IssuedAt); outcome&valueFlag != 0 {
 		buffer = wire.AppendInt(buffer, record.Result.Value)
 	}
 	if record.Result.ConflictKey != "" {
@@ -90,6 +90,7 @@ func decodeRecord(decoder *wire.Decoder) replica.RequestRecord {
 	}
 	if outcome&valueFlag != 0 {
 		record.Result.Value = wire.ReadInt[int64](decoder)
+		record.HasZeroSum = record.Result.Value == 0
 	}
 	if outcome&conflictKeyFlag != 0 {
 		record.Result.ConflictKey = string(decoder.ReadBytes())
