@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/http"
+	"strings"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
+	"github.com/tidemark-db/tidemark/internal/net/commandticket"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 	v1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -55,4 +58,35 @@ func TestKnownIssueRequestDelayedBeforeItsGatewayUndoesALaterOne(t *testing.T) {
 		violation = fmt.Errorf("the delayed retention %s has replaced the acknowledged 1h", delayed.GetValue())
 	}
 	testkit.RequireKnownIssue(t, violation)
+}
+
+func TestDelayedHTTPRequestWithTicketsDoesNotUndoALaterOne(t *testing.T) {
+	node := startCluster(t, 1)[0]
+	// sendRequest returns the status, and the ticket of a refusal.
+	sendRequest := func(retention string, tickets ...string) (int, string) {
+		body := strings.NewReader(fmt.Sprintf(`{"name": "retention", "value": %q}`, retention))
+		request := requireValue(http.NewRequestWithContext(newContext(t), http.MethodPost, "http://"+node.config.HTTPAddress+"/v1/admin/setting", body))
+		request.Header.Set(commandticket.Header, strings.Join(tickets, ", "))
+		request.Close = true
+		response, err := http.DefaultClient.Do(request)
+		testkit.RequireNoError(t, err)
+		defer response.Body.Close()
+		return response.StatusCode, response.Header.Get(commandticket.Header)
+	}
+	code, delayedTicket := sendRequest("30m", "none")
+	if code != http.StatusServiceUnavailable || delayedTicket == "" {
+		t.Fatalf("a request without a ticket gets status %d and ticket %q, expected 503 and a ticket", code, delayedTicket)
+	}
+	tickets := []string{"none"}
+	testkit.WaitUntil(t, testTimeout, "the later request succeeds", func() bool {
+		code, ticket := sendRequest("2h", tickets...)
+		tickets = append(tickets, ticket)
+		return code == http.StatusOK
+	})
+	for _, delayedTickets := range [][]string{{"none"}, {"none", delayedTicket}} {
+		if code, _ := sendRequest("30m", delayedTickets...); code != http.StatusServiceUnavailable {
+			t.Errorf("the delayed request with tickets %q gets status %d, expected 503", delayedTickets, code)
+		}
+	}
+	node.expectHTTP("/v1/status/settings", "", http.StatusOK, "2h")
 }

@@ -124,6 +124,7 @@ func (s *Store) Unsplit(key []byte, done func(*meta.Error)) {
 				return false
 			}
 			if r.state.Descriptor.Span.ContainsKey(key) {
+				s.splitter.unsplitCount++
 				done(nil)
 			} else {
 				done(s.replicas.newMismatchError(r.state.GetInfo()))

@@ -43,6 +43,8 @@ type splitter struct {
 	measurements scanQueue
 	// lookups maps the right halves that pruneSplitRecords has asked the directory about to their left halves.
 	lookups map[meta.RangeID]meta.RangeID
+	// unsplitCount counts the calls of Unsplit that have found no boundary. Each refuses the earlier calls of Split that still wait.
+	unsplitCount uint64
 }
 
 // Split makes key the start of a range until Unsplit, and calls done once a majority has applied that.
@@ -57,16 +59,24 @@ func (sp *splitter) splitAtKey(r *localReplica, key []byte, done func(*meta.Erro
 }
 
 func (sp *splitter) startSplit(r *localReplica, key []byte, isAutomatic bool, done func(*meta.Error)) {
+	unsplitCount, leaseSequence := sp.unsplitCount, r.state.Lease.Sequence
 	requestSplit := func(split replica.Split) {
 		split.IsAutomatic = isAutomatic
-		sp.requestSplit(r, split, sp.config.CopiedRecordBytes, done)
+		sp.waiting.addOperation(r, func() bool {
+			if !isAutomatic && sp.unsplitCount != unsplitCount {
+				done(meta.NewError(meta.CodeUnavailable, "an unsplit has overtaken the split of range %d", r.getRangeID()))
+				return true
+			}
+			return sp.trySplit(r, split, sp.config.CopiedRecordBytes, done)
+		}, done)
 	}
 	if span := r.state.Descriptor.Span; r.leader == nil || r.machine.Retries.GetSizeBytes() <= maxUnlistedRecordBytes || !span.ContainsKey(key) || bytes.Equal(key, span.Start) {
 		requestSplit(replica.Split{Key: key})
 		return
 	}
 	sp.listCommits(r, key, func(split replica.Split) {
-		if split.IsUneven = true; r.leader == nil || r.isDestroyed() {
+		// Another leaseholder may have answered an Unsplit meanwhile.
+		if split.IsUneven = true; r.leader == nil || r.isDestroyed() || r.state.Lease.Sequence != leaseSequence {
 			done(sp.newNotLeaseholderError(r))
 		} else {
 			requestSplit(split)

@@ -4,7 +4,7 @@
 // A command that begins after the caller has given up therefore gets a later ticket. The node refuses a ticket once it has
 // started a command with a later one for the same subject, or once another node can have run commands.
 //
-// Tickets travel in gRPC metadata. A node that does not know them runs the command at once, as does a node whose caller sends none.
+// Tickets travel in gRPC metadata or HTTP headers. A node that does not know them runs the command at once, as does a node whose caller sends none.
 package commandticket
 
 import (

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
+	"github.com/tidemark-db/tidemark/internal/net/commandticket"
 	"github.com/tidemark-db/tidemark/internal/server/httpapi"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -56,7 +58,10 @@ func newJSONHandler[Reply RangeJSON | rangesJSON | json.RawMessage](serve func(c
 			err = httpapi.CheckClientConnected(request)
 		}
 		if err == nil {
-			reply, err = serve(request.Context(), httpRequest{request, writer, encoding})
+			reply, err = serve(newTicketContext(request), httpRequest{request, writer, encoding})
+		}
+		if ticket, isRefused := commandticket.FindTicket(err); isRefused {
+			writer.Header().Set(commandticket.Header, ticket)
 		}
 		if err != nil {
 			httpapi.WriteError(writer, err)
@@ -64,6 +69,15 @@ func newJSONHandler[Reply RangeJSON | rangesJSON | json.RawMessage](serve func(c
 			httpapi.WriteJSON(writer, reply)
 		}
 	}
+}
+
+// newTicketContext returns the context of request, with the comma-separated values of its commandticket.Header.
+func newTicketContext(request *http.Request) context.Context {
+	values := request.Header.Values(commandticket.Header)
+	if len(values) == 0 {
+		return request.Context()
+	}
+	return commandticket.WithIncoming(request.Context(), strings.Split(strings.ReplaceAll(strings.Join(values, ","), " ", ""), ","))
 }
 
 // parseQueryEncoding returns the parameter "encoding". It refuses a query of which a part would be ignored:
