@@ -85,7 +85,8 @@ func (s *survivors) canWinElection(descriptor *meta.Descriptor, lastEntry replic
 func (s *survivors) hasElectedLog(r *store.ReplicaInventory) bool {
 	isElected := false
 	for _, other := range s.replicas[r.Applied.Info.Descriptor.RangeID] {
-		if order := compareLogs(other.LastEntry, r.LastEntry); order >= 0 && s.canWinElection(other.Applied.Info.Descriptor, other.LastEntry) {
+		if order := compareLogs(other.LastEntry, r.LastEntry); order >= 0 &&
+			s.canWinElection(other.Applied.Info.Descriptor, other.LastEntry) && !s.hasUnreplicatedEntries(other.ReplicaInventory) {
 			if order > 0 {
 				return false
 			}
@@ -93,6 +94,27 @@ func (s *survivors) hasElectedLog(r *store.ReplicaInventory) bool {
 		}
 	}
 	return isElected && !s.isLogContradicted(r)
+}
+
+// hasUnreplicatedEntries reports whether, in a restore, the copies of all other voters lack the end of r's log, and one has the rest.
+// That end was not acknowledged before the copies were taken, and the original cluster may have refused its writes since.
+func (s *survivors) hasUnreplicatedEntries(r *store.ReplicaInventory) bool {
+	descriptor, hasPrefix := r.Applied.Info.Descriptor, false
+	if !s.isRestored || len(r.Logged) == 0 || r.Logged[0].Info.Descriptor.Version != descriptor.Version {
+		return false
+	}
+	replicas := s.replicas[descriptor.RangeID]
+	for _, voter := range descriptor.Replicas {
+		if !voter.IsVoter() || voter.ID == r.ID {
+			continue
+		}
+		index := slices.IndexFunc(replicas, func(other survivingReplica) bool { return other.ID == voter.ID })
+		if index < 0 || compareLogs(replicas[index].LastEntry, r.LastEntry) >= 0 {
+			return false
+		}
+		hasPrefix = hasPrefix || replicas[index].LastEntry.Term == r.LastEntry.Term
+	}
+	return hasPrefix
 }
 
 // isLogContradicted reports whether a survivor has applied a merge or a split of r's range that r's log lacks. Outdated replicas

@@ -32,10 +32,20 @@ func TestKnownIssueRecoveryFromAMinorityLosesAnAcknowledgedWrite(t *testing.T) {
 	testkit.RequireKnownIssue(t, violation)
 }
 
-// The copy of the isolated leaseholder has the put in its log. The successor evaluates a retry after another put, and refuses it.
+func TestRestoreFromAllCopiesOmitsAWriteThatOnlyOneHas(t *testing.T) {
+	t.Parallel()
+	testkit.RequireNoError(t, restoreCopiesWithARefusedWrite(t, false))
+}
+
+// The missing copy could have had the put, which would then have been acknowledged.
 func TestKnownIssueRestoreFromCopiesCommitsARefusedWrite(t *testing.T) {
 	t.Parallel()
-	var violation error
+	testkit.RequireKnownIssue(t, restoreCopiesWithARefusedWrite(t, true))
+}
+
+// The copy of the isolated leaseholder has the put in its log. The successor evaluates a retry after another put, and refuses it.
+func restoreCopiesWithARefusedWrite(t *testing.T, lacksFollowerCopy bool) (violation error) {
+	t.Helper()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		s.isolateMachine(s.holder, storeChannels, time.Minute)
 		write := s.makePut(0)
@@ -61,14 +71,19 @@ func TestKnownIssueRestoreFromCopiesCommitsARefusedWrite(t *testing.T) {
 		s.isRestoring = true
 		for index, m := range s.machines {
 			copies[index].isCopy = true
-			m.restoreDisk(copies[index], 0)
+			if lacksFollowerCopy && m == s.follower {
+				m.crashProcess()
+				m.isRetired = true
+			} else {
+				m.restoreDisk(copies[index], 0)
+			}
 		}
 		s.recoverFromCopies()
 		if put.call.IsInHistory() {
 			violation = fmt.Errorf("the restored cluster has the put of %q, which got condition_failed", write.Value)
 		}
 	})
-	testkit.RequireKnownIssue(t, violation)
+	return violation
 }
 
 // The system group keeps its majority, and the right half has no replica on the failed node, so only the shared range waits.

@@ -1,0 +1,49 @@
+package recovery
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/replica"
+	"github.com/tidemark-db/tidemark/internal/kv/store"
+)
+
+func TestRestoreCommitsEveryEntryThatAMajorityMayHave(t *testing.T) {
+	descriptor := &meta.Descriptor{RangeID: 1, Version: 1}
+	for id := range 3 {
+		descriptor.Replicas = append(descriptor.Replicas, meta.Replica{NodeID: meta.NodeID(id + 1), ID: meta.ReplicaID(id + 1), Role: meta.RoleVoter})
+	}
+	info := meta.RangeInfo{Descriptor: descriptor}
+	for _, c := range []struct {
+		name          string
+		isCopy        bool
+		lastEntries   []replica.EntryID
+		expectedIndex meta.LogIndex
+	}{
+		{"an entry on one of three copies", true, []replica.EntryID{{Index: 30, Term: 5}, {Index: 29, Term: 5}, {Index: 25, Term: 5}}, 29},
+		{"an entry on two copies", true, []replica.EntryID{{Index: 30, Term: 5}, {Index: 30, Term: 5}, {Index: 25, Term: 5}}, 30},
+		{"a missing copy", true, []replica.EntryID{{Index: 30, Term: 5}, {Index: 29, Term: 5}}, 30},
+		{"no known prefix", true, []replica.EntryID{{Index: 30, Term: 6}, {Index: 29, Term: 5}, {Index: 25, Term: 5}}, 30},
+		{"original disks", false, []replica.EntryID{{Index: 30, Term: 5}, {Index: 29, Term: 5}, {Index: 25, Term: 5}}, 30},
+	} {
+		var reports []*Report
+		for i, lastEntry := range c.lastEntries {
+			report := &Report{}
+			report.NodeID, report.IsCopy = meta.NodeID(i+1), c.isCopy
+			report.Store.Replicas = []store.ReplicaInventory{{
+				ID: meta.ReplicaID(i + 1), LastEntry: lastEntry,
+				Applied: store.RangeCopy{Info: info, Index: 20}, Logged: []store.RangeCopy{{Info: info, Index: lastEntry.Index}},
+			}}
+			reports = append(reports, report)
+		}
+		var candidates []*candidate
+		for _, report := range reports {
+			copies, _ := indexSurvivors(reports).listCandidates(report)
+			candidates = append(candidates, copies...)
+		}
+		if index := slices.MaxFunc(candidates, compareProgress).Index; index != c.expectedIndex {
+			t.Errorf("with %s, the newest copy has index %d, expected %d", c.name, index, c.expectedIndex)
+		}
+	}
+}
