@@ -21,11 +21,13 @@ type UpgradeSummary struct {
 	BlockingNodes []meta.NodeID
 }
 
-// FinalizeUpgrade activates a version, or UpgradeSummary.TargetVersion if version is zero, and passes done the active one.
+// FinalizeUpgrade activates a version, or the highest that a node supports if version is zero, and passes done the active one.
 // It fails unless every node has reported support. It follows the calling convention of SetMembership.
 func (m *Member) FinalizeUpgrade(version clusterversion.Version, done func(clusterversion.Version, error)) {
 	m.runOnLeader(func(err error) { done(0, err) }, func(l *leader) {
-		command := finalizeUpgradeCommand{cmp.Or(version, l.state.summarizeUpgrade().TargetVersion)}
+		// After a restart of all nodes, no heartbeat of the new release may have applied yet.
+		target := max(l.state.summarizeUpgrade().TargetVersion, l.config.Versions.GetRange().Max)
+		command := finalizeUpgradeCommand{cmp.Or(version, target)}
 		l.proposals.enqueueUrgently(command, func(err error) { done(l.state.activeVersion, err) })
 	})
 }
