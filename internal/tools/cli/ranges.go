@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/tools/rpcclient"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -108,15 +109,18 @@ func printRangeTable(output io.Writer, ranges ...rangeOutput) error {
 	return rows.flushRows()
 }
 
+// printRange follows a change of the range. It fails with outcome_unknown, because any other exit code says that the command had no effect.
 func printRange(output io.Writer, encoded *tidemarkv1.Range, flags outputFlags) error {
 	document, err := newRangeOutput(encoded, flags)
+	if err == nil && flags.isJSON {
+		err = printJSON(output, document)
+	} else if err == nil {
+		err = printRangeTable(output, document)
+	}
 	if err != nil {
-		return err
+		return meta.NewError(meta.CodeOutcomeUnknown, "the command has taken effect, but printing its range failed: %v", err)
 	}
-	if flags.isJSON {
-		return printJSON(output, document)
-	}
-	return printRangeTable(output, document)
+	return nil
 }
 
 func newSplitCommand() *cobra.Command {
