@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,9 +50,14 @@ func (h *handover) decommissionRegion(command *cobra.Command, node *rpcclient.Cl
 				accepted = append(accepted, member)
 			}
 		}
-		_, cancelErr := requestDecommissions(ctx, node, accepted, true)
-		return errors.Join(err, cancelErr)
+		if _, cancelErr := requestDecommissions(ctx, node, accepted, true); cancelErr != nil {
+			return markHandoverStarted(errors.Join(err, cancelErr))
+		}
+		return err
 	} else if err != nil {
+		if errors.Is(err, &meta.Error{Code: meta.CodeOutcomeUnknown}) || cmp.Or(progresses...) != nil {
+			return markHandoverStarted(err)
+		}
 		return err
 	}
 	isWaiting := !h.isDetached && !h.isCancelled

@@ -163,10 +163,18 @@ func (h *handover) followHandover(
 		case errors.Is(err, client.ErrConditionFailed):
 			return nil, err
 		default:
-			return nil, fmt.Errorf("node %d had %s; run the command again to follow it: %w", nodeID, remainder, err)
+			return nil, markHandoverStarted(fmt.Errorf("node %d had %s; run the command again to follow it: %w", nodeID, remainder, err))
 		}
 	}
 	return progress, nil
+}
+
+// markHandoverStarted makes a failure outcome_unknown, because any other code says that the command had no effect.
+func markHandoverStarted(err error) error {
+	if errors.Is(err, context.Canceled) {
+		return err
+	}
+	return meta.NewError(meta.CodeOutcomeUnknown, "%v", err)
 }
 
 func (h *handover) describeRemainder(progress *tidemarkv1.Progress) string {
