@@ -28,29 +28,32 @@ type rowSet struct {
 
 // addRecords keeps records.
 func (s *rowSet) addRecords(records []byte) error {
-	previousCount := len(s.versions)
-	changes, err := backupformat.DecodeRecords(s.versions, records)
-	if err != nil {
+	if err := backupformat.VisitChanges(records, s.addChange); err != nil {
 		return err
 	}
-	s.versions = changes[:previousCount]
-	for _, change := range changes[previousCount:] {
-		switch {
-		case change.Timestamp > s.timestamp:
-		case change.Kind == meta.ChangeDeleteRange:
-			if change.GetDeletedSpan().Overlaps(s.span) {
-				change.Key, change.End = bytes.Clone(slices.MaxFunc([][]byte{change.Key, s.span.Start}, bytes.Compare)), bytes.Clone(change.End)
-				s.deletedSpans = append(s.deletedSpans, change)
-				s.deletedBytes += change.GetSizeBytes()
+	return s.addUsedBytes(len(records))
+}
+
+func (s *rowSet) addChange(change meta.Change) error {
+	switch {
+	case change.Timestamp > s.timestamp:
+	case change.Kind == meta.ChangeDeleteRange:
+		if change.GetDeletedSpan().Overlaps(s.span) {
+			change.Key, change.End = bytes.Clone(slices.MaxFunc([][]byte{change.Key, s.span.Start}, bytes.Compare)), bytes.Clone(change.End)
+			s.deletedSpans = append(s.deletedSpans, change)
+			if s.deletedBytes += change.GetSizeBytes(); s.deletedBytes > s.maxBytes {
+				s.compactDeletions()
 			}
-		case s.span.ContainsKey(change.Key):
-			s.versions = append(s.versions, change)
 		}
+	case s.span.ContainsKey(change.Key):
+		s.versions = append(s.versions, change)
+		return s.addUsedBytes(changeBytes)
 	}
-	if s.deletedBytes > s.maxBytes {
-		s.compactDeletions()
-	}
-	if s.usedBytes += len(records) + changeBytes*(len(s.versions)-previousCount); s.usedBytes <= 2*s.maxBytes {
+	return nil
+}
+
+func (s *rowSet) addUsedBytes(sizeBytes int) error {
+	if s.usedBytes += sizeBytes; s.usedBytes <= 2*s.maxBytes {
 		return nil
 	}
 	return s.compactVersions()

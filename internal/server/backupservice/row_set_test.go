@@ -56,6 +56,22 @@ func TestRowSetEqualsAReplayInAnyOrderAndMemory(t *testing.T) {
 	})
 }
 
+func TestRowSetStaysWithinItsMemoryDuringOneBufferOfSmallRecords(t *testing.T) {
+	const maxVersionCount = 100
+	var records []byte
+	for index := range 100 * maxVersionCount {
+		records = backupformat.AppendRecord(records, &meta.Change{Kind: meta.ChangePut, Key: fmt.Appendf(nil, "%05d", index), Timestamp: 1})
+	}
+	set := rowSet{timestamp: 1, maxBytes: maxVersionCount * changeBytes}
+	testkit.RequireNoError(t, set.addRecords(records))
+	if capacity := cap(set.versions); capacity > 4*maxVersionCount {
+		t.Errorf("the set has grown to %d versions, expected at most %d", capacity, 4*maxVersionCount)
+	}
+	if rows := set.listRows(); string(set.span.End) != fmt.Sprintf("%05d", len(rows)) {
+		t.Errorf("the set has %d rows, and ends at key %q", len(rows), set.span.End)
+	}
+}
+
 func TestBatchesCoverTheirRangesWithinTheLimitsOfACommit(t *testing.T) {
 	var ranges []router.Range
 	var rows []meta.Change

@@ -30,14 +30,29 @@ func AppendRecord(records []byte, change *meta.Change) []byte {
 
 // DecodeRecords appends the changes in records, which they alias.
 func DecodeRecords(changes []meta.Change, records []byte) ([]meta.Change, error) {
-	decoder := wire.NewDecoder(records)
-	for decoder.HasMore() {
-		changes = append(changes, decodeRecord(decoder))
-	}
-	if err := decoder.Finish(); err != nil {
-		return nil, newDamageError("a record is invalid: %v", err)
+	if err := VisitChanges(records, func(change meta.Change) error {
+		changes = append(changes, change)
+		return nil
+	}); err != nil {
+		return nil, err
 	}
 	return changes, nil
+}
+
+// VisitChanges passes visit each change in records, which it aliases. A small record takes many times its size once decoded.
+func VisitChanges(records []byte, visit func(meta.Change) error) error {
+	decoder := wire.NewDecoder(records)
+	for decoder.HasMore() {
+		if change := decodeRecord(decoder); decoder.Err() == nil {
+			if err := visit(change); err != nil {
+				return err
+			}
+		}
+	}
+	if err := decoder.Finish(); err != nil {
+		return newDamageError("a record is invalid: %v", err)
+	}
+	return nil
 }
 
 // measureCompleteRecords returns the length of the longest prefix of records that consists of whole, valid ones.
