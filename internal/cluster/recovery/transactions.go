@@ -152,7 +152,8 @@ func findUnverifiedTimestamp(segments []segment, lostAt hlc.Timestamp) (unverifi
 		unconfirmed, deleted = max(unconfirmed, bounds.Unconfirmed), max(deleted, bounds.Deleted)
 	}
 	for i := range segments {
-		if len(segments[i].newest) == 0 {
+		// A copy with a majority has every committed entry, also above its closed timestamp.
+		if len(segments[i].newest) == 0 || slices.ContainsFunc(segments[i].newest, func(c *candidate) bool { return c.hasMajority }) {
 			continue
 		}
 		completeThrough, untracked := segments[i].getCompleteThrough(), max(unconfirmed, findLastSplitOffCommit(segments, i))

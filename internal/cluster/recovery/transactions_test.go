@@ -25,6 +25,17 @@ func TestDeletedVotesLeaveOnlyAnOutdatedCopyUnverified(t *testing.T) {
 	}
 }
 
+func TestSplitLeavesOnlyACopyWithoutAMajorityUnverified(t *testing.T) {
+	transactions := &store.TransactionInventory{CommitBounds: replica.CommitBounds{Unconfirmed: 500}}
+	copied := store.RangeCopy{Info: meta.RangeInfo{Descriptor: &meta.Descriptor{}}, Transactions: transactions}
+	for hasMajority, expected := range map[bool]hlc.Timestamp{false: 100, true: 0} {
+		segments := []segment{{closed: 100, completeThrough: 100, newest: []*candidate{{RangeCopy: copied, hasMajority: hasMajority}}}}
+		if actual := findUnverifiedTimestamp(segments, 900); actual != expected {
+			t.Errorf("with hasMajority %t, transactions are unverified above %d, expected %d", hasMajority, actual, expected)
+		}
+	}
+}
+
 func TestLearnerOfAnEarlierRecoveryLeavesLaterCommitsUnverified(t *testing.T) {
 	newSegment := func(span meta.Span, role meta.ReplicaRole, closed, multiKey hlc.Timestamp) segment {
 		descriptor := &meta.Descriptor{Span: span, Replicas: []meta.Replica{{NodeID: 1, ID: 1, Role: role}}}
