@@ -150,7 +150,7 @@ func (f *frontend) checkRunning(method string) error {
 }
 
 func (f *frontend) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	if strings.HasPrefix(info.FullMethod, kvService) {
+	if strings.HasPrefix(info.FullMethod, kvService) || apiconvert.HasSendTimestamp(ctx) {
 		f.waitForStartup(ctx, maxStartupWait)
 	}
 	if err := f.checkRunning(info.FullMethod); err != nil {
@@ -167,8 +167,11 @@ func (f *frontend) interceptUnary(ctx context.Context, request any, info *grpc.U
 		}
 	}
 	if strings.HasPrefix(info.FullMethod, kvService) && !isRead(info.FullMethod) {
-		var requestErr *meta.Error
-		if ctx, requestErr = dataservice.AdmitWrite(ctx, running.gateway, inlinegrpc.GetCall(ctx).GetReceiveTime()); requestErr != nil {
+		sendTimestamp, requestErr := apiconvert.ParseSendTimestamp(ctx)
+		if requestErr == nil {
+			ctx, requestErr = dataservice.AdmitWrite(ctx, running.gateway, inlinegrpc.GetCall(ctx).GetReceiveTime(), sendTimestamp)
+		}
+		if requestErr != nil {
 			return nil, apiconvert.ToStatus(requestErr)
 		}
 	}

@@ -23,6 +23,7 @@ const (
 	deleteRangeField
 	countField
 	getTopologyField
+	sendTimestampField
 )
 
 // kvOperation is a unary method, and the pipeline call with the same request.

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
@@ -25,9 +26,10 @@ const (
 // pipelineCall is one Call, from its decoding to its last reply.
 type pipelineCall struct {
 	*pipeline
-	id           uint64
-	receivedAt   time.Time
-	requestField protowire.Number
+	id            uint64
+	receivedAt    time.Time
+	sendTimestamp hlc.Timestamp
+	requestField  protowire.Number
 	// operation is nil if requestField is zero.
 	operation *kvOperation
 	// encodedTimeout and encodedRequest are valid until startCall returns.
@@ -44,6 +46,9 @@ func (c *pipelineCall) decodeHeader(encoded []byte) *meta.Error {
 			c.id, _ = protowire.ConsumeVarint(value)
 		case number == timeoutField:
 			c.encodedTimeout = mergeMessages(c.encodedTimeout, value)
+		case number == sendTimestampField:
+			timestamp, _ := protowire.ConsumeVarint(value)
+			c.sendTimestamp = hlc.Timestamp(timestamp)
 		case number == c.requestField:
 			c.encodedRequest = mergeMessages(c.encodedRequest, value)
 		case int(number) < len(kvOperations) && kvOperations[number] != nil:
@@ -141,7 +146,7 @@ func startUnary[Request any, Pointer requestPointer[Request], Response encodable
 		defer c.finishCall()
 		if c.operation.isWrite {
 			var requestErr *meta.Error
-			if ctx, requestErr = AdmitWrite(ctx, c.gateway, c.receivedAt); requestErr != nil {
+			if ctx, requestErr = AdmitWrite(ctx, c.gateway, c.receivedAt, c.sendTimestamp); requestErr != nil {
 				c.replies.addError(c.id, requestErr)
 				return
 			}

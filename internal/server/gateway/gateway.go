@@ -14,6 +14,7 @@ import (
 // Planner has the methods of router.Client that neither read nor write data.
 type Planner interface {
 	GetTimeout(ctx context.Context, elapsed time.Duration) time.Duration
+	ReadClock() router.Timestamp
 	CheckTimeOfDay(options *router.ReadOptions) error
 	WaitForNodeClock(ctx context.Context, route router.Route) (time.Duration, error)
 	PlanLocalPoints(reads []meta.PointRead, keys [][]byte, options router.ReadOptions) bool

@@ -55,10 +55,11 @@ Put -- before the operations if a key or value starts with a dash.
 		); err != nil {
 			return err
 		}
-		if err := flags.beginWrite(command, node); err != nil {
+		ctx, err := flags.beginTimedWrite(command, node)
+		if err != nil {
 			return err
 		}
-		response, err := node.Commit(command.Context(), encoded)
+		response, err := node.Commit(ctx, encoded)
 		if err != nil {
 			return err
 		}
@@ -153,10 +154,11 @@ Exit code 5 means that the outcome is unknown. With --request-id, the command ca
 		if err := errors.Join(keyErr, deltaErr, optionsErr); err != nil {
 			return err
 		}
-		if err := flags.beginWrite(command, node); err != nil {
+		ctx, err := flags.beginTimedWrite(command, node)
+		if err != nil {
 			return err
 		}
-		response, err := node.Increment(command.Context(), &tidemarkv1.IncrementRequest{Key: key, Delta: delta, Options: options})
+		response, err := node.Increment(ctx, &tidemarkv1.IncrementRequest{Key: key, Delta: delta, Options: options})
 		if err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"os/signal"
 	"syscall"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 	"github.com/tidemark-db/tidemark/internal/server/httpapi"
 	"github.com/tidemark-db/tidemark/internal/tools/rpcclient"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
@@ -72,6 +74,16 @@ func (f *writeFlags) beginWrite(command *cobra.Command, node *rpcclient.Client) 
 	})
 }
 
+// beginTimedWrite is beginWrite for a single request, which must not start after --timeout although the network has delayed it.
+func (f *writeFlags) beginTimedWrite(command *cobra.Command, node *rpcclient.Client) (context.Context, error) {
+	if err := f.beginWrite(command, node); err != nil {
+		return nil, err
+	}
+	// With the header, this call waits for a restarting node, as the write would.
+	response, err := node.Directory.GetTopology(apiconvert.WithSendTimestamp(command.Context(), 0), &tidemarkv1.GetTopologyRequest{})
+	return apiconvert.WithSendTimestamp(command.Context(), hlc.Timestamp(response.GetTopology().GetClock())), err
+}
+
 // ignoreOutputSignals precedes a write. The exit code of a process that a closed pipe or terminal has killed would say that the write had no effect.
 func ignoreOutputSignals() { signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP) }
 
@@ -115,10 +127,11 @@ func newPutCommand() *cobra.Command {
 		if err := errors.Join(keyErr, valueErr, optionsErr); err != nil {
 			return err
 		}
-		if err := flags.beginWrite(command, node); err != nil {
+		ctx, err := flags.beginTimedWrite(command, node)
+		if err != nil {
 			return err
 		}
-		response, err := node.Put(command.Context(), &tidemarkv1.PutRequest{Key: key, Value: value, Options: options, Ttl: ttl.encodeTTL()})
+		response, err := node.Put(ctx, &tidemarkv1.PutRequest{Key: key, Value: value, Options: options, Ttl: ttl.encodeTTL()})
 		if err != nil {
 			return err
 		}
@@ -157,10 +170,11 @@ func newDeleteCommand() *cobra.Command {
 		if err := errors.Join(keyErr, optionsErr); err != nil {
 			return err
 		}
-		if err := flags.beginWrite(command, node); err != nil {
+		ctx, err := flags.beginTimedWrite(command, node)
+		if err != nil {
 			return err
 		}
-		response, err := node.Delete(command.Context(), &tidemarkv1.DeleteRequest{Key: key, Options: options})
+		response, err := node.Delete(ctx, &tidemarkv1.DeleteRequest{Key: key, Options: options})
 		if err != nil {
 			return err
 		}

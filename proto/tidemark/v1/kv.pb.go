@@ -1987,7 +1987,10 @@ type Call struct {
 	//	*Call_DeleteRange
 	//	*Call_Count
 	//	*Call_GetTopology
-	Request       isCall_Request `protobuf_oneof:"request"`
+	Request isCall_Request `protobuf_oneof:"request"`
+	// The sender's estimate of the cluster time, from a Topology. If the call is a write that arrives over 500 ms later,
+	// its timeout counts from then. A unary write takes it as the header tidemark-send-timestamp.
+	SendTimestamp int64 `protobuf:"varint,14,opt,name=send_timestamp,json=sendTimestamp,proto3" json:"send_timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2140,6 +2143,13 @@ func (x *Call) GetGetTopology() *GetTopologyRequest {
 		}
 	}
 	return nil
+}
+
+func (x *Call) GetSendTimestamp() int64 {
+	if x != nil {
+		return x.SendTimestamp
+	}
+	return 0
 }
 
 type isCall_Request interface {
@@ -2667,7 +2677,7 @@ const file_tidemark_v1_kv_proto_rawDesc = "" +
 	"\x13DeleteRangeResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\":\n" +
 	"\x0fPipelineRequest\x12'\n" +
-	"\x05calls\x18\x01 \x03(\v2\x11.tidemark.v1.CallR\x05calls\"\xb5\x05\n" +
+	"\x05calls\x18\x01 \x03(\v2\x11.tidemark.v1.CallR\x05calls\"\xdc\x05\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\atimeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12+\n" +
@@ -2682,7 +2692,8 @@ const file_tidemark_v1_kv_proto_rawDesc = "" +
 	" \x01(\v2\x1d.tidemark.v1.IncrementRequestH\x00R\tincrement\x12D\n" +
 	"\fdelete_range\x18\v \x01(\v2\x1f.tidemark.v1.DeleteRangeRequestH\x00R\vdeleteRange\x121\n" +
 	"\x05count\x18\f \x01(\v2\x19.tidemark.v1.CountRequestH\x00R\x05count\x12D\n" +
-	"\fget_topology\x18\r \x01(\v2\x1f.tidemark.v1.GetTopologyRequestH\x00R\vgetTopologyB\t\n" +
+	"\fget_topology\x18\r \x01(\v2\x1f.tidemark.v1.GetTopologyRequestH\x00R\vgetTopology\x12%\n" +
+	"\x0esend_timestamp\x18\x0e \x01(\x03R\rsendTimestampB\t\n" +
 	"\arequest\"\xa7\x01\n" +
 	"\x10PipelineResponse\x12,\n" +
 	"\areplies\x18\x01 \x03(\v2\x12.tidemark.v1.ReplyR\areplies\x12\x1f\n" +

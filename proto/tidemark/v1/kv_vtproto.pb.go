@@ -1743,6 +1743,11 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.SendTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SendTimestamp))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.Timeout != nil {
 		size, err := (*durationpb.Duration)(m.Timeout).MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2998,6 +3003,9 @@ func (m *Call) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Request.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.SendTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SendTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7860,6 +7868,25 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				m.Request = &Call_GetTopology{GetTopology: v}
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendTimestamp", wireType)
+			}
+			m.SendTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SendTimestamp |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

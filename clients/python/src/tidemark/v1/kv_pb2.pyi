@@ -321,7 +321,7 @@ class PipelineRequest(_message.Message):
     def __init__(self, calls: _Optional[_Iterable[_Union[Call, _Mapping]]] = ...) -> None: ...
 
 class Call(_message.Message):
-    __slots__ = ("id", "timeout", "get", "get_each", "scan", "put", "delete", "write", "commit", "increment", "delete_range", "count", "get_topology")
+    __slots__ = ("id", "timeout", "get", "get_each", "scan", "put", "delete", "write", "commit", "increment", "delete_range", "count", "get_topology", "send_timestamp")
     ID_FIELD_NUMBER: _ClassVar[int]
     TIMEOUT_FIELD_NUMBER: _ClassVar[int]
     GET_FIELD_NUMBER: _ClassVar[int]
@@ -335,6 +335,7 @@ class Call(_message.Message):
     DELETE_RANGE_FIELD_NUMBER: _ClassVar[int]
     COUNT_FIELD_NUMBER: _ClassVar[int]
     GET_TOPOLOGY_FIELD_NUMBER: _ClassVar[int]
+    SEND_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     id: int
     timeout: _duration_pb2.Duration
     get: GetRequest
@@ -348,7 +349,8 @@ class Call(_message.Message):
     delete_range: DeleteRangeRequest
     count: CountRequest
     get_topology: _directory_pb2.GetTopologyRequest
-    def __init__(self, id: _Optional[int] = ..., timeout: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., get: _Optional[_Union[GetRequest, _Mapping]] = ..., get_each: _Optional[_Union[GetRequest, _Mapping]] = ..., scan: _Optional[_Union[ScanRequest, _Mapping]] = ..., put: _Optional[_Union[PutRequest, _Mapping]] = ..., delete: _Optional[_Union[DeleteRequest, _Mapping]] = ..., write: _Optional[_Union[WriteRequest, _Mapping]] = ..., commit: _Optional[_Union[KVCommitRequest, _Mapping]] = ..., increment: _Optional[_Union[IncrementRequest, _Mapping]] = ..., delete_range: _Optional[_Union[DeleteRangeRequest, _Mapping]] = ..., count: _Optional[_Union[CountRequest, _Mapping]] = ..., get_topology: _Optional[_Union[_directory_pb2.GetTopologyRequest, _Mapping]] = ...) -> None: ...
+    send_timestamp: int
+    def __init__(self, id: _Optional[int] = ..., timeout: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., get: _Optional[_Union[GetRequest, _Mapping]] = ..., get_each: _Optional[_Union[GetRequest, _Mapping]] = ..., scan: _Optional[_Union[ScanRequest, _Mapping]] = ..., put: _Optional[_Union[PutRequest, _Mapping]] = ..., delete: _Optional[_Union[DeleteRequest, _Mapping]] = ..., write: _Optional[_Union[WriteRequest, _Mapping]] = ..., commit: _Optional[_Union[KVCommitRequest, _Mapping]] = ..., increment: _Optional[_Union[IncrementRequest, _Mapping]] = ..., delete_range: _Optional[_Union[DeleteRangeRequest, _Mapping]] = ..., count: _Optional[_Union[CountRequest, _Mapping]] = ..., get_topology: _Optional[_Union[_directory_pb2.GetTopologyRequest, _Mapping]] = ..., send_timestamp: _Optional[int] = ...) -> None: ...
 
 class PipelineResponse(_message.Message):
     __slots__ = ("replies", "is_draining", "fragment", "is_last_fragment")

@@ -211,6 +211,7 @@ export interface Call {
   deleteRange?: DeleteRangeRequest | undefined;
   count?: CountRequest | undefined;
   getTopology?: GetTopologyRequest | undefined;
+  sendTimestamp: bigint;
 }
 
 export interface PipelineResponse {
@@ -2375,6 +2376,7 @@ function createBaseCall(): Call {
     deleteRange: undefined,
     count: undefined,
     getTopology: undefined,
+    sendTimestamp: 0n,
   };
 }
 
@@ -2421,6 +2423,12 @@ export const Call: MessageFns<Call> = {
     }
     if (message.getTopology !== undefined) {
       GetTopologyRequest.encode(message.getTopology, writer.uint32(106).fork()).join();
+    }
+    if (message.sendTimestamp !== 0n) {
+      if (BigInt.asIntN(64, message.sendTimestamp) !== message.sendTimestamp) {
+        throw new globalThis.Error("value provided for field message.sendTimestamp of type int64 too large");
+      }
+      writer.uint32(112).int64(message.sendTimestamp);
     }
     return writer;
   },
@@ -2540,6 +2548,14 @@ export const Call: MessageFns<Call> = {
             }
 
             message.getTopology = GetTopologyRequest.decode(reader, reader.uint32());
+            continue;
+          }
+          case 14: {
+            if (tag !== 112) {
+              break;
+            }
+
+            message.sendTimestamp = reader.int64() as bigint;
             continue;
           }
         }
