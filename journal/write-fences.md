@@ -9,7 +9,7 @@
 | A fence per key | Chosen. A late reply or a successful repeat of the request ID ends it, so a cancellation in a healthy cluster delays the key only until the reply |
 
 **Limits.** Fences are in memory, and a caller that gets no reply has no expiration. It needs `max_timestamp` or a `request_id`.
-A canceled write that is never answered blocks its key on that gateway for the rest of its timeout. The cost per write was not measured.
+A canceled write that is never answered, and [cannot be revoked](bugs/canceled-write-blocks-its-key.md), blocks its key on that gateway for the rest of its timeout. The cost per write was not measured.
 
 **Found in a review of the code.** The Python and Node.js clients dropped the expiration of a write without a request ID if an earlier attempt had been refused, so that write had no fence.
 A repeat whose refusal the replicas had recorded did not end its fence. And each write of a hot key started one timer for every expired fence of that key.

@@ -130,7 +130,7 @@ func TestRefusedCommitAbortsItsOtherParts(t *testing.T) {
 func TestCommitWaitsForTheFenceOfAnyWrittenKey(t *testing.T) {
 	runCommitTest(t, func(t *testing.T, test *commitTest) {
 		defer delayWrites(test.cluster)()
-		expiration := putDelayedValue(newCanceledContext(t), t, test.db, router.WriteOptions{})
+		expiration := putDelayedValue(newCanceledContext(t), t, test.db, router.WriteOptions{SkipRequestID: true})
 		writes := []router.CommitWrite{{Key: []byte("0")}, {Key: []byte("a")}, {Key: []byte("z")}}
 		if timestamp, err := test.db.Commit(t.Context(), router.CommitRequest{Writes: writes}); timestamp <= expiration {
 			t.Errorf("got timestamp %d and error %v, expected a commit above the put's expiration %d", timestamp, err, expiration)

@@ -43,7 +43,7 @@ type Write struct {
 	WriteOptions
 	// deletedSpan extends a delete to a span that starts at Key.
 	deletedSpan *meta.Span
-	// revoked makes the write a further attempt of that earlier one; see revokeDeletion.
+	// revoked makes the write a further attempt of that earlier one; see newRevocation.
 	revoked *writeLifetime
 }
 
@@ -198,6 +198,7 @@ func (w *writeCall) appendRequest(buffer []byte, callID dataprotocol.CallID) []b
 	if w.request.IsRetry = w.retry.IsAmbiguous; !w.retry.IsAmbiguous {
 		w.request.PreviousCommit = max(w.request.PreviousCommit, w.client.getEarlierCommitBound())
 		w.lifetime, _ = w.chooseLifetime(&w.request.Write)
+		w.lifetime.isRevocable = w.request.Nonce != 0
 		if w.group != nil && !w.group.recordAttempt(w.groupIndex, w.lifetime) {
 			w.lifetime.expiration = 1 // The caller has canceled the call, so this attempt must not commit.
 		}

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -15,7 +16,7 @@ const fenceSweepInterval = time.Second
 
 var errMinTimestampNotReached = meta.NewError(meta.CodeUnavailable, "the call ended before the cluster time reached min_timestamp")
 
-// writeFence stands for a write with an unknown outcome whose caller no longer waits. It is immutable.
+// writeFence stands for a write with an unknown outcome whose caller no longer waits.
 type writeFence struct {
 	// key is the written key, or the start of deletedSpan.
 	key string
@@ -23,25 +24,31 @@ type writeFence struct {
 	writeLifetime
 	// settled is closed once the outcome is known.
 	settled chan struct{}
+	// isRevoking is true while a call of startRevocations is in progress. It is the only mutable field.
+	isRevoking atomic.Bool
 }
 
-// findFences returns the fences of key. Client.lastCommit, if loaded afterwards, covers those that have been swept.
+// findFences returns the fences of key, and starts their revocations. Client.lastCommit, if loaded afterwards, covers those that have been swept.
 func (c *Client) findFences(key []byte, now hlc.Instant) []*writeFence {
 	if !c.fences.isInUse.Load() {
 		return nil
 	}
 	c.fences.mutex.Lock()
-	defer c.fences.mutex.Unlock()
 	c.sweepFencesLocked(now)
-	return c.fences.listFencesOfLocked(key)
+	fences := c.fences.listFencesOfLocked(key)
+	c.fences.mutex.Unlock()
+	c.startRevocations(fences, now)
+	return fences
 }
 
 // findFencesIn is findFences for the writes of single keys in span.
 func (c *Client) findFencesIn(span meta.Span, now hlc.Instant) []*writeFence {
 	c.fences.mutex.Lock()
-	defer c.fences.mutex.Unlock()
 	c.sweepFencesLocked(now)
-	return c.fences.listKeyFencesLocked(span)
+	fences := c.fences.listKeyFencesLocked(span)
+	c.fences.mutex.Unlock()
+	c.startRevocations(fences, now)
+	return fences
 }
 
 // sweepFencesLocked moves the expirations that have passed into lastCommit, where they delay no write. It runs once per fenceSweepInterval.

@@ -76,7 +76,7 @@ func TestTimedOutWriteDoesNotOverwriteTheNextOneAtALaggingLeaseholder(t *testing
 func TestCanceledWriteFencesOnlyItsKey(t *testing.T) {
 	runFenceTest(t, func(t *testing.T, cluster *fakecluster.Cluster, db *router.Client) {
 		release := delayWrites(cluster)
-		expiration := putDelayedValue(newCanceledContext(t), t, db, router.WriteOptions{})
+		expiration := putDelayedValue(newCanceledContext(t), t, db, router.WriteOptions{SkipRequestID: true})
 		expectEqual(t, "another key commits below the expiration", putKey(t, db, "b", "1") < expiration, true)
 		_, err := db.Put(router.WithTimeout(t.Context(), time.Second), []byte("a"), nil, router.WriteOptions{})
 		expectEqual(t, "a write that ends before the expiration is unavailable", errors.Is(err, router.ErrUnavailable), true)
@@ -89,7 +89,7 @@ func TestCanceledWriteFencesOnlyItsKey(t *testing.T) {
 func TestReplyToACanceledWriteEndsItsFence(t *testing.T) {
 	runFenceTest(t, func(t *testing.T, cluster *fakecluster.Cluster, db *router.Client) {
 		time.AfterFunc(80*time.Millisecond, delayWrites(cluster))
-		expiration := putDelayedValue(newCanceledContext(t), t, db, router.WriteOptions{})
+		expiration := putDelayedValue(newCanceledContext(t), t, db, router.WriteOptions{SkipRequestID: true})
 		expectEqual(t, "the key commits below the expiration", putKey(t, db, "a", "next") < expiration, true)
 		expectEqual(t, "value", string(getKey(t, db, "a", strong).Value), "next")
 	})

@@ -179,7 +179,7 @@ func TestFenceEndsAtTheMaxTimestamp(t *testing.T) {
 	}
 }
 
-// delayAttempts delays the writes and steps that arrive before the call of endDelay, until the end of the test.
+// delayAttempts delays the writes and steps that arrive before the call of endDelay, and all revocations, until the end of the test.
 func (c *commitTest) delayAttempts(t *testing.T) (endDelay func()) {
 	t.Helper()
 	var hasEnded atomic.Bool
@@ -189,5 +189,13 @@ func (c *commitTest) delayAttempts(t *testing.T) (endDelay func()) {
 		}
 		return nil
 	})
-	return func() { hasEnded.Store(true) }
+	return func() {
+		hasEnded.Store(true)
+		c.cluster.GetNode(1).InterceptWrites(func(write *meta.Write, apply applyFunc) (router.Timestamp, *meta.Error) {
+			if write.MaxTimestamp == 1 {
+				<-t.Context().Done()
+			}
+			return apply()
+		})
+	}
 }
