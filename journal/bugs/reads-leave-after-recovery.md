@@ -18,7 +18,7 @@ After a pause that exceeds the staleness, the follower must first catch up, and 
 
 **Cost.** If the node is still slow after its outage, the reads of the next 100 ms or so need hedges, at most once in 30 s.
 
-**Tests.** `TestReadsStayInTheRegionAfterARecovery` and `TestColdOrFlappingNodeRecoversWithOneRead`.
+**Tests.** `TestReadsStayInTheRegionAfterARecovery` and `TestColdOrFlappingNodeRecoversWithFewReads`.
 
 ## After a restart
 
@@ -35,9 +35,19 @@ Reads served by other regions in the 2 s after `/readyz` passed, at 20,000 a sec
 | With the fix | 11 | 800 to 2,044 |
 | With the fix | 1 | 13,629: they had all returned, and left again after 0.4 s. The hypervisor withheld 22% of the CPU time in that run; I did not trace it |
 
-What remains is the interval of the probes: a client learns of the node's readiness up to 100 ms late.
-That is still 2 to 5% of those reads, so the issue stays open. `TestKnownIssueReadsLeaveTheRegionAfterASecondRecovery` shows the only case that the routing model covers.
+That is still 2 to 5% of those reads. The next section has the cause.
 
 **Cost.** A cold node that does not say so gets 16 reads per client at first instead of one. They are hedged after 20 ms.
 
 **Tests.** `TestReadsStayInTheRegionAfterARestart` and `TestWindowOfAReturningNodeGrowsWithItsAnswers`. `TestReturningNodeGetsItsReadsGradually` still covers the cold node.
+
+## The last percent
+
+| Cause | Fix | Test |
+|---|---|---|
+| A client probed a cold node every 100 ms, and so learned of its readiness that late. In virtual time, 75 of the next second's 1,000 reads left the region | A node that answers, and says that it is cold, is probed every 5 ms | `TestReadsReturnAsSoonAsANodeIsWarm` |
+| After a second recovery within 30 s, the window started at one read | It starts at 16, as after a restart | `TestReadsStayInTheRegionAfterASecondRecovery`, `TestSlowNodeGetsItsReadsGraduallyAfterASecondRecovery` |
+
+**Cost.** A cold node gets up to 200 pings a second from each client, but no more than the reads that avoid it. A flapping node that is still slow makes 16 reads per client and recovery wait for their hedges.
+
+**What remains.** A node that resumes after more than the staleness must catch up first, and can only redirect until then.

@@ -27,9 +27,9 @@ const (
 	lateRatio = 20
 	// A window that reaches maxWindow is lifted.
 	maxWindow = 16 << 10
-	// initialWindow is that of a node that has restarted. If its caches are cold, that many reads need their hedges.
+	// initialWindow is that of a node that has restarted or is flapping. If it is slow, that many reads need their hedges.
 	initialWindow = 16
-	// A node that recovers twice within flappingInterval is taken for a slow one.
+	// A node that recovers twice within flappingInterval may be a slow one.
 	flappingInterval = 30 * time.Second
 	// fullCost ranks a node whose window is full after all others.
 	fullCost = time.Hour
@@ -123,9 +123,12 @@ func (n *Node) exchangeReport(observed observation, distance Distance, shared *C
 func (n *Node) RecordRecovery(now hlc.Instant) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.IsCold(now) || n.recoveredAt != 0 && now.Sub(n.recoveredAt) < flappingInterval {
+	switch {
+	case n.IsCold(now):
 		n.setWindowLocked(1, now)
-	} else {
+	case n.recoveredAt != 0 && now.Sub(n.recoveredAt) < flappingInterval:
+		n.setWindowLocked(initialWindow, now)
+	default:
 		n.setWindowLocked(maxWindow/2, now)
 	}
 	n.recoveredAt, n.sinceUpdate, n.isInSlowStart = now, observation{}, true

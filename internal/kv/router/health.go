@@ -15,7 +15,9 @@ const (
 	// pingInterval separates the pings of a connection with reads, and the probes of a node that is down.
 	// A connection that waits for replies and receives nothing for that long also sends one.
 	pingInterval = 100 * time.Millisecond
-	// writePingInterval replaces it on a connection with only writes, where the pong needs a packet of its own.
+	// coldProbeInterval separates the probes of a node that is up but cold. Its region's reads stay away until a pong ends that state.
+	coldProbeInterval = 5 * time.Millisecond
+	// writePingInterval replaces pingInterval on a connection with only writes, where the pong needs a packet of its own.
 	writePingInterval = time.Second
 	// After downTimeout the node is marked as down, and after closeTimeout the connection is closed.
 	// Both are extended by round trips, the client's congestion, and the time to upload the largest request.

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -225,6 +226,30 @@ func TestColdNodeIsAskedLast(t *testing.T) {
 		cluster.GetNode(3).SetCold(false)
 		testkit.WaitUntil(t, testTimeout, "reads are local again", func() bool { return getKey(t, db, "a", stale).ServedBy.NodeID == 3 })
 	})
+}
+
+func TestReadsReturnAsSoonAsANodeIsWarm(t *testing.T) {
+	const readCount = 1000
+	for coldCount := 200; coldCount < 300; coldCount += 20 {
+		t.Run(strconv.Itoa(coldCount), func(t *testing.T) {
+			runInVirtualTime(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster) {
+				db, remoteCount := disableHedging(dialNode(t, cluster, 3)), 0
+				for index := -coldCount; index < readCount; index++ {
+					cluster.GetNode(3).SetCold(index < 0)
+					isRemote := getKey(t, db, "a", stale).ServedBy.NodeID != 3
+					if index == -1 {
+						expectEqual(t, "the last read avoids the cold node", isRemote, true)
+					} else if index >= 0 && isRemote {
+						remoteCount++
+					}
+					time.Sleep(time.Second / readCount)
+				}
+				if remoteCount > readCount/100 {
+					t.Errorf("%d of %d reads left the region in the second after a cold start, expected at most 1%%", remoteCount, readCount)
+				}
+			})
+		})
+	}
 }
 
 func TestLaggingReplicaIsReplacedByTheNextNearest(t *testing.T) {

@@ -141,8 +141,11 @@ func (n *node) markUp(now hlc.Instant) {
 
 // startProbe checks in the background whether a node that is down or cold is back, or has a new address.
 func (n *node) startProbe(now hlc.Instant) {
-	probedAt := n.probedAt.Load()
-	if now.Sub(hlc.Instant(probedAt)) < pingInterval || !n.probedAt.CompareAndSwap(probedAt, int64(now)) {
+	probedAt, interval := n.probedAt.Load(), pingInterval
+	if n.policy.IsCold(now) && n.outage.Load() == nil {
+		interval = coldProbeInterval
+	}
+	if now.Sub(hlc.Instant(probedAt)) < interval || !n.probedAt.CompareAndSwap(probedAt, int64(now)) {
 		return
 	}
 	if n.outage.Load() != nil {

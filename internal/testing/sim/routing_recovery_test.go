@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -22,17 +21,32 @@ func TestReadsStayInTheRegionAfterARecovery(t *testing.T) {
 	}
 }
 
-func TestColdOrFlappingNodeRecoversWithOneRead(t *testing.T) {
+func TestColdOrFlappingNodeRecoversWithFewReads(t *testing.T) {
 	t.Parallel()
 	m := newRoutingModel(1, 2, fastServiceTime)
 	cold, flapping := m.regions[0][0], m.regions[0][1]
 	cold.policy.RecordCold(m.getInstant())
 	flapping.policy.RecordRecovery(m.getInstant())
-	for name, node := range map[string]*modelNode{"cold": cold, "flapping": flapping} {
+	for node, window := range map[*modelNode]int{cold: 1, flapping: 16} {
 		node.policy.RecordRecovery(m.getInstant())
-		if routepolicy.HasCapacity(node.policy.GetCost(node.getDistance(), func() int { return 1 }, &m.congestion, m.getInstant().Add(time.Second))) {
-			t.Errorf("the %s node accepts a second read", name)
+		if routepolicy.HasCapacity(node.policy.GetCost(node.getDistance(), func() int { return window }, &m.congestion, m.getInstant().Add(time.Second))) {
+			t.Errorf("a node accepts more than its expected window of %d reads", window)
 		}
+	}
+}
+
+func TestSlowNodeGetsItsReadsGraduallyAfterASecondRecovery(t *testing.T) {
+	t.Parallel()
+	m := newRoutingModel(1, 1, 10*time.Millisecond)
+	for _, node := range m.listNodes()[1:] {
+		restoreNode(node)
+	}
+	for range 2 {
+		m.regions[0][0].policy.RecordRecovery(m.getInstant())
+	}
+	m.runLoad(20_000, 1)
+	if first := m.seconds[0]; first.hedgeCount > 200 {
+		t.Errorf("the node, which serves 100 reads a second, has made %d late, expected at most 200", first.hedgeCount)
 	}
 }
 
@@ -65,16 +79,14 @@ func TestWindowOfAReturningNodeGrowsWithItsAnswers(t *testing.T) {
 	}
 }
 
-func TestKnownIssueReadsLeaveTheRegionAfterASecondRecovery(t *testing.T) {
+func TestReadsStayInTheRegionAfterASecondRecovery(t *testing.T) {
 	t.Parallel()
 	m := newRoutingModel(1, 1, fastServiceTime)
 	for range 2 {
 		m.regions[0][0].policy.RecordRecovery(m.getInstant())
 	}
 	m.runLoad(20_000, 1)
-	var violation error
 	if second := m.seconds[0]; 100*second.localCount < 99*second.readCount {
-		violation = fmt.Errorf("%d of %d reads were local in the second after the recovery", second.localCount, second.readCount)
+		t.Errorf("%d of %d reads were local in the second after the recovery", second.localCount, second.readCount)
 	}
-	testkit.RequireKnownIssue(t, violation)
 }
