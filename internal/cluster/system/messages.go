@@ -84,7 +84,8 @@ type reply struct {
 	redundancy redundancyReport
 
 	outcome heartbeatOutcome
-	// incarnation is that of the heartbeat. record is the node's committed record.
+	// incarnation is that of the heartbeat. With outcomeNone, it means that the heartbeat waits for a step of the cluster time.
+	// record is the node's committed record.
 	incarnation liveness.Incarnation
 	record      liveness.Record
 	// time is zero unless the heartbeat has applied.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
@@ -30,4 +31,23 @@ func TestKnownIssueForwardClockStepRefusesRecentReads(t *testing.T) {
 		}
 	})
 	testkit.RequireKnownIssue(t, violation)
+}
+
+// A gateway fails its requests early unless its node is connected.
+func TestNodesStayConnectedWhileTheClusterTimeIsStopped(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newParameters(3), func(s *scenario) {
+		s.runFor(5 * time.Second)
+		for _, m := range s.machines {
+			s.setClockOffset(m, 2*time.Second)
+		}
+		hasLapsed := false
+		for end := s.now + 6*time.Second; s.now < end; s.runFor(10 * time.Millisecond) {
+			for _, m := range s.machines {
+				hasLapsed = hasLapsed || !m.process.node.IsLive()
+				oracle.Require(m.process.node.IsConnected(), "%v reaches the system leader, but IsConnected is false", m)
+			}
+		}
+		oracle.Require(hasLapsed, "all nodes have stayed live during the step")
+	})
 }
