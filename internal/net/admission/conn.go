@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/processors"
+	"github.com/tidemark-db/tidemark/internal/net/socket"
 )
 
 // maxWriteBytes divides a large write, so that its progress is visible.
@@ -124,6 +125,8 @@ func (c *Conn) getHeldBytes() int {
 	}
 	return 0
 }
+
+func (c *Conn) isIdle() bool { return !socket.HasUnreadInput(c) && c.getHeldBytes() == 0 }
 
 // sampleProgress is called once per sweep.
 func (c *Conn) sampleProgress(isContended func(*budget.Pool) bool) (isStalled bool) {

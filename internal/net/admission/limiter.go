@@ -7,6 +7,7 @@
 package admission
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"math/bits"
@@ -111,19 +112,20 @@ func (l *Limiter) AddConn(socket net.Conn) *Conn {
 func (l *Limiter) countOpenLocked() int { return l.unclassified.Len() + l.clients.Len() }
 
 // chooseDisplacedLocked returns one of the oldest unclassified connections: a silent one, or else one without a request in progress.
+// A request is in progress from its arrival, because a flood can delay the first read by more than minUnclassifiedAge.
 func (l *Limiter) chooseDisplacedLocked() *Conn {
 	element := l.unclassified.Front()
-	chosen := element.Value.(*Conn)
+	var idle *Conn
 	for range l.config.SpareCount / 2 {
 		switch conn := element.Value.(*Conn); {
-		case conn.Receiving.byteCount.Load() == 0:
+		case conn.Receiving.byteCount.Load() == 0 && conn.isIdle():
 			return conn
-		case chosen.getHeldBytes() > 0 && conn.getHeldBytes() == 0:
-			chosen = conn
+		case idle == nil && conn.isIdle():
+			idle = conn
 		}
 		element = element.Next()
 	}
-	return chosen
+	return cmp.Or(idle, l.unclassified.Front().Value.(*Conn))
 }
 
 // moveLocked moves conn to destination, or removes it if that is nil.
@@ -175,7 +177,7 @@ func (l *Limiter) findIdleLocked() (idle *Conn) {
 		l.clients.MoveToBack(conn.element)
 		activeAt := l.createdAt.Add(time.Duration(conn.activeAt.Load()))
 		pause, requiredPause := time.Since(activeAt), min(max(activeAt.Sub(conn.acceptedAt), minIdleDuration), maxIdleDuration)
-		if pause >= max(requiredPause, longestPause) && conn.getHeldBytes() == 0 {
+		if pause >= max(requiredPause, longestPause) && conn.isIdle() {
 			idle, longestPause = conn, pause
 		}
 	}

@@ -18,6 +18,12 @@ func HasPeerClosed(conn net.Conn) (isClosed bool) {
 	return s != nil && (s.raw.Control(func(descriptor uintptr) { isClosed = isInputClosed(descriptor) }) != nil || isClosed)
 }
 
+// HasUnreadInput reports whether the kernel holds input of conn.
+func HasUnreadInput(conn net.Conn) (hasInput bool) {
+	s := FindConn(conn)
+	return s != nil && s.raw.Control(func(descriptor uintptr) { hasInput = countUnreadBytes(descriptor) > 0 }) == nil && hasInput
+}
+
 // backlogBytes is well below the receive window of an idle connection.
 const backlogBytes = 16 << 10
 
