@@ -15,6 +15,9 @@ On two cores, the first two changes alone failed 3 of 6 runs, and the first thre
 
 **Cost.** Under overload, a batch of large values gets `overloaded` after half of a 5 s timeout instead of three quarters.
 
-**What remains.** A write that is unanswered when its degraded leaseholder hands over must be repeated, and has no priority at the overloaded successor. On two shared cores, that can still fail the scenario.
+**Priority for repeats.** A write that was unanswered when its degraded leaseholder handed over competed with first attempts at the overloaded successor. Repeats of unknown outcome may now double that node's limit, and so its queue.
+`TestRepeatedWritesHavePriorityAtAnOverloadedNode` fails without that.
+
+**What remains.** With three nodes and the load on two cores, another client's read can still fail while 200 gRPC callers upload their batches.
 
 **Tests.** `TestRefusedLargeWritesBackOff`, `TestLargeWriteOfABatchIsNotResentTooLateForTheQueueOfItsNode`, `TestThrottledLargeWriteDoesNotGoToANewLeaseholderAfterItsDeadline`, `TestLargeWriteAwaitsTheRefusalOfAnOverloadedNodeThatHasLostItsLease`, `TestLargeWriteThatASlowLeaseholderKeepsRefusingIsOverloaded`.

@@ -87,6 +87,16 @@ func (a *Admission) AdmitRequest(sizeBytes int64, isBelowFairShare bool) bool {
 	return true
 }
 
+// HasRepeatCapacity reports whether a write of unknown outcome is exempt from the limit, which such writes may double.
+// A refusal settles a first attempt, but not a repeat. It is safe for concurrent use.
+func (a *Admission) HasRepeatCapacity(sizeBytes int64) bool {
+	limitBytes := a.limitBytes.Load()
+	if sizeBytes <= maxSmallRequestBytes {
+		limitBytes = min(limitBytes, a.smallLimitBytes.Load())
+	}
+	return a.pendingBytes.Load()+sizeBytes <= 2*limitBytes
+}
+
 // Reservations sums the sizes of requests.
 type Reservations struct{ totalBytes, largeBytes int64 }
 

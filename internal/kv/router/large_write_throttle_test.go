@@ -81,9 +81,14 @@ func TestLargeWriteThatASlowLeaseholderKeepsRefusingIsOverloaded(t *testing.T) {
 	})
 }
 
-func TestKnownIssueRepeatedWriteHasNoPriorityAtAnOverloadedSuccessor(t *testing.T) {
+func TestRepeatedWriteAsksAnOverloadedSuccessorForPriority(t *testing.T) {
 	runWithRefusingLeaseholder(t, errNodeBusy, 5*time.Second, func(t *testing.T, l *refusingLeaseholder) {
-		l.cluster.GetNode(2).InterceptWrites(func(*meta.Write, applyFunc) (hlc.Timestamp, *meta.Error) { return 0, errNodeBusy })
+		l.cluster.GetNode(2).InterceptWrites(func(write *meta.Write, apply applyFunc) (hlc.Timestamp, *meta.Error) {
+			if !write.IsRetry {
+				return 0, errNodeBusy
+			}
+			return apply()
+		})
 		l.cluster.GetNode(1).InterceptWrites(func(*meta.Write, applyFunc) (hlc.Timestamp, *meta.Error) {
 			if l.refusalCount.Add(1) == 1 {
 				l.cluster.SetDegradedNodes(1)
@@ -92,10 +97,7 @@ func TestKnownIssueRepeatedWriteHasNoPriorityAtAnOverloadedSuccessor(t *testing.
 			}
 			return 0, errNodeBusy
 		})
-		_, violation := l.db.Put(t.Context(), []byte("a"), make([]byte, meta.MaxValueBytes), router.WriteOptions{})
-		if !errors.Is(violation, router.ErrOutcomeUnknown) {
-			violation = nil
-		}
-		testkit.RequireKnownIssue(t, violation)
+		_, err := l.db.Put(t.Context(), []byte("a"), make([]byte, meta.MaxValueBytes), router.WriteOptions{})
+		testkit.RequireNoError(t, err)
 	})
 }

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
 	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
@@ -71,6 +73,25 @@ func TestEntryStaysInTheWindowUntilAMajorityHasAppliedIt(t *testing.T) {
 		s.now = s.now.Add(tickInterval)
 		if s.pipeline.resumeWrites(); s.flow.window.IsFull() != (proposals != nil) {
 			t.Errorf("with %d unanswered proposals, IsFull is %t", len(proposals), s.flow.window.IsFull())
+		}
+	}
+}
+
+func TestRepeatedWritesHavePriorityAtAnOverloadedNode(t *testing.T) {
+	const limitCount = 4
+	for _, valueBytes := range []int{100, meta.MaxValueBytes} {
+		s := openFollowerStore(t)
+		s.deps.Executor = stoppedExecutor{}
+		s.admission.SetLimit(int64(limitCount * (valueBytes + flowcontrol.RequestOverheadBytes)))
+		countAdmitted := func(isRetry bool) int {
+			admittedCount := 3 * limitCount
+			for range admittedCount {
+				s.Write(1, &meta.Write{Value: make([]byte, valueBytes), IsRetry: isRetry}, func(hlc.Timestamp, *meta.Error) { admittedCount-- })
+			}
+			return admittedCount
+		}
+		if firstCount, repeatCount := countAdmitted(false), countAdmitted(true); firstCount != limitCount || repeatCount != limitCount {
+			t.Errorf("with values of %d bytes, %d first attempts and then %d repeats are admitted, expected %d of each", valueBytes, firstCount, repeatCount, limitCount)
 		}
 	}
 }

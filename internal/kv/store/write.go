@@ -74,7 +74,8 @@ func (wt *writer) submitWrite(rangeID meta.RangeID, pending pendingWrite) {
 		stamped := pending.convertToStamped(0)
 		pending.sizeBytes += int64(stamped.EstimateSize() + transaction.EstimateLockBytes(&pending.step.Part))
 	}
-	if !wt.admission.AdmitRequest(pending.sizeBytes, write.IsBelowFairShare) {
+	isExempt := write.IsBelowFairShare || write.IsRetry && wt.admission.HasRepeatCapacity(pending.sizeBytes)
+	if !wt.admission.AdmitRequest(pending.sizeBytes, isExempt) {
 		pending.done(0, wt.health.newCapacityError(wt.admission.NewOverloadedError(wt.config.NodeID)))
 		return
 	}
