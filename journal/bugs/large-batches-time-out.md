@@ -16,8 +16,8 @@ On two cores, the first two changes alone failed 3 of 6 runs, and the first thre
 **Cost.** Under overload, a batch of large values gets `overloaded` after half of a 5 s timeout instead of three quarters.
 
 **Priority for repeats.** A write that was unanswered when its degraded leaseholder handed over competed with first attempts at the overloaded successor. Repeats of unknown outcome may now double that node's limit, and so its queue.
-`TestRepeatedWritesHavePriorityAtAnOverloadedNode` fails without that.
+`TestRepeatedWritesHavePriorityAtAnOverloadedNode` fails without that. The three loads of large writes, on two cores, had unknown outcomes in 1 of 4 runs before, and in none of 7 after.
 
-**What remains.** With three nodes and the load on two cores, another client's read can still fail while 200 gRPC callers upload their batches.
+**What remains.** With three nodes and the load on two cores, another client's read can still fail while 200 gRPC callers upload their batches, as in 1 of those 7 runs.
 
 **Tests.** `TestRefusedLargeWritesBackOff`, `TestLargeWriteOfABatchIsNotResentTooLateForTheQueueOfItsNode`, `TestThrottledLargeWriteDoesNotGoToANewLeaseholderAfterItsDeadline`, `TestLargeWriteAwaitsTheRefusalOfAnOverloadedNodeThatHasLostItsLease`, `TestLargeWriteThatASlowLeaseholderKeepsRefusingIsOverloaded`.

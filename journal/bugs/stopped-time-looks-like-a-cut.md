@@ -12,7 +12,11 @@
 
 ## What remains
 
-A 3 s read still waits until 6 s after the step, so those of the first second reach the default timeout. If the system leader fails too, writes resume after about 5 s. These options were argued, and none was built:
+A 3 s read still waits until 6 s after the step, so those of the first second reach the default timeout. Nodes are still briefly not live.
+In 14 further faults of the audit, `step all clocks` had no late write or strong read. If the system leader fails too, its ranges take writes after about 5.1 s:
+its successor waits 3 s for the missing voter's clock, and ends no epoch for 1.1 s after the step.
+
+These options were argued, and none was built:
 
 | Option | Why not |
 |---|---|
