@@ -17,4 +17,22 @@ Making each read strong at once would slow the transactions that write, which do
 **Cost.** None for a run that commits, or has one read. Otherwise one round of strong reads, and a second round if a later read was a scan or found a key absent.
 A read-only function can now run twice. Without a clock, a write during the run cannot be told from an earlier one of a leaseholder that is ahead.
 
+## Why a read-only function can run again
+
+Let a function read key a, and then a key z of its choice, on another leaseholder.
+
+- If a write of z was acknowledged before the call, a single run must return it. The snapshot must then be at or above it, and a must be read there, since a can change in between.
+- The function gets a before it names z. So the first read's timestamp must already bound the acknowledged writes of **every** leaseholder.
+- The leaseholder of a knows no such bound. The client can be new, and without a clock the cluster time bounds nothing.
+
+So a single run needs a global bound before the first read of every `Transact`, including those that will write. The cluster has two sources for it:
+
+| Source | Why it was not built |
+|---|---|
+| Ask every leaseholder | Each transaction then needs all nodes, 450 at full scale. One unrelated node or range that is down delays or fails it, which was [a bug itself](read-only-transact-never-finished.md) |
+| The highest liveness expiration, from the system group. No write is stamped above its node's | That lies seconds ahead, and a read there must wait for it, or make the range's writes wait. Every transaction would take that long |
+
+This shows that a single run costs one of those, not that it is impossible. A rerun costs only the runs that meet a write, takes no lock and returns no error, so it stays.
+`TestKnownIssueReadOnlyTransactionRunsAgainAfterAConcurrentWrite` shows it.
+
 **Tests:** `TestReadOnlyTransactionSeesWritesOfALeaseholderThatIsAhead` and its neighbors, their counterparts in both packages, and `TestRandomSeedsWithManyTransactions`.

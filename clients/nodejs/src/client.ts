@@ -22,6 +22,7 @@ import {
   refuseArgument,
   type ReadPlan,
 } from "./messages.js";
+import { Reservation } from "./reservation.js";
 import { Router } from "./router.js";
 import { Transaction, type TransactionHistory } from "./transaction.js";
 import type {
@@ -189,18 +190,23 @@ export abstract class Operations {
       firstReadTimestamp: 0n,
       generation: 0,
       freshness: new Freshness(this),
+      reservation: new Reservation(this.writer),
     };
-    for (;;) {
-      const transaction = new Transaction(history);
-      let value: Value;
-      try {
-        value = await run(transaction);
-      } catch (error) {
-        if (await transaction.confirmError(error)) throw error;
-        continue;
+    try {
+      for (;;) {
+        const transaction = new Transaction(history);
+        let value: Value;
+        try {
+          value = await run(transaction);
+        } catch (error) {
+          if (await transaction.confirmError(error)) throw error;
+          continue;
+        }
+        const timestamp = await transaction.tryCommit();
+        if (timestamp !== undefined) return { value, timestamp };
       }
-      const timestamp = await transaction.tryCommit();
-      if (timestamp !== undefined) return { value, timestamp };
+    } finally {
+      history.reservation.stopRenewal();
     }
   }
 

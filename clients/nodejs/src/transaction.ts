@@ -4,7 +4,8 @@ import type { Operations } from "./client.js";
 import { ConditionFailedError, TidemarkError } from "./errors.js";
 import { containsKey, convertToKey, convertToText, type Freshness, getMaximum, SnapshotRead } from "./freshness.js";
 import { RunGeneration } from "./generation.js";
-import { checkOptionNames, encodeData, encodeInterval, encodeKey, encodeKeys, refuseArgument } from "./messages.js";
+import { checkOptionNames, encodeCommit, encodeData, encodeInterval, encodeKey, encodeKeys, refuseArgument } from "./messages.js";
+import { minReservingConflicts, type Reservation } from "./reservation.js";
 import type { CommitWrite, Data, Interval, Item, PutOptions, ReadOptions, ReadResult, TransactionScanOptions } from "./types.js";
 
 /** @internal What the runs of one transaction share. */
@@ -20,6 +21,7 @@ export interface TransactionHistory {
   /** The highest cluster generation that has caused another run. */
   generation: number;
   readonly freshness: Freshness;
+  readonly reservation: Reservation;
 }
 
 /**
@@ -185,16 +187,20 @@ export class Transaction {
       const key = convertToKey(text);
       return value ? { key, value, ...this.#putOptions.get(text) } : { key, isDelete: true };
     });
+    const options = {
+      readTimestamp: this.#readTimestamp,
+      readKeys: Array.from(this.#readKeys, convertToKey),
+      readIntervals: [...this.#readIntervals.values()],
+      conflictCount: history.conflictCount,
+      firstReadTimestamp: history.firstReadTimestamp,
+      skipRequestId: history.skipRequestId,
+      ...this.#getTimeout(),
+    };
+    const commit = (conflictCount: number) => history.operations.commit(writes, { ...options, conflictCount });
     try {
-      return await history.operations.commit(writes, {
-        readTimestamp: this.#readTimestamp,
-        readKeys: Array.from(this.#readKeys, convertToKey),
-        readIntervals: [...this.#readIntervals.values()],
-        conflictCount: history.conflictCount,
-        firstReadTimestamp: history.firstReadTimestamp,
-        skipRequestId: history.skipRequestId,
-        ...this.#getTimeout(),
-      });
+      if (history.conflictCount < minReservingConflicts) return await commit(history.conflictCount);
+      const deletes = writes.map(({ key }): CommitWrite => ({ key, isDelete: true }));
+      return await history.reservation.commitWithRenewal(encodeCommit(deletes, { ...options, skipRequestId: true }), commit);
     } catch (error) {
       if (!(error instanceof ConditionFailedError)) throw error;
       history.conflictCount++;

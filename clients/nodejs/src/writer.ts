@@ -1,7 +1,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { Call, encodeRequest, type Request } from "./call.js";
 import { isRecordedFailure, OutcomeUnknownError, requireTidemarkError, TidemarkError } from "./errors.js";
-import type { DeleteRangeRequest, Reply, WriteOptions } from "./generated/tidemark/v1/kv.js";
+import type { DeleteRangeRequest, KVCommitRequest, Reply, WriteOptions } from "./generated/tidemark/v1/kv.js";
 import { checkRequestSize, containsKey, maxTimestamp as highestTimestamp, planRead } from "./messages.js";
 import type { Router } from "./router.js";
 
@@ -58,6 +58,12 @@ export class Writer {
       if (error instanceof OutcomeUnknownError && call.mayBeInFlight) this.#addFences(keys, call, error.timestamp);
       throw error;
     }
+  }
+
+  /** Extends the reservation of a commit's keys. It writes nothing, and succeeds by rejecting with timestamp_refused. */
+  async sendRenewal(commit: KVCommitRequest): Promise<void> {
+    const request = checkRequestSize(encodeRequest({ commit: { ...commit, ...unsatisfiableBounds } }));
+    await this.router.submitCall(new Call(this.router.computeDeadline(undefined), commit.writes[0]!.key, request, undefined, ""));
   }
 
   async runDeleteRange(firstKey: Buffer, deleteRange: DeleteRangeRequest, deadline: number): Promise<bigint> {

@@ -7,7 +7,7 @@ import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { BinaryWriter } from "@bufbuild/protobuf/wire";
 import * as grpc from "@grpc/grpc-js";
-import { Client, OutcomeUnknownError, TidemarkError, type Transaction } from "@tidemark-db/client";
+import { Client, type CommitOptions, ConditionFailedError, OutcomeUnknownError, TidemarkError, type Transaction } from "@tidemark-db/client";
 import { addresses, tls } from "./cluster.js";
 
 const client = await Client.connect(addresses, { tls, region: "eu-west", timeoutMs: 30_000 });
@@ -338,6 +338,30 @@ await test("concurrent transactions lose no update", async () => {
   }
   const results = await Promise.all(Array.from({ length: 6 }, () => client.transact(addOne, { timeoutMs: 60_000 })));
   assert.deepEqual(results.map(({ value }) => value).sort(), [0, 1, 2, 3, 4, 5]);
+});
+
+await test("a reservation is short unless its renewals lapse", { timeout: 60_000 }, async (t) => {
+  let [now, runCount, renewalCount] = [performance.now(), 0, 0];
+  const conflictCounts: unknown[] = [];
+  const conflict = await client.commit([{ key: "a/reserved", value: "", ifTimestamp: 1n }]).catch((error: unknown) => error);
+  assert.ok(conflict instanceof ConditionFailedError);
+  t.mock.method(performance, "now", () => now);
+  t.mock.method(client, "commit", (_: unknown, options: CommitOptions) =>
+    conflictCounts.push(options.conflictCount) < 7 ? Promise.reject(conflict) : Promise.resolve(1n),
+  );
+  t.mock.method((client as unknown as { writer: { sendRenewal(): Promise<void> } }).writer, "sendRenewal", () => {
+    renewalCount++;
+    return Promise.reject(new TidemarkError("timestamp_refused", ""));
+  });
+  await client.transact(async (transaction) => {
+    if ([1, 6].includes(++runCount)) now += 1000;
+    transaction.put("a/reserved", "");
+    while (runCount === 5 && renewalCount < 3) await sleep(10, undefined, { signal: t.signal });
+  });
+  assert.deepEqual(conflictCounts, [0, 1, 2, 3, 3, 5, 3]);
+  const finalRenewalCount = renewalCount;
+  await sleep(500);
+  assert.equal(renewalCount, finalRenewalCount);
 });
 
 await test("a delayed commit cannot overwrite the next write", async (t) => {

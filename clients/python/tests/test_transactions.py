@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import time
 from collections.abc import Iterator
 
 import pytest
@@ -19,7 +20,9 @@ from tidemark import (
     TidemarkError,
     Transaction,
 )
+from tidemark._call import Call
 from tidemark._gateway import Gateway
+from tidemark.v1.kv_pb2 import KVCommitRequest
 
 
 @pytest.fixture(scope="module")
@@ -133,6 +136,38 @@ def test_concurrent_transactions_lose_no_update() -> None:
             assert sorted(result.value for result in results) == list(range(6))
 
     asyncio.run(run_test())
+
+
+def test_reservation_is_short_unless_its_renewals_lapse(client: Client, monkeypatch: pytest.MonkeyPatch) -> None:
+    conflict_counts: dict[str, int] = {}
+    renewals: list[KVCommitRequest] = []
+    run_count, now, send_calls = 0, 0, Gateway.send_calls
+
+    def record_commits(gateway: Gateway, calls: list[Call]) -> None:
+        for commit in (call.request.commit for call in calls if call.request):
+            if commit.max_timestamp == 1:
+                renewals.append(commit)
+            elif commit.read_keys:
+                conflict_counts[commit.request_id] = commit.conflict_count
+        send_calls(gateway, calls)
+
+    def run_with_conflicts(transaction: Transaction) -> None:
+        nonlocal run_count, now
+        run_count, deadline = run_count + 1, time.monotonic() + 30
+        now += run_count in (1, 6)
+        transaction.get("a/reserved")
+        transaction.put("z/reserved", "")
+        while run_count == 5 and len(renewals) < 3:
+            assert time.monotonic() < deadline
+            time.sleep(0.01)
+        if run_count < 7:
+            client.commit([Put("a/reserved", "")], first_read_timestamp=1)
+
+    monkeypatch.setattr(Gateway, "send_calls", record_commits)
+    monkeypatch.setattr("tidemark._reservation.monotonic", lambda: now)
+    client.transact(run_with_conflicts)
+    assert list(conflict_counts.values()) == [0, 1, 2, 3, 3, 5, 3]
+    assert (*renewals[0].read_keys, renewals[0].request_id, renewals[0].conflict_count) == (b"a/reserved", "", 3)
 
 
 def test_delayed_commit_cannot_overwrite_the_next_write(monkeypatch: pytest.MonkeyPatch) -> None:

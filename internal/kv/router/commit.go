@@ -70,8 +70,12 @@ func (c *commitCall) runCommit(request *CommitRequest) (_ Timestamp, err *Error)
 	}
 	defer c.client.memory.Release(sizeBytes)
 	c.key, c.isBulk = c.header.Key, c.client.isBulkCaller(c.ctx, nil) || c.client.gateway != nil && sizeBytes > minBulkBytes
-	if err := c.waitForEarlierWrites(); err != nil {
-		return 0, err
+	// A renewal writes nothing, so it has no order among the writes of its keys.
+	isRenewal := meta.IsRenewal(&c.header, request.ConflictCount)
+	if !isRenewal {
+		if err := c.waitForEarlierWrites(); err != nil {
+			return 0, err
+		}
 	}
 	parts, err := c.planAttempt()
 	if err != nil {
@@ -82,7 +86,9 @@ func (c *commitCall) runCommit(request *CommitRequest) (_ Timestamp, err *Error)
 	c.coordinator = transaction.NewCoordinator(&c.whole, c.header, request.FirstReadTimestamp, conflictCount)
 	timestamp, err := c.runAttempts(parts)
 	c.client.memory.Release(c.partitionBytes)
-	c.updateFences(timestamp, err)
+	if !isRenewal {
+		c.updateFences(timestamp, err)
+	}
 	return timestamp, err
 }
 

@@ -51,6 +51,8 @@ func (c *Client) runTransaction(ctx context.Context, minTimestamp Timestamp, run
 	var firstReadTimestamp Timestamp
 	var generation meta.ClusterGeneration
 	freshness := &transaction.Freshness{}
+	committer := reservingCommitter{client: c, startedAt: c.time.ReadMonotonic()}
+	defer committer.stopRenewal()
 	for conflictCount := 0; ; {
 		transaction := &Transaction{
 			client: c, minTimestamp: max(minTimestamp, c.lastCommit.Load(), freshness.Timestamp), isRepeat: firstReadTimestamp != 0,
@@ -78,7 +80,7 @@ func (c *Client) runTransaction(ctx context.Context, minTimestamp Timestamp, run
 			return timestamp, nil
 		}
 		request.ConflictCount, request.FirstReadTimestamp = conflictCount, firstReadTimestamp
-		timestamp, err := c.Commit(ctx, request)
+		timestamp, err := committer.sendCommit(ctx, request)
 		conflict, _ := errors.AsType[*Error](err)
 		if conflict == nil || conflict.Code != meta.CodeConditionFailed {
 			return timestamp, err

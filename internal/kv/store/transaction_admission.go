@@ -22,12 +22,9 @@ const (
 	// splitGracePeriod is how long after its last try a split keeps new parts from crossing its key.
 	splitGracePeriod = 4 * tickInterval
 
-	// A transaction that has failed minReservingConflicts validations reserves its keys against younger writers,
-	// for reservationStep per failure. A distant client can then read and commit before they change again.
-	// A reservation exceeds maxReservation only for a transaction whose runs need that.
-	minReservingConflicts = 3
-	reservationStep       = 250 * time.Millisecond
-	maxReservation        = 1500 * time.Millisecond
+	// A reservation lets a distant client read and commit before its keys change again.
+	// It exceeds maxReservation only by renewals, or for a transaction whose runs need that.
+	maxReservation = 1500 * time.Millisecond
 )
 
 // lockManager decides when the writes of a range with transactions may be proposed.
@@ -83,6 +80,11 @@ func (lm *lockManager) admitWrite(r *localReplica, pending *pendingWrite) bool {
 	if step != nil && r.isDecidedByLog(step) {
 		pending.releaseLock()
 		return true
+	}
+	if step != nil && meta.IsRenewal(pending.write, int(step.ConflictCount)) {
+		locks.extendReservation(step.Priority, lm.now.Add(meta.MinReservation))
+		lm.results.finishWrite(pending, 0, pending.write.NewTimestampBoundError(hlc.ReadTime(lm.deps.Time)))
+		return false
 	}
 	if pending.lock == nil {
 		if step == nil && !locks.held.CoversWrite(pending.write) && !locks.queued.CoversWrite(pending.write) {
@@ -149,7 +151,7 @@ func (lm *lockManager) createLock(locks *rangeLocks, pending *pendingWrite) *ran
 	}
 	lock := locks.newLock(step.Priority, lm.now)
 	lock.SetStep(&step.Step)
-	if step.ConflictCount >= minReservingConflicts && step.Failure == nil {
+	if step.ConflictCount >= meta.MinReservingConflicts && step.Failure == nil {
 		locks.removeReservations(func(reservation *rangeLock) bool { return reservation.Priority == lock.Priority })
 		reservation := new(*lock)
 		reservation.Owner.reservedUntil = lm.now.Add(computeReservation(&step.Step, hlc.ReadTime(lm.deps.Time)))
@@ -159,11 +161,20 @@ func (lm *lockManager) createLock(locks *rangeLocks, pending *pendingWrite) *ran
 	return lock
 }
 
+// extendReservation creates no reservation, because a renewal can arrive after its transaction has committed.
+func (l *rangeLocks) extendReservation(priority hlc.Timestamp, until hlc.Instant) {
+	for _, reservation := range l.reservations {
+		if reservation.Priority == priority {
+			reservation.Owner.reservedUntil = max(reservation.Owner.reservedUntil, until)
+		}
+	}
+}
+
 // computeReservation returns for how long after present the keys of step are reserved.
 func computeReservation(step *meta.Step, present hlc.Timestamp) time.Duration {
 	conflictCount := time.Duration(step.ConflictCount)
 	meanRunDuration := present.Sub(step.Priority) / (conflictCount + 1)
-	return min(conflictCount*reservationStep, max(maxReservation, meanRunDuration+meanRunDuration/2))
+	return min(conflictCount*meta.ReservationPerConflict, max(maxReservation, meanRunDuration+meanRunDuration/2))
 }
 
 // acquireLock queues the lock of pending if it must wait. A younger prepared part is then decided at once, which aborts it unless

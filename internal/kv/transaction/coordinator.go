@@ -203,7 +203,11 @@ func (c *Coordinator) HandleError(request *meta.StepRequest, requestErr *meta.Er
 		return nil
 	}
 	// Only the coordinator sends this part, so it is never prepared.
-	c.tally.Decision, c.isUnprepared[request.ID.Index] = DecisionAbort, true
+	c.isUnprepared[request.ID.Index] = true
+	if requestErr.Code == meta.CodeTimestampRefused && meta.IsRenewal(&c.header, int(c.conflictCount)) && slices.Contains(c.isUnprepared, false) {
+		return nil // The end of the attempt would cancel the renewal of the other parts.
+	}
+	c.tally.Decision = DecisionAbort
 	switch c.status, c.err = StatusNeedsAttempt, requestErr; {
 	case isTransient(requestErr.Code):
 	case c.hasShortAnchors && mayRefuseShortAnchor(requestErr.Code):

@@ -80,7 +80,7 @@ func TestTransactionWithLongRunsDoesNotStarve(t *testing.T) {
 	})
 }
 
-// A leaseholder cannot tell a client that has died from one that is still running its function.
+// Without renewals, a leaseholder cannot tell a caller that has died from one that is still running its function.
 func TestKnownIssueReservationOutlastsItsClient(t *testing.T) {
 	t.Parallel()
 	var violation error

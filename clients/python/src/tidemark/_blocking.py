@@ -144,18 +144,21 @@ class Operations:
         timeout bounds all runs together. Without it, each read and commit has the client's timeout.
         """
         history = self._operations._begin_transaction(timeout, skip_request_id)
-        while True:
-            transaction = AsyncTransaction(history)
-            try:
-                value = run(Transaction(transaction))
-            except Exception as error:
-                if _run_coroutine(transaction._confirm_error(error)):
-                    raise
-                continue
-            if inspect.isawaitable(value):
-                raise create_argument_error("run", run, "a blocking function; use AsyncClient for a coroutine")
-            if (timestamp := _run_coroutine(transaction._try_commit())) is not None:
-                return TransactionResult(value, timestamp)
+        try:
+            while True:
+                transaction = AsyncTransaction(history)
+                try:
+                    value = run(Transaction(transaction))
+                except Exception as error:
+                    if _run_coroutine(transaction._confirm_error(error)):
+                        raise
+                    continue
+                if inspect.isawaitable(value):
+                    raise create_argument_error("run", run, "a blocking function; use AsyncClient for a coroutine")
+                if (timestamp := _run_coroutine(transaction._try_commit())) is not None:
+                    return TransactionResult(value, timestamp)
+        finally:
+            history.reservation.stop_renewal()
 
     def scan_pages(self, **options: Unpack[ScanOptions]) -> Iterator[ReadResult]:
         """Iterates over the pages of one snapshot. The timeout applies to each page."""

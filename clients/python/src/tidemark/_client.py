@@ -26,6 +26,7 @@ from ._messages import (
     encode_write_options,
     plan_read,
 )
+from ._reservation import Reservation
 from ._router import Router
 from ._transaction import AsyncTransaction, TransactionHistory
 from ._types import (
@@ -174,16 +175,19 @@ class AsyncOperations:
         timeout bounds all runs together. Without it, each read and commit has the client's timeout.
         """
         history = self._begin_transaction(timeout, skip_request_id)
-        while True:
-            transaction = AsyncTransaction(history)
-            try:
-                value = await run(transaction)
-            except Exception as error:
-                if await transaction._confirm_error(error):
-                    raise
-                continue
-            if (timestamp := await transaction._try_commit()) is not None:
-                return TransactionResult(value, timestamp)
+        try:
+            while True:
+                transaction = AsyncTransaction(history)
+                try:
+                    value = await run(transaction)
+                except Exception as error:
+                    if await transaction._confirm_error(error):
+                        raise
+                    continue
+                if (timestamp := await transaction._try_commit()) is not None:
+                    return TransactionResult(value, timestamp)
+        finally:
+            history.reservation.stop_renewal()
 
     async def write_batch(self, writes: Sequence[Put | Delete]) -> list[int | TidemarkError]:
         """Runs independent writes, neither atomically nor in order. Returns the commit timestamp or error of each."""
@@ -213,7 +217,8 @@ class AsyncOperations:
     def _begin_transaction(self, timeout: float | None, skips_request_id: bool) -> TransactionHistory:
         deadline = None if timeout is None else monotonic() + check_timeout(timeout)
         min_timestamp = max(self._session_timestamp, self._writer.get_last_commit())
-        return TransactionHistory(self, min_timestamp, self._router.timeout, deadline, skips_request_id)
+        reservation = Reservation(self._writer)
+        return TransactionHistory(self, min_timestamp, self._router.timeout, deadline, skips_request_id, reservation)
 
     def _get_timeout(self, options: WriteOptions | CommitOptions | DeleteRangeOptions) -> float:
         return check_timeout(options.get("timeout", self._router.timeout))

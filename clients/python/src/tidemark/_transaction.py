@@ -9,8 +9,17 @@ from typing import TYPE_CHECKING, Unpack
 from ._errors import ConditionFailedError, TidemarkError
 from ._freshness import Freshness, SnapshotRead
 from ._generation import RunGeneration
-from ._messages import contains_key, create_argument_error, encode_data, encode_interval, encode_key, encode_keys
-from ._types import Data, Delete, Interval, Item, Put, ReadOptions, ReadResult, TransactionScanOptions
+from ._messages import (
+    contains_key,
+    create_argument_error,
+    encode_commit,
+    encode_data,
+    encode_interval,
+    encode_key,
+    encode_keys,
+)
+from ._reservation import MIN_RESERVING_CONFLICTS, Reservation
+from ._types import CommitOptions, Data, Delete, Interval, Item, Put, ReadOptions, ReadResult, TransactionScanOptions
 
 if TYPE_CHECKING:
     from ._client import AsyncOperations
@@ -28,6 +37,7 @@ class TransactionHistory:
     default_timeout: float
     deadline: float | None
     skips_request_id: bool
+    reservation: Reservation
     conflict_count: int = 0
     first_read_timestamp: int = 0
     generation: int = 0
@@ -174,17 +184,23 @@ class AsyncTransaction:
         self._is_finished, history = True, self._history
         if not self._writes or self._generation.error:
             return await self._confirm_snapshot()
+        writes = [self._build_write(key) for key in self._writes]
+        options = CommitOptions(
+            read_timestamp=self._read_timestamp,
+            read_keys=list(self._read_keys),
+            read_intervals=list(self._read_intervals.values()),
+            conflict_count=history.conflict_count,
+            first_read_timestamp=history.first_read_timestamp,
+            skip_request_id=history.skips_request_id,
+            timeout=history.get_timeout(),
+        )
         try:
-            return await history.operations.commit(
-                [self._build_write(key) for key in self._writes],
-                read_timestamp=self._read_timestamp,
-                read_keys=list(self._read_keys),
-                read_intervals=list(self._read_intervals.values()),
-                conflict_count=history.conflict_count,
-                first_read_timestamp=history.first_read_timestamp,
-                skip_request_id=history.skips_request_id,
-                timeout=history.get_timeout(),
-            )
+            if history.conflict_count < MIN_RESERVING_CONFLICTS:
+                return await history.operations.commit(writes, **options)
+            renewal = encode_commit([Delete(key) for key in self._writes], {**options, "skip_request_id": True})
+            with history.reservation.start_renewal(renewal) as conflict_count:
+                options["conflict_count"] = conflict_count
+                return await history.operations.commit(writes, **options)
         except ConditionFailedError as conflict:
             history.conflict_count += 1
             history.first_read_timestamp = history.first_read_timestamp or self._read_timestamp

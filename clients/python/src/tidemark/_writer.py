@@ -84,6 +84,12 @@ class Writer:
 
         return await self._run_call(min(keys), request, options.request_id, deadline, add_fences)
 
+    async def send_renewal(self, renewal: kv_pb2.KVCommitRequest) -> None:
+        """Extends the reservation of a commit's keys. It writes nothing, and succeeds by raising timestamp_refused."""
+        renewal.max_timestamp = _UNSATISFIABLE_MAX_TIMESTAMP
+        deadline = time.monotonic() + self._router.timeout
+        await self._run_call(min(write.key for write in renewal.writes), kv_pb2.Call(commit=renewal), "", deadline)
+
     async def run_delete_range(self, first_key: bytes, request: kv_pb2.DeleteRangeRequest, deadline: float) -> int:
         keys = [key for key in self._fences if contains_key(request, key)]
         request.min_timestamp = max(await self._fence_earlier_writes(keys, "", deadline), self._min_timestamp)

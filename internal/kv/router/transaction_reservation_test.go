@@ -1,0 +1,108 @@
+package router_test
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/router"
+	"github.com/tidemark-db/tidemark/internal/testing/fakecluster"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+// contendedKey answers each of the first conflictCount commits with a conflict.
+type contendedKey struct {
+	conflictCount int
+	// refuseRenewal returns the answer to a renewal.
+	refuseRenewal func() *meta.Error
+
+	mutex          sync.Mutex
+	conflictCounts []uint8
+	// reservedAt has the times of the renewals, and of the commits that reserve.
+	reservedAt []time.Time
+}
+
+func (k *contendedKey) handleStep(request *meta.StepRequest) (meta.Vote, *meta.Error) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if request.ConflictCount >= meta.MinReservingConflicts {
+		k.reservedAt = append(k.reservedAt, time.Now())
+	}
+	if meta.IsRenewal(&request.Header, int(request.ConflictCount)) {
+		return meta.Vote{}, k.refuseRenewal()
+	}
+	if k.conflictCounts = append(k.conflictCounts, request.ConflictCount); len(k.conflictCounts) <= k.conflictCount {
+		return meta.Vote{Kind: meta.VoteFinal, Failure: meta.NewConflict(request.Header.Key, 1)}, nil
+	}
+	return meta.Vote{Kind: meta.VoteFinal, Timestamp: hlc.FromTime(time.Now())}, nil
+}
+
+// runTransaction has one run of each of runDurations, and returns a minute after the commit, with the time of that commit.
+func (k *contendedKey) runTransaction(t *testing.T, runDurations ...time.Duration) (committedAt time.Time) {
+	t.Helper()
+	k.conflictCount = len(runDurations) - 1
+	runInVirtualTime(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster) {
+		t.Helper()
+		for nodeID := range router.NodeID(3) {
+			cluster.GetNode(nodeID + 1).HandleSteps(k.handleStep)
+		}
+		_, err := dialNode(t, cluster, 1).Transact(t.Context(), func(transaction *router.Transaction) error {
+			transaction.Put([]byte("a"), []byte(readInTransaction(t, transaction, "a")))
+			time.Sleep(runDurations[0])
+			runDurations = runDurations[1:]
+			return nil
+		})
+		testkit.RequireNoError(t, err)
+		committedAt = time.Now()
+		time.Sleep(time.Minute)
+	})
+	return committedAt
+}
+
+func acceptRenewal() *meta.Error { return meta.NewError(meta.CodeTimestampRefused, "renewed") }
+
+func (k *contendedKey) findLongestGap() (longest time.Duration) {
+	for i := 1; i < len(k.reservedAt); i++ {
+		longest = max(longest, k.reservedAt[i].Sub(k.reservedAt[i-1]))
+	}
+	return longest
+}
+
+func (k *contendedKey) requireConflictCounts(t *testing.T, expected ...uint8) {
+	t.Helper()
+	if !slices.Equal(k.conflictCounts, expected) {
+		t.Errorf("the commits have the conflict counts %v, expected %v", k.conflictCounts, expected)
+	}
+}
+
+func TestTransactRenewsAShortReservationDuringLongRuns(t *testing.T) {
+	key := &contendedKey{refuseRenewal: acceptRenewal}
+	committedAt := key.runTransaction(t, slices.Repeat([]time.Duration{70 * time.Second}, 6)...)
+	key.requireConflictCounts(t, 0, 1, 2, 3, 3, 3)
+	if gap := key.findLongestGap(); gap >= meta.MinReservation {
+		t.Errorf("the reservation had no renewal for %v, expected less than %v", gap, meta.MinReservation)
+	}
+	if delay := key.reservedAt[len(key.reservedAt)-1].Sub(committedAt); delay > renewalTolerance {
+		t.Errorf("a renewal arrived %v after the commit", delay)
+	}
+}
+
+// renewalTolerance covers a renewal that is in flight.
+const renewalTolerance = 100 * time.Millisecond
+
+func TestTransactAsksForALongReservationIfRenewalsFail(t *testing.T) {
+	key := &contendedKey{refuseRenewal: func() *meta.Error { return meta.NewError(meta.CodeOutcomeUnknown, "the reply is lost") }}
+	key.runTransaction(t, slices.Repeat([]time.Duration{2 * time.Second}, 6)...)
+	key.requireConflictCounts(t, 0, 1, 2, 3, 4, 5)
+}
+
+func TestFunctionThatHangsLosesItsReservation(t *testing.T) {
+	key := &contendedKey{refuseRenewal: acceptRenewal}
+	key.runTransaction(t, time.Second, time.Second, time.Second, time.Second, time.Minute)
+	if gap := key.findLongestGap(); gap < 50*time.Second {
+		t.Errorf("the longest time without a renewal is %v, expected most of the last run", gap)
+	}
+}
