@@ -19,6 +19,8 @@ const (
 	RecoveryDelay = 500 * time.Millisecond
 	// MaxExtraRecoveryDelay bounds Step.ExtraRecoveryDelay, so that a part is decided before it delays a 3 s read.
 	MaxExtraRecoveryDelay = 1500 * time.Millisecond
+	// MaxStartDelay bounds the time for which a leaseholder keeps a part before its attempt starts.
+	MaxStartDelay = time.Minute
 )
 
 // AttemptID identifies one attempt to commit a transaction.
@@ -180,6 +182,15 @@ func DecodeStep(decoder *wire.Decoder) (s Step) {
 
 // HasPart reports whether the step is a StepCommit or a StepPrepare, which get a timestamp like a write.
 func (s *Step) HasPart() bool { return s.Kind <= StepPrepare }
+
+// GetStartDelay returns how long after present the step's attempt starts. If its parts arrive further apart than
+// MaxExtraRecoveryDelay covers, a coordinator lets it start after their upload, which is MaxAttemptLifetime before it expires.
+func (s *Step) GetStartDelay(present hlc.Timestamp) time.Duration {
+	if s.Kind != StepPrepare || s.ExtraRecoveryDelay < MaxExtraRecoveryDelay {
+		return 0
+	}
+	return max(s.ID.Attempt.Expiration.Sub(present)-MaxAttemptLifetime, 0)
+}
 
 // StepRequest is a Step as a coordinator sends it.
 type StepRequest struct {

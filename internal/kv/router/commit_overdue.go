@@ -16,6 +16,7 @@ const voteTimeout = meta.RecoveryDelay / 2
 // startVoteTimer must precede the first send of a meta.StepPrepare.
 func (s *stepCall) startVoteTimer() {
 	timeout := voteTimeout + time.Duration(s.request.Part.GetSizeBytes())*uploadTimePerByte
+	timeout += s.request.GetStartDelay(s.client.getReading(s.startedAt).Time)
 	if leaseholder := s.client.nodes.findNode(s.client.findRange(s.key, s.Route).Leaseholder); leaseholder != nil {
 		timeout += leaseholder.getRoundTrip()
 	}

@@ -15,15 +15,17 @@ func (p *parts) connectLockParts(env *environment) {
 	}
 }
 
-// transactionParts decide transactions without their coordinator, and delete their votes.
+// transactionParts decide transactions without their coordinator, delete their votes, and keep early parts.
 type transactionParts struct {
 	inquiryOutbox inquiryOutbox
 	inquirer      inquirer
 	sweeper       voteSweeper
 	resolver      transactionResolver
+	partSchedule  partSchedule
 }
 
 func (p *parts) connectTransactionParts(env *environment) {
+	p.partSchedule = partSchedule{environment: env, writer: &p.writer}
 	p.inquiryOutbox = inquiryOutbox{environment: env}
 	p.inquirer = inquirer{
 		environment: env, replicas: &p.replicas, locks: &p.locks, writer: &p.writer, outbox: &p.inquiryOutbox, exclusions: &p.exclusions,

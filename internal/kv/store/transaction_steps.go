@@ -29,12 +29,19 @@ type pendingStep struct {
 // ExecuteStep proposes a valid request of a coordinator, and calls done as Write does. A vote with a timestamp waits until
 // the cluster time has reached it. A meta.StepQuery or meta.StepDecide is never refused for overload, because it releases locks.
 func (s *Store) ExecuteStep(rangeID meta.RangeID, request *meta.StepRequest, done func(meta.Vote, *meta.Error)) {
-	if requestErr := request.ID.Attempt.CheckLifetime(hlc.ReadTime(s.deps.Time)); requestErr != nil {
+	present := hlc.ReadTime(s.deps.Time)
+	startDelay := min(request.GetStartDelay(present), meta.MaxStartDelay)
+	if requestErr := request.ID.Attempt.CheckLifetime(present.Add(startDelay)); requestErr != nil {
+		requestErr.Timestamp = present
 		done(meta.Vote{}, requestErr)
 		return
 	}
 	if !s.deps.Versions.IsActive(clusterversion.ShortAnchors) && request.HasShortAnchor() {
 		done(meta.Vote{}, meta.NewError(meta.CodeInvalidArgument, "the shortened anchor %.64q needs cluster version %d", request.Header.Key, clusterversion.ShortAnchors))
+		return
+	}
+	if startDelay > 0 {
+		s.partSchedule.addPart(scheduledPart{s.deps.Time.ReadMonotonic().Add(startDelay), rangeID, request, done})
 		return
 	}
 	s.writer.submitStep(rangeID, request, done)

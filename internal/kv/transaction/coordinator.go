@@ -38,10 +38,12 @@ type Coordinator struct {
 	// priority and conflictCount are those of meta.Step.
 	priority      hlc.Timestamp
 	conflictCount uint8
-	// hasLatePart is true if a recovery has aborted the last attempt while a part was in transit.
+	// hasLatePart is true if a recovery has aborted the last attempt, or that has expired, while a part was in transit.
 	hasLatePart bool
 	// extraRecoveryDelay is that of meta.Step.
 	extraRecoveryDelay time.Duration
+	// startDelay is the time that an attempt leaves for the upload of its parts, before any takes a lock.
+	startDelay time.Duration
 	// hasShortAnchors is true if the current attempt has any. needsFullAnchors is true once such an attempt has been refused.
 	hasShortAnchors, needsFullAnchors bool
 
@@ -98,6 +100,10 @@ func (c *Coordinator) BeginAttempt(parts []Part, nonce meta.Nonce, now, expirati
 		parts = []Part{{Transaction: meta.Transaction{Writes: []meta.Mutation{{Key: c.header.Key, IsDelete: true}}}}}
 	}
 	if duration := now.Sub(c.startedAt); c.hasLatePart && duration >= meta.RecoveryDelay {
+		// A failover can also make a part late, but not twice.
+		if c.extraRecoveryDelay > 0 && duration >= meta.RecoveryDelay+meta.MaxExtraRecoveryDelay {
+			c.startDelay = min(2*duration, meta.MaxStartDelay)
+		}
 		c.extraRecoveryDelay = min(c.extraRecoveryDelay+duration, meta.MaxExtraRecoveryDelay)
 	}
 	c.startedAt, c.hasLatePart, c.deferred = now, false, nil
@@ -106,6 +112,7 @@ func (c *Coordinator) BeginAttempt(parts []Part, nonce meta.Nonce, now, expirati
 	step := meta.Step{Kind: meta.StepCommit, Priority: c.priority, ConflictCount: c.conflictCount, Failure: c.failure}
 	step.ID.Attempt = meta.AttemptID{Nonce: nonce, Expiration: min(c.header.Expiration, now.Add(meta.MaxAttemptLifetime))}
 	if len(parts) > 1 {
+		step.ID.Attempt.Expiration = min(c.header.Expiration, now.Add(c.startDelay+meta.MaxAttemptLifetime))
 		step.Kind, step.Participants = meta.StepPrepare, make([]meta.Participant, len(parts))
 		step.ExtraRecoveryDelay = c.extraRecoveryDelay
 	}
@@ -178,6 +185,7 @@ func (c *Coordinator) HandleVote(request *meta.StepRequest, vote *meta.Vote) []*
 		c.status, c.timestamp = StatusDone, c.tally.GetCommitTimestamp()
 	case c.tally.Decision == DecisionExpired:
 		c.status, c.isAmbiguous = StatusNeedsAttempt, true
+		c.hasLatePart = request.Kind == meta.StepPrepare && vote.Kind == meta.VoteExpired
 		c.err = meta.NewError(meta.CodeUnavailable, "attempt %s expired before all its ranges had answered", request.ID.Attempt)
 	case vote.Kind == meta.VoteFinal && vote.Failure == nil:
 		c.status, c.timestamp = StatusDone, vote.Timestamp

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 func TestCommitWithLatePartsSucceedsAndDelaysNoFollowerRead(t *testing.T) {
@@ -48,4 +50,51 @@ func TestCommitWithLatePartsSucceedsAndDelaysNoFollowerRead(t *testing.T) {
 			})
 		})
 	}
+}
+
+// startSlowUpload begins a commit of three large parts, which its link carries one after the other, each in uploadDuration.
+func (s *scenario) startSlowUpload(uploadDuration time.Duration) *transactor {
+	whole := &meta.Transaction{}
+	for _, key := range []oracle.KeyIndex{firstKey + 1, secondKey, thirdKey} {
+		write := s.makeMutation(key)
+		write.Value = append(write.Value, make([]byte, 40<<10)...)
+		whole.Writes = append(whole.Writes, write)
+	}
+	client, isSent := s.newTransactor(whole, s.makeTransactionHeader(), 0, 0), map[meta.PartID]bool{}
+	client.extraTimeout, client.getDelay = 3*uploadDuration, func(request *meta.StepRequest) (time.Duration, bool) {
+		if isSent[request.ID] {
+			return client.delay, true
+		}
+		isSent[request.ID] = true
+		return time.Duration(1+request.ID.Index) * uploadDuration, true
+	}
+	client.beginAttempt()
+	return client
+}
+
+func TestCommitWithSlowUploadsSucceedsAndDelaysNoFollowerRead(t *testing.T) {
+	t.Parallel()
+	for _, uploadDuration := range []time.Duration{1200 * time.Millisecond, 3 * time.Second, 6 * time.Second} {
+		runScenario(t, newTransactionParameters(3), func(s *scenario) {
+			for client := s.startSlowUpload(uploadDuration); client.committedAt == 0; s.runFor(100 * time.Millisecond) {
+				oracle.Require(client.attemptCount <= 4 && client.err == nil,
+					"attempt %d with uploads of %v has error %v, expected a commit in 4 attempts", client.attemptCount, uploadDuration, client.err)
+				err := s.follower.process.checkFollowerReads()
+				oracle.Require(err == nil, "follower read during attempt %d: %v", client.attemptCount, err)
+			}
+		})
+	}
+}
+
+func TestKnownIssueCommitWithAnUploadOfOverAMinuteNeverSucceeds(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runScenario(t, newTransactionParameters(3), func(s *scenario) {
+		client := s.startSlowUpload(25 * time.Second)
+		if !s.waitUntil(5*time.Minute, func() bool { return client.committedAt != 0 }) {
+			oracle.Require(client.attemptCount > 2, "the commit has had %d attempts and error %v, expected more attempts", client.attemptCount, client.err)
+			violation = fmt.Errorf("%d attempts have failed", client.attemptCount)
+		}
+	})
+	testkit.RequireKnownIssue(t, violation)
 }

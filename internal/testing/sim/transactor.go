@@ -34,6 +34,8 @@ type transactor struct {
 	// delay is the time that a request or its answer takes. getDelay returns that of a request, or false to lose it.
 	delay    time.Duration
 	getDelay func(*meta.StepRequest) (time.Duration, bool)
+	// extraTimeout is added to the timeout of each request.
+	extraTimeout time.Duration
 	// senderActiveAt is that of meta.StepRequest.
 	senderActiveAt *atomic.Int64
 	// isFaulty enables wrong routes, outdated ranges, early timeouts, repeated requests and crashes.
@@ -228,7 +230,7 @@ func (t *transactor) sendRequest(request *meta.StepRequest, isResend bool) {
 		s.scheduleEvent(t.delay, func() { endRequest(meta.Vote{}, meta.NewError(meta.CodeUnavailable, "%v refuses the connection", m)) })
 		return
 	}
-	s.scheduleEvent(timeout, func() { endRequest(meta.Vote{}, meta.NewError(meta.CodeOutcomeUnknown, "%v does not answer", m)) })
+	s.scheduleEvent(timeout+t.extraTimeout+request.GetStartDelay(s.readClusterTime()), func() { endRequest(meta.Vote{}, meta.NewError(meta.CodeOutcomeUnknown, "%v does not answer", m)) })
 	t.deliverRequest(m.process, request, endRequest)
 }
 
