@@ -209,6 +209,7 @@ func (lm *lockManager) recordProposal(r *localReplica, pending *pendingWrite, st
 	case step.Kind == meta.StepPrepare:
 		locks.addPart(lock, &step.Step, stamped.Timestamp, lm.now)
 		locks.trackNextEntry(r, lock)
+		lock.Owner.senderActiveAt = step.senderActiveAt
 		lock.Owner.slot, pending.lock = lm.window.TakeSlot(lock.Owner.sizeBytes, lm.now), nil
 	default:
 		locks.removeReservations(func(reservation *rangeLock) bool { return reservation.Priority == lock.Priority })

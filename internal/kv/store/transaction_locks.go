@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -45,6 +46,8 @@ type lockOwner struct {
 	preparedAt hlc.Timestamp
 	heldSince  hlc.Instant
 	slot       *transaction.WindowSlot
+	// senderActiveAt is that of meta.StepRequest. It is nil for a part of an earlier term.
+	senderActiveAt *atomic.Int64
 	// decisionLease is the lease under which a decision is in the log at index, or zero. Entries that follow it meet no lock.
 	decisionLease            meta.LeaseSequence
 	isCommitted, isRecovered bool

@@ -2,7 +2,9 @@ package store
 
 import (
 	"bytes"
+	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -13,8 +15,10 @@ import (
 const (
 	// maxStuckTransactions bounds Status.StuckTransactions.
 	maxStuckTransactions = 20
-	// senderIdleTimeout is the time without a step after which the sender of a queued part may have died.
+	// senderIdleTimeout is the time without a step after which the sender of a part may have died.
 	senderIdleTimeout = 100 * time.Millisecond
+	// busyRecoveryDelay replaces a shorter recovery delay on a busy node, for as long as the part's sender is not idle.
+	busyRecoveryDelay = 2 * meta.RecoveryDelay
 )
 
 // StuckTransaction is a prepared part whose leaseholder cannot learn the outcome. Its range closes no timestamp meanwhile.
@@ -58,11 +62,24 @@ func (tr *transactionResolver) superviseTransactions(r *localReplica) {
 			}
 			continue
 		}
+		// An overload makes many parts late whose coordinators will decide them. Their recoveries would add to it.
+		if busyDueAt := min(getIdleTime(lock.Owner.senderActiveAt), lock.Owner.heldSince.Add(busyRecoveryDelay)); busyDueAt > tr.now && tr.locks.window.IsBusy() {
+			tr.scheduler.scheduleWake(r, busyDueAt)
+			continue
+		}
 		if lock.Owner.decisionLease == 0 {
 			tr.abortQueuedParts(r, lock, dueAt)
 		}
 		tr.startRecovery(r, lock)
 	}
+}
+
+// getIdleTime returns from when a sender counts as idle unless it sends another step. An unknown one always does.
+func getIdleTime(senderActiveAt *atomic.Int64) hlc.Instant {
+	if senderActiveAt == nil {
+		return math.MinInt64
+	}
+	return hlc.Instant(senderActiveAt.Load()).Add(senderIdleTimeout)
 }
 
 // abortQueuedParts logs a refusal of each unprepared part that has waited for lock since dueAt, when its coordinator became late.
@@ -81,11 +98,9 @@ func (tr *transactionResolver) abortQueuedParts(r *localReplica, lock *rangeLock
 		if isDelayed[pending.lock] = true; step == nil || step.Kind != meta.StepPrepare || step.isAborting || pending.lock.Owner.createdAt > dueAt {
 			continue
 		}
-		if step.senderActiveAt != nil {
-			if idleAt := hlc.Instant(step.senderActiveAt.Load()).Add(senderIdleTimeout); idleAt > tr.now {
-				tr.scheduler.scheduleWake(r, idleAt)
-				continue
-			}
+		if idleAt := getIdleTime(step.senderActiveAt); idleAt > tr.now {
+			tr.scheduler.scheduleWake(r, idleAt)
+			continue
 		}
 		step.isAborting = true
 		query := &meta.StepRequest{Header: meta.Write{Key: bytes.Clone(pending.write.Key)}, Step: meta.Step{Kind: meta.StepQuery, ID: step.ID}}

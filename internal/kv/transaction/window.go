@@ -47,6 +47,9 @@ func (w *Window) GetSize() int { return minWindowSize + w.extraSize }
 // IsFull reports whether a further part must be refused.
 func (w *Window) IsFull() bool { return w.partCount >= w.GetSize() }
 
+// IsBusy reports whether the node has so many parts that their recoveries could overload it.
+func (w *Window) IsBusy() bool { return w.partCount >= minWindowSize/2 }
+
 // TakeSlot counts a part that is being prepared.
 func (w *Window) TakeSlot(sizeBytes int, now hlc.Instant) *WindowSlot {
 	slot := &WindowSlot{window: w, takenAt: now, weight: 1 + sizeBytes/slotBytes}
