@@ -64,7 +64,7 @@ A 1 MB value and two small keys never committed through a gateway of 10 Mbit/s. 
 |---|---|
 | A recovery delay that grows with the size | Guesses the bandwidth, and holds back readers on a fast link too |
 | Large parts first | Fails with two large parts, and if the replication of one takes 500 ms |
-| Upload without locks, then prepare by reference | Covers any link, but a leaseholder must store and expire uploads. Not built |
+| Upload without locks, then prepare by reference | Covers any link, but a leaseholder must store and expire uploads. [A later start of the attempt](bugs/commit-with-slow-upload-never-succeeds.md) has that effect |
 | **After a late part: large parts first, and the failed attempt's duration as an extra recovery delay** | Chosen. First attempts do not change |
 
 The extra delay is at most 1.5 s, so that no three-second read waits. A part that waited for a lock is not late, because contention would otherwise lengthen all locks.

@@ -91,32 +91,6 @@ func TestKnownIssueWriteCommitsBelowAReadOfAnotherRange(t *testing.T) {
 	testkit.RequireKnownIssue(t, violation)
 }
 
-// Each attempt is aborted by the recovery of its first part, whose delay is at most meta.MaxExtraRecoveryDelay longer.
-func TestKnownIssueCommitWithSlowUploadsNeverSucceeds(t *testing.T) {
-	t.Parallel()
-	var violation error
-	runScenario(t, newTransactionParameters(3), func(s *scenario) {
-		const uploadDuration, timeout = 3 * time.Second, 25 * time.Second
-		whole := &meta.Transaction{Writes: []meta.Mutation{s.makeMutation(firstKey), s.makeMutation(secondKey)}}
-		for index := range whole.Writes {
-			whole.Writes[index].Value = append(whole.Writes[index].Value, make([]byte, 40<<10)...)
-		}
-		client := s.newTransactor(whole, s.makeTransactionHeader(), 0, 0)
-		client.getDelay = func(request *meta.StepRequest) (time.Duration, bool) {
-			if request.Kind != meta.StepPrepare {
-				return client.delay, true
-			}
-			return client.delay + time.Duration(request.ID.Index)*uploadDuration, true
-		}
-		client.beginAttempt()
-		if !s.waitUntil(timeout, func() bool { return client.committedAt != 0 }) {
-			oracle.Require(client.attemptCount > 2, "the commit has had %d attempts and error %v, expected more attempts", client.attemptCount, client.err)
-			violation = fmt.Errorf("%d attempts have failed, whose parts arrived %v apart", client.attemptCount, uploadDuration)
-		}
-	})
-	testkit.RequireKnownIssue(t, violation)
-}
-
 func TestKnownIssueCommitsOfAHotKeyDelayPutsOfTheirOtherKeys(t *testing.T) {
 	t.Parallel()
 	var violation error

@@ -51,7 +51,7 @@ var transactionMutations = []Mutation{
 	newMutation("Transactions: an older one waits for a younger one", inPackage("testing/sim", "TestDeadlockEndsBeforeTheRecoveryDelay"),
 		newEdit("kv/store/transaction_admission.go", "lm.startRecovery(r, blocker)", "")),
 	newMutation("Transactions: a distant client gets no reservation", inPackage("testing/sim", "TestContentionStarvesNeitherADistantClientNorAPlainWrite"),
-		newEdit("kv/store/transaction_admission.go", "step.ConflictCount >= minReservingConflicts", "false")),
+		newEdit("kv/store/transaction_admission.go", "step.ConflictCount >= meta.MinReservingConflicts", "false")),
 	newMutation("Transactions: new parts keep a split waiting", inPackage("testing/sim", "TestSplitSucceedsWhileOverlappingPartsCrossItsKey"),
 		newEdit("kv/store/transaction_admission.go", "lm.now.Add(splitGracePeriod)", "0")),
 	newMutation("Transactions: a part is prepared for an unavailable participant", inPackage("testing/sim", "TestParticipantWithoutMajorityIsReportedAndRefusesNewTransactions"),
