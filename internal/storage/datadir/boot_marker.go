@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"unsafe"
+
+	"github.com/tidemark-db/tidemark/internal/base/atomicfile"
 )
 
 // MarkerFile holds the states of a data directory's boot markers, followed by the directory's path. It is on tmpfs.
@@ -41,7 +43,10 @@ func (d *Directory) OpenMarkerFile(markerDirectory, bootID string) (*MarkerFile,
 	if err != nil {
 		return nil, err
 	}
-	defer func() { _ = file.Close() }() // The mapping outlasts the descriptor.
+	defer func() { _ = file.Close() }() // The mapping outlasts the descriptor, and keeps the lock.
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_SH); err != nil {
+		return nil, os.NewSyscallError("flock", err)
+	}
 	// This allocates the page of the slots, so that WriteSlot needs no space.
 	if _, err := file.WriteAt([]byte(path), markerPathOffset); err != nil {
 		return nil, errors.Join(err, os.Remove(file.Name()))
@@ -66,13 +71,17 @@ func createPrivateDirectory(path string) error {
 }
 
 // removeOrphanedMarkers frees the memory of the markers whose data directory has been deleted. A failure leaves one page in use.
+// It keeps the locked marker of a running node, whose directory may be in another container.
 func removeOrphanedMarkers(markerDirectory string) {
 	entries, _ := os.ReadDir(markerDirectory)
 	for _, entry := range entries {
 		markerPath := filepath.Join(markerDirectory, entry.Name())
 		if content, _ := os.ReadFile(markerPath); len(content) > markerPathOffset {
-			if _, err := os.Stat(string(content[markerPathOffset:])); errors.Is(err, fs.ErrNotExist) {
-				_ = os.Remove(markerPath)
+			if _, err := os.Stat(string(content[markerPathOffset:])); !errors.Is(err, fs.ErrNotExist) {
+				continue
+			}
+			if lock, err := atomicfile.LockDirectory(markerPath); err == nil {
+				_, _ = os.Remove(markerPath), lock.Close()
 			}
 		}
 	}
