@@ -33,7 +33,7 @@ func (f *frontend) applyHoldOwner(ctx context.Context, request any, method strin
 }
 
 func formatOwnedLabel(owner, label string) string {
-	label = owner + ": " + label
+	label = owner + collection.OwnerSeparator + label
 	return strings.ToValidUTF8(label[:min(len(label), collection.MaxLabelBytes)], "")
 }
 

@@ -41,6 +41,10 @@ const (
 	LastingStepHolds Version = 8
 	// HoldOwners lets a node rely on the name that starts the label of each hold of a reader or writer.
 	HoldOwners Version = 8
+	// ReservedHolds lets a caller with few holds exceed the limit of all holds.
+	ReservedHolds Version = 8
+	// FinishedReverts lets the system group record when a finished revert had begun.
+	FinishedReverts Version = 8
 
 	// Oldest is the lowest version that this binary can write. It is at most the Latest of the previous release.
 	Oldest = First

@@ -1,4 +1,4 @@
-// Package backupstate is the part of the system group's state that records the last backup and the unfinished restores.
+// Package backupstate is the part of the system group's state that records the last backup, the unfinished restores and the last reverts.
 package backupstate
 
 import (
@@ -17,6 +17,7 @@ import (
 // These limits keep the first chunk of a snapshot small.
 const (
 	maxRestoreCount = 16
+	maxRevertCount  = 256
 	maxChainIDBytes = 64
 )
 
@@ -43,12 +44,22 @@ type Restore struct {
 	Prefix    []byte
 }
 
+// Revert has finished. It lets a repeat of the command tell which versions may be its own.
+type Revert struct {
+	// ID is a digest of the command's options, and not zero.
+	ID uint64
+	// FirstAttemptAt precedes all its writes.
+	FirstAttemptAt hlc.Timestamp
+}
+
 // State is replicated. Its zero value is that of a new or recovered cluster.
 type State struct {
 	// LastBackup is the highest timestamp of a complete backup, or zero.
 	LastBackup hlc.Timestamp
 	// Restores have disjoint prefixes. The slice is replaced, never modified.
 	Restores []Restore
+	// Reverts are the last that have finished. The slice is replaced, never modified.
+	Reverts []Revert
 }
 
 // Command is a change of a State. Its zero fields have no effect.
@@ -56,6 +67,8 @@ type Command struct {
 	LastBackup   hlc.Timestamp
 	BeginRestore Restore
 	EndRestoreID uint64
+	// FinishRevert needs clusterversion.FinishedReverts.
+	FinishRevert Revert
 }
 
 // CheckArguments returns an error if c must not be proposed.
@@ -70,6 +83,9 @@ func (c Command) CheckArguments() error {
 // ApplyCommand returns a *meta.Error if the command's restore is refused.
 func (s *State) ApplyCommand(c Command) error {
 	s.LastBackup = max(s.LastBackup, c.LastBackup)
+	if c.FinishRevert.ID != 0 && s.FindRevert(c.FinishRevert.ID).ID == 0 {
+		s.Reverts = slices.Concat(s.Reverts[max(len(s.Reverts)+1-maxRevertCount, 0):], []Revert{c.FinishRevert})
+	}
 	s.Restores = slices.DeleteFunc(slices.Clone(s.Restores), func(r Restore) bool { return r.ID == c.EndRestoreID })
 	switch other := s.FindRestore(c.BeginRestore.Prefix); {
 	case c.BeginRestore.ID == 0 || c.BeginRestore.ID == other.ID:
@@ -98,6 +114,14 @@ func (s *State) FindRestore(prefix []byte) Restore {
 	return Restore{}
 }
 
+// FindRevert returns the zero value if no recorded revert has id.
+func (s *State) FindRevert(id uint64) Revert {
+	if index := slices.IndexFunc(s.Reverts, func(r Revert) bool { return r.ID == id }); index >= 0 {
+		return s.Reverts[index]
+	}
+	return Revert{}
+}
+
 // GetHoldLabel returns the label of the holds at the restore's start timestamp.
 func (r Restore) GetHoldLabel() string { return RestoreHoldPrefix + strconv.FormatUint(r.ID, 16) }
 
@@ -119,24 +143,43 @@ func parseRestore(m *controlv1.RestoreRecord) Restore {
 	return Restore{ID: m.GetId(), ChainID: m.GetChainId(), Timestamp: hlc.Timestamp(m.GetTimestamp()), Prefix: m.GetPrefix()}
 }
 
+// toProto returns nil for the zero value, because an older node stops at the field.
+func (r Revert) toProto() *controlv1.RevertRecord {
+	if r == (Revert{}) {
+		return nil
+	}
+	return &controlv1.RevertRecord{Id: r.ID, FirstAttemptAt: int64(r.FirstAttemptAt)}
+}
+
+func parseRevert(m *controlv1.RevertRecord) Revert {
+	return Revert{ID: m.GetId(), FirstAttemptAt: hlc.Timestamp(m.GetFirstAttemptAt())}
+}
+
 // ToProto returns the message for s.
 func (s *State) ToProto() *controlv1.BackupState {
-	return &controlv1.BackupState{LastBackup: int64(s.LastBackup), Restores: wire.ConvertList(s.Restores, Restore.toProto)}
+	return &controlv1.BackupState{
+		LastBackup: int64(s.LastBackup), Restores: wire.ConvertList(s.Restores, Restore.toProto), Reverts: wire.ConvertList(s.Reverts, Revert.toProto),
+	}
 }
 
 // ParseState is the inverse of State.ToProto.
 func ParseState(m *controlv1.BackupState) State {
-	return State{LastBackup: hlc.Timestamp(m.GetLastBackup()), Restores: wire.ConvertList(m.GetRestores(), parseRestore)}
+	return State{
+		LastBackup: hlc.Timestamp(m.GetLastBackup()), Restores: wire.ConvertList(m.GetRestores(), parseRestore), Reverts: wire.ConvertList(m.GetReverts(), parseRevert),
+	}
 }
 
 // ToProto returns the message for c.
 func (c Command) ToProto() *controlv1.BackupCommand {
-	return &controlv1.BackupCommand{LastBackup: int64(c.LastBackup), BeginRestore: c.BeginRestore.toProto(), EndRestoreId: c.EndRestoreID}
+	return &controlv1.BackupCommand{
+		LastBackup: int64(c.LastBackup), BeginRestore: c.BeginRestore.toProto(), EndRestoreId: c.EndRestoreID, FinishRevert: c.FinishRevert.toProto(),
+	}
 }
 
 // ParseCommand is the inverse of Command.ToProto.
 func ParseCommand(m *controlv1.BackupCommand) Command {
 	return Command{
 		LastBackup: hlc.Timestamp(m.GetLastBackup()), BeginRestore: parseRestore(m.GetBeginRestore()), EndRestoreID: m.GetEndRestoreId(),
+		FinishRevert: parseRevert(m.GetFinishRevert()),
 	}
 }

@@ -2,6 +2,7 @@ package collection
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -47,6 +48,23 @@ func TestBoundFollowsTheLowestHold(t *testing.T) {
 		if code := applyEncoded(&s, step.command); code != step.code || s.GetBound() != step.bound || s.GetLowestHold() != step.lowestHold {
 			t.Fatalf("%s gives code %q and state %+v, expected %+v", step.name, code, s, step)
 		}
+	}
+}
+
+func TestReserveAdmitsOtherAccountsUpToItsLimits(t *testing.T) {
+	var s State
+	createHolds := func(label string) (holdCount int) {
+		for applyEncoded(&s, Command{Operation: CreateHold{ID: HoldID(len(s.holds)), Timestamp: 1, Label: label, CanUseReserve: true}}) != meta.CodeOverloaded {
+			holdCount++
+		}
+		return holdCount
+	}
+	var holdCounts []int
+	for _, label := range []string{"a: x", "a: y", "b: ", "c: ", "d: ", "e: ", "f: ", "g: ", "a", "b", "c", "d", "e", "f"} {
+		holdCounts = append(holdCounts, createHolds(label))
+	}
+	if expected := []int{1000, 0, 100, 100, 100, 100, 100, 0, 100, 100, 100, 100, 100, 0}; !slices.Equal(holdCounts, expected) {
+		t.Errorf("the labels got %v holds, expected %v", holdCounts, expected)
 	}
 }
 

@@ -48,6 +48,8 @@ type CreateHold struct {
 	Timestamp     hlc.Timestamp
 	Label         string
 	AllowsPartial bool
+	// CanUseReserve needs clusterversion.ReservedHolds.
+	CanUseReserve bool
 }
 
 // CheckArguments returns an error if o must not be proposed.
@@ -68,11 +70,11 @@ func (o CreateHold) applyTo(s *State) error {
 		requestErr.Timestamp = s.bound
 		return requestErr
 	}
-	return s.addHold(Hold{ID: o.ID, Timestamp: o.Timestamp, TTL: InitialHoldTTL, Label: o.Label})
+	return s.addHold(Hold{ID: o.ID, Timestamp: o.Timestamp, TTL: InitialHoldTTL, Label: o.Label}, s.getHoldLimit(o))
 }
 
-func (s *State) addHold(hold Hold) error {
-	if len(s.holds) >= MaxHoldCount {
+func (s *State) addHold(hold Hold, limit int) error {
+	if len(s.holds) >= limit {
 		return meta.NewError(meta.CodeOverloaded, "the cluster has %d history holds, which is the limit", len(s.holds))
 	}
 	s.holds = append(s.holds, hold)

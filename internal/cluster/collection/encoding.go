@@ -23,7 +23,7 @@ func (c Command) ToProto() *controlv1.CollectionCommand {
 		}}
 	case CreateHold:
 		m.Operation = &controlv1.CollectionCommand_CreateHold_{CreateHold: &controlv1.CollectionCommand_CreateHold{
-			Id: uint64(o.ID), Timestamp: int64(o.Timestamp), Label: o.Label, AllowsPartial: o.AllowsPartial,
+			Id: uint64(o.ID), Timestamp: int64(o.Timestamp), Label: o.Label, AllowsPartial: o.AllowsPartial, CanUseReserve: o.CanUseReserve,
 		}}
 	case RenewHold:
 		m.Operation = &controlv1.CollectionCommand_RenewHold_{RenewHold: &controlv1.CollectionCommand_RenewHold{
@@ -51,7 +51,7 @@ func ParseCommand(v *wire.Validator, m *controlv1.CollectionCommand) Command {
 		c.Operation = ObserveTime{hlc.Timestamp(o.GetTime()), hlc.Timestamp(o.GetStepStart()), hlc.Timestamp(o.GetLastExpiry()), time.Duration(o.GetRetentionNanos())}
 	case *controlv1.CollectionCommand_CreateHold_:
 		o := m.GetCreateHold()
-		c.Operation = CreateHold{HoldID(o.GetId()), hlc.Timestamp(o.GetTimestamp()), o.GetLabel(), o.GetAllowsPartial()}
+		c.Operation = CreateHold{HoldID(o.GetId()), hlc.Timestamp(o.GetTimestamp()), o.GetLabel(), o.GetAllowsPartial(), o.GetCanUseReserve()}
 	case *controlv1.CollectionCommand_RenewHold_:
 		c.Operation = RenewHold{HoldID(m.GetRenewHold().GetId()), time.Duration(m.GetRenewHold().GetTtlNanos())}
 	case *controlv1.CollectionCommand_ReleaseHoldId:

@@ -92,7 +92,7 @@ func (o legacySetHold) applyTo(s *State) error {
 	if s.removeHold(o.hold.ID); o.hold.TTL <= 0 {
 		return nil
 	}
-	return s.addHold(o.hold)
+	return s.addHold(o.hold, MaxHoldCount)
 }
 
 type legacyRaiseBound struct{ raise RaiseBound }

@@ -9,9 +9,11 @@ package collection
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
 const (
@@ -20,7 +22,7 @@ const (
 	InitialHoldTTL = 10 * time.Second
 	// MaxHoldTTL is the longest renewal.
 	MaxHoldTTL = 7 * 24 * time.Hour
-	// MaxHoldCount and MaxLabelBytes keep the first chunk of a snapshot small.
+	// MaxHoldCount and MaxLabelBytes keep the first chunk of a snapshot small. CreateHold.CanUseReserve at most doubles the count.
 	MaxHoldCount = 1000
 	// MaxLabelBytes is the limit of Hold.Label.
 	MaxLabelBytes = 128
@@ -82,6 +84,16 @@ func (s *State) FindHold(id HoldID) HoldStatus {
 		return s.describeHold(s.holds[index])
 	}
 	return HoldStatus{}
+}
+
+// FindSharedHold returns the ID of the hold that request continues instead of creating one. See meta.SharedHoldSuffix.
+func (s *State) FindSharedHold(request CreateHold) (_ HoldID, isFound bool) {
+	for _, hold := range s.holds {
+		if hold.Label == request.Label && hold.Timestamp == request.Timestamp && request.AllowsPartial && strings.HasSuffix(hold.Label, meta.SharedHoldSuffix) {
+			return hold.ID, true
+		}
+	}
+	return 0, false
 }
 
 // ListHolds returns the holds in the order of their creation.

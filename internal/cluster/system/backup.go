@@ -1,6 +1,7 @@
 package system
 
 import (
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/cluster/backupstate"
 	controlv1 "github.com/tidemark-db/tidemark/proto/tidemark/control/v1"
 )
@@ -10,6 +11,9 @@ func (m *Member) UpdateBackupState(command backupstate.Command, done func(backup
 	if err := command.CheckArguments(); err != nil {
 		done(backupstate.State{}, err)
 		return
+	}
+	if !m.config.Versions.IsActive(clusterversion.FinishedReverts) {
+		command.FinishRevert = backupstate.Revert{}
 	}
 	m.proposeCommand(backupCommand{command}, func(s *state, err error) {
 		if err != nil {

@@ -10,7 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/cluster/settings"
 )
 
-// CreateHold proposes request under a new ID. It follows the calling convention of SetMembership, as do the next three.
+// CreateHold proposes request under a new ID, unless it continues a shared hold. It follows the calling convention of SetMembership, as do the next three.
 func (m *Member) CreateHold(request collection.CreateHold, done func(collection.HoldStatus, error)) {
 	refuse := func(err error) { done(collection.HoldStatus{}, err) }
 	if err := request.CheckArguments(); err != nil {
@@ -18,6 +18,11 @@ func (m *Member) CreateHold(request collection.CreateHold, done func(collection.
 		return
 	}
 	m.runOnLeader(refuse, func(l *leader) {
+		if id, isShared := l.state.collection.FindSharedHold(request); isShared {
+			l.changeHold(id, collection.RenewHold{ID: id, TTL: collection.InitialHoldTTL}, done)
+			return
+		}
+		request.CanUseReserve = l.config.Versions.IsActive(clusterversion.ReservedHolds)
 		request.ID = collection.HoldID(collection.MinClientHoldID + l.random.Uint64N(collection.MaxHoldID-collection.MinClientHoldID))
 		l.changeHold(request.ID, request, done)
 	})

@@ -1235,18 +1235,72 @@ func (x *RestoreRecord) GetPrefix() []byte {
 	return nil
 }
 
+// RevertRecord describes a finished revert.
+type RevertRecord struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Id             uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	FirstAttemptAt int64                  `protobuf:"fixed64,2,opt,name=first_attempt_at,json=firstAttemptAt,proto3" json:"first_attempt_at,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RevertRecord) Reset() {
+	*x = RevertRecord{}
+	mi := &file_tidemark_control_v1_backup_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevertRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevertRecord) ProtoMessage() {}
+
+func (x *RevertRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_tidemark_control_v1_backup_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevertRecord.ProtoReflect.Descriptor instead.
+func (*RevertRecord) Descriptor() ([]byte, []int) {
+	return file_tidemark_control_v1_backup_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RevertRecord) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RevertRecord) GetFirstAttemptAt() int64 {
+	if x != nil {
+		return x.FirstAttemptAt
+	}
+	return 0
+}
+
 // BackupState is part of the system group's state.
 type BackupState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	LastBackup    int64                  `protobuf:"fixed64,1,opt,name=last_backup,json=lastBackup,proto3" json:"last_backup,omitempty"`
 	Restores      []*RestoreRecord       `protobuf:"bytes,2,rep,name=restores,proto3" json:"restores,omitempty"`
+	Reverts       []*RevertRecord        `protobuf:"bytes,3,rep,name=reverts,proto3" json:"reverts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupState) Reset() {
 	*x = BackupState{}
-	mi := &file_tidemark_control_v1_backup_proto_msgTypes[18]
+	mi := &file_tidemark_control_v1_backup_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1312,7 @@ func (x *BackupState) String() string {
 func (*BackupState) ProtoMessage() {}
 
 func (x *BackupState) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_backup_proto_msgTypes[18]
+	mi := &file_tidemark_control_v1_backup_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1325,7 @@ func (x *BackupState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupState.ProtoReflect.Descriptor instead.
 func (*BackupState) Descriptor() ([]byte, []int) {
-	return file_tidemark_control_v1_backup_proto_rawDescGZIP(), []int{18}
+	return file_tidemark_control_v1_backup_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BackupState) GetLastBackup() int64 {
@@ -1288,19 +1342,27 @@ func (x *BackupState) GetRestores() []*RestoreRecord {
 	return nil
 }
 
+func (x *BackupState) GetReverts() []*RevertRecord {
+	if x != nil {
+		return x.Reverts
+	}
+	return nil
+}
+
 // BackupCommand is a command of the system log. An empty one changes nothing.
 type BackupCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	LastBackup    int64                  `protobuf:"fixed64,1,opt,name=last_backup,json=lastBackup,proto3" json:"last_backup,omitempty"`
 	BeginRestore  *RestoreRecord         `protobuf:"bytes,2,opt,name=begin_restore,json=beginRestore,proto3" json:"begin_restore,omitempty"`
 	EndRestoreId  uint64                 `protobuf:"varint,3,opt,name=end_restore_id,json=endRestoreId,proto3" json:"end_restore_id,omitempty"`
+	FinishRevert  *RevertRecord          `protobuf:"bytes,4,opt,name=finish_revert,json=finishRevert,proto3" json:"finish_revert,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupCommand) Reset() {
 	*x = BackupCommand{}
-	mi := &file_tidemark_control_v1_backup_proto_msgTypes[19]
+	mi := &file_tidemark_control_v1_backup_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1374,7 @@ func (x *BackupCommand) String() string {
 func (*BackupCommand) ProtoMessage() {}
 
 func (x *BackupCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_backup_proto_msgTypes[19]
+	mi := &file_tidemark_control_v1_backup_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1387,7 @@ func (x *BackupCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupCommand.ProtoReflect.Descriptor instead.
 func (*BackupCommand) Descriptor() ([]byte, []int) {
-	return file_tidemark_control_v1_backup_proto_rawDescGZIP(), []int{19}
+	return file_tidemark_control_v1_backup_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BackupCommand) GetLastBackup() int64 {
@@ -1349,6 +1411,13 @@ func (x *BackupCommand) GetEndRestoreId() uint64 {
 	return 0
 }
 
+func (x *BackupCommand) GetFinishRevert() *RevertRecord {
+	if x != nil {
+		return x.FinishRevert
+	}
+	return nil
+}
+
 type UpdateBackupStateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cluster       *BackupCluster         `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -1359,7 +1428,7 @@ type UpdateBackupStateRequest struct {
 
 func (x *UpdateBackupStateRequest) Reset() {
 	*x = UpdateBackupStateRequest{}
-	mi := &file_tidemark_control_v1_backup_proto_msgTypes[20]
+	mi := &file_tidemark_control_v1_backup_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1440,7 @@ func (x *UpdateBackupStateRequest) String() string {
 func (*UpdateBackupStateRequest) ProtoMessage() {}
 
 func (x *UpdateBackupStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_backup_proto_msgTypes[20]
+	mi := &file_tidemark_control_v1_backup_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1453,7 @@ func (x *UpdateBackupStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateBackupStateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateBackupStateRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_control_v1_backup_proto_rawDescGZIP(), []int{20}
+	return file_tidemark_control_v1_backup_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *UpdateBackupStateRequest) GetCluster() *BackupCluster {
@@ -1410,7 +1479,7 @@ type UpdateBackupStateResponse struct {
 
 func (x *UpdateBackupStateResponse) Reset() {
 	*x = UpdateBackupStateResponse{}
-	mi := &file_tidemark_control_v1_backup_proto_msgTypes[21]
+	mi := &file_tidemark_control_v1_backup_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1491,7 @@ func (x *UpdateBackupStateResponse) String() string {
 func (*UpdateBackupStateResponse) ProtoMessage() {}
 
 func (x *UpdateBackupStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_backup_proto_msgTypes[21]
+	mi := &file_tidemark_control_v1_backup_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1504,7 @@ func (x *UpdateBackupStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateBackupStateResponse.ProtoReflect.Descriptor instead.
 func (*UpdateBackupStateResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_control_v1_backup_proto_rawDescGZIP(), []int{21}
+	return file_tidemark_control_v1_backup_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UpdateBackupStateResponse) GetState() *BackupState {
@@ -1544,16 +1613,21 @@ const file_tidemark_control_v1_backup_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bchain_id\x18\x02 \x01(\tR\achainId\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x10R\ttimestamp\x12\x16\n" +
-	"\x06prefix\x18\x04 \x01(\fR\x06prefix\"n\n" +
+	"\x06prefix\x18\x04 \x01(\fR\x06prefix\"H\n" +
+	"\fRevertRecord\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12(\n" +
+	"\x10first_attempt_at\x18\x02 \x01(\x10R\x0efirstAttemptAt\"\xab\x01\n" +
 	"\vBackupState\x12\x1f\n" +
 	"\vlast_backup\x18\x01 \x01(\x10R\n" +
 	"lastBackup\x12>\n" +
-	"\brestores\x18\x02 \x03(\v2\".tidemark.control.v1.RestoreRecordR\brestores\"\x9f\x01\n" +
+	"\brestores\x18\x02 \x03(\v2\".tidemark.control.v1.RestoreRecordR\brestores\x12;\n" +
+	"\areverts\x18\x03 \x03(\v2!.tidemark.control.v1.RevertRecordR\areverts\"\xe7\x01\n" +
 	"\rBackupCommand\x12\x1f\n" +
 	"\vlast_backup\x18\x01 \x01(\x10R\n" +
 	"lastBackup\x12G\n" +
 	"\rbegin_restore\x18\x02 \x01(\v2\".tidemark.control.v1.RestoreRecordR\fbeginRestore\x12$\n" +
-	"\x0eend_restore_id\x18\x03 \x01(\x04R\fendRestoreId\"\x96\x01\n" +
+	"\x0eend_restore_id\x18\x03 \x01(\x04R\fendRestoreId\x12F\n" +
+	"\rfinish_revert\x18\x04 \x01(\v2!.tidemark.control.v1.RevertRecordR\ffinishRevert\"\x96\x01\n" +
 	"\x18UpdateBackupStateRequest\x12<\n" +
 	"\acluster\x18\x01 \x01(\v2\".tidemark.control.v1.BackupClusterR\acluster\x12<\n" +
 	"\acommand\x18\x02 \x01(\v2\".tidemark.control.v1.BackupCommandR\acommand\"S\n" +
@@ -1578,7 +1652,7 @@ func file_tidemark_control_v1_backup_proto_rawDescGZIP() []byte {
 	return file_tidemark_control_v1_backup_proto_rawDescData
 }
 
-var file_tidemark_control_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_tidemark_control_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_tidemark_control_v1_backup_proto_goTypes = []any{
 	(*BackupSpan)(nil),                // 0: tidemark.control.v1.BackupSpan
 	(*BackupChain)(nil),               // 1: tidemark.control.v1.BackupChain
@@ -1598,10 +1672,11 @@ var file_tidemark_control_v1_backup_proto_goTypes = []any{
 	(*RestoreRowsRequest)(nil),        // 15: tidemark.control.v1.RestoreRowsRequest
 	(*RestoreRowsResponse)(nil),       // 16: tidemark.control.v1.RestoreRowsResponse
 	(*RestoreRecord)(nil),             // 17: tidemark.control.v1.RestoreRecord
-	(*BackupState)(nil),               // 18: tidemark.control.v1.BackupState
-	(*BackupCommand)(nil),             // 19: tidemark.control.v1.BackupCommand
-	(*UpdateBackupStateRequest)(nil),  // 20: tidemark.control.v1.UpdateBackupStateRequest
-	(*UpdateBackupStateResponse)(nil), // 21: tidemark.control.v1.UpdateBackupStateResponse
+	(*RevertRecord)(nil),              // 18: tidemark.control.v1.RevertRecord
+	(*BackupState)(nil),               // 19: tidemark.control.v1.BackupState
+	(*BackupCommand)(nil),             // 20: tidemark.control.v1.BackupCommand
+	(*UpdateBackupStateRequest)(nil),  // 21: tidemark.control.v1.UpdateBackupStateRequest
+	(*UpdateBackupStateResponse)(nil), // 22: tidemark.control.v1.UpdateBackupStateResponse
 }
 var file_tidemark_control_v1_backup_proto_depIdxs = []int32{
 	4,  // 0: tidemark.control.v1.BackupManifest.segments:type_name -> tidemark.control.v1.BackupSegment
@@ -1624,25 +1699,27 @@ var file_tidemark_control_v1_backup_proto_depIdxs = []int32{
 	0,  // 17: tidemark.control.v1.RestoreRowsRequest.span:type_name -> tidemark.control.v1.BackupSpan
 	4,  // 18: tidemark.control.v1.RestoreRowsRequest.segments:type_name -> tidemark.control.v1.BackupSegment
 	17, // 19: tidemark.control.v1.BackupState.restores:type_name -> tidemark.control.v1.RestoreRecord
-	17, // 20: tidemark.control.v1.BackupCommand.begin_restore:type_name -> tidemark.control.v1.RestoreRecord
-	7,  // 21: tidemark.control.v1.UpdateBackupStateRequest.cluster:type_name -> tidemark.control.v1.BackupCluster
-	19, // 22: tidemark.control.v1.UpdateBackupStateRequest.command:type_name -> tidemark.control.v1.BackupCommand
-	18, // 23: tidemark.control.v1.UpdateBackupStateResponse.state:type_name -> tidemark.control.v1.BackupState
-	9,  // 24: tidemark.control.v1.Backup.WritePart:input_type -> tidemark.control.v1.WritePartRequest
-	11, // 25: tidemark.control.v1.Backup.ReadChanges:input_type -> tidemark.control.v1.ReadChangesRequest
-	13, // 26: tidemark.control.v1.Backup.VerifySegments:input_type -> tidemark.control.v1.VerifySegmentsRequest
-	15, // 27: tidemark.control.v1.Backup.RestoreRows:input_type -> tidemark.control.v1.RestoreRowsRequest
-	20, // 28: tidemark.control.v1.Backup.UpdateBackupState:input_type -> tidemark.control.v1.UpdateBackupStateRequest
-	10, // 29: tidemark.control.v1.Backup.WritePart:output_type -> tidemark.control.v1.WritePartResponse
-	12, // 30: tidemark.control.v1.Backup.ReadChanges:output_type -> tidemark.control.v1.ReadChangesResponse
-	14, // 31: tidemark.control.v1.Backup.VerifySegments:output_type -> tidemark.control.v1.VerifySegmentsResponse
-	16, // 32: tidemark.control.v1.Backup.RestoreRows:output_type -> tidemark.control.v1.RestoreRowsResponse
-	21, // 33: tidemark.control.v1.Backup.UpdateBackupState:output_type -> tidemark.control.v1.UpdateBackupStateResponse
-	29, // [29:34] is the sub-list for method output_type
-	24, // [24:29] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	18, // 20: tidemark.control.v1.BackupState.reverts:type_name -> tidemark.control.v1.RevertRecord
+	17, // 21: tidemark.control.v1.BackupCommand.begin_restore:type_name -> tidemark.control.v1.RestoreRecord
+	18, // 22: tidemark.control.v1.BackupCommand.finish_revert:type_name -> tidemark.control.v1.RevertRecord
+	7,  // 23: tidemark.control.v1.UpdateBackupStateRequest.cluster:type_name -> tidemark.control.v1.BackupCluster
+	20, // 24: tidemark.control.v1.UpdateBackupStateRequest.command:type_name -> tidemark.control.v1.BackupCommand
+	19, // 25: tidemark.control.v1.UpdateBackupStateResponse.state:type_name -> tidemark.control.v1.BackupState
+	9,  // 26: tidemark.control.v1.Backup.WritePart:input_type -> tidemark.control.v1.WritePartRequest
+	11, // 27: tidemark.control.v1.Backup.ReadChanges:input_type -> tidemark.control.v1.ReadChangesRequest
+	13, // 28: tidemark.control.v1.Backup.VerifySegments:input_type -> tidemark.control.v1.VerifySegmentsRequest
+	15, // 29: tidemark.control.v1.Backup.RestoreRows:input_type -> tidemark.control.v1.RestoreRowsRequest
+	21, // 30: tidemark.control.v1.Backup.UpdateBackupState:input_type -> tidemark.control.v1.UpdateBackupStateRequest
+	10, // 31: tidemark.control.v1.Backup.WritePart:output_type -> tidemark.control.v1.WritePartResponse
+	12, // 32: tidemark.control.v1.Backup.ReadChanges:output_type -> tidemark.control.v1.ReadChangesResponse
+	14, // 33: tidemark.control.v1.Backup.VerifySegments:output_type -> tidemark.control.v1.VerifySegmentsResponse
+	16, // 34: tidemark.control.v1.Backup.RestoreRows:output_type -> tidemark.control.v1.RestoreRowsResponse
+	22, // 35: tidemark.control.v1.Backup.UpdateBackupState:output_type -> tidemark.control.v1.UpdateBackupStateResponse
+	31, // [31:36] is the sub-list for method output_type
+	26, // [26:31] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_tidemark_control_v1_backup_proto_init() }
@@ -1656,7 +1733,7 @@ func file_tidemark_control_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidemark_control_v1_backup_proto_rawDesc), len(file_tidemark_control_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1621,6 +1621,7 @@ type CollectionCommand_CreateHold struct {
 	Timestamp     int64                  `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	Label         string                 `protobuf:"bytes,3,opt,name=label,proto3" json:"label,omitempty"`
 	AllowsPartial bool                   `protobuf:"varint,4,opt,name=allows_partial,json=allowsPartial,proto3" json:"allows_partial,omitempty"`
+	CanUseReserve bool                   `protobuf:"varint,5,opt,name=can_use_reserve,json=canUseReserve,proto3" json:"can_use_reserve,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1679,6 +1680,13 @@ func (x *CollectionCommand_CreateHold) GetLabel() string {
 func (x *CollectionCommand_CreateHold) GetAllowsPartial() bool {
 	if x != nil {
 		return x.AllowsPartial
+	}
+	return false
+}
+
+func (x *CollectionCommand_CreateHold) GetCanUseReserve() bool {
+	if x != nil {
+		return x.CanUseReserve
 	}
 	return false
 }
@@ -1802,7 +1810,7 @@ const file_tidemark_control_v1_system_log_proto_rawDesc = "" +
 	"\x04zone\x18\x05 \x01(\tR\x04zone\"A\n" +
 	"\x0fLeasePreference\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
-	"\x06region\x18\x02 \x01(\tR\x06region\"\x96\a\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\"\xbf\a\n" +
 	"\x11CollectionCommand\x12#\n" +
 	"\relapsed_nanos\x18\x01 \x01(\x03R\felapsedNanos\x12T\n" +
 	"\vraise_bound\x18\x02 \x01(\v21.tidemark.control.v1.CollectionCommand.RaiseBoundH\x00R\n" +
@@ -1825,13 +1833,14 @@ const file_tidemark_control_v1_system_log_proto_rawDesc = "" +
 	"step_start\x18\x02 \x01(\x10R\tstepStart\x12\x1f\n" +
 	"\vlast_expiry\x18\x03 \x01(\x10R\n" +
 	"lastExpiry\x12'\n" +
-	"\x0fretention_nanos\x18\x04 \x01(\x03R\x0eretentionNanos\x1aw\n" +
+	"\x0fretention_nanos\x18\x04 \x01(\x03R\x0eretentionNanos\x1a\x9f\x01\n" +
 	"\n" +
 	"CreateHold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x10R\ttimestamp\x12\x14\n" +
 	"\x05label\x18\x03 \x01(\tR\x05label\x12%\n" +
-	"\x0eallows_partial\x18\x04 \x01(\bR\rallowsPartial\x1a8\n" +
+	"\x0eallows_partial\x18\x04 \x01(\bR\rallowsPartial\x12&\n" +
+	"\x0fcan_use_reserve\x18\x05 \x01(\bR\rcanUseReserve\x1a8\n" +
 	"\tRenewHold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\tttl_nanos\x18\x02 \x01(\x03R\bttlNanosB\v\n" +

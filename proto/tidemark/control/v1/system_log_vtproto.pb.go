@@ -987,6 +987,16 @@ func (m *CollectionCommand_CreateHold) MarshalToSizedBufferVT(dAtA []byte) (int,
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CanUseReserve {
+		i--
+		if m.CanUseReserve {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.AllowsPartial {
 		i--
 		if m.AllowsPartial {
@@ -2095,6 +2105,9 @@ func (m *CollectionCommand_CreateHold) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.AllowsPartial {
+		n += 2
+	}
+	if m.CanUseReserve {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4460,6 +4473,26 @@ func (m *CollectionCommand_CreateHold) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllowsPartial = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CanUseReserve", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CanUseReserve = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
