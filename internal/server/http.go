@@ -76,8 +76,8 @@ func (f *frontend) createHTTPServer(logger *slog.Logger) {
 		Handler:           f.trackRequests(f.guard.WrapHandler(httpPolicy, f.auditRequests(route))),
 		ReadHeaderTimeout: httpHeaderTimeout,
 		IdleTimeout:       httpIdleTimeout,
-		// A get names its keys in the URL.
-		MaxHeaderBytes: meta.MaxRequestBytes,
+		// A get names its keys in the URL. A byte takes at most four characters, as percent-encoded base64.
+		MaxHeaderBytes: 4*meta.MaxRequestBytes + http.DefaultMaxHeaderBytes,
 		ErrorLog:       slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 	}
 	httpapi.EnableAdmission(f.httpServer)

@@ -2,10 +2,11 @@ package server
 
 import (
 	"crypto/tls"
-	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -23,28 +24,44 @@ import (
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
-func TestKnownIssueOneReaderTakesEveryHold(t *testing.T) {
+func TestOneReaderCannotTakeTheHoldsOfOthers(t *testing.T) {
 	c, ctx := startSharedCluster(t, 1), newContext(t)
 	timestamp := requireValue(c.dialClient("admin").Put(ctx, []byte("orders/1"), nil, client.WriteOptions{}))
 	directory, request := tidemarkv1.NewDirectoryClient(c.dialGRPC("billing")), &tidemarkv1.CreateHoldRequest{Timestamp: int64(timestamp)}
-	testkit.SearchForKnownIssue(t, func() error {
-		var group errgroup.Group
-		group.SetLimit(32)
-		for range collection.MaxHoldCount {
-			group.Go(func() error {
-				response, err := directory.CreateHold(ctx, request)
-				if err == nil {
-					_, err = directory.RenewHold(ctx, &tidemarkv1.RenewHoldRequest{HoldId: response.GetHold().GetId(), Ttl: durationpb.New(time.Hour)})
-				}
-				return err
-			})
-		}
-		t.Logf("the reader's first error is %v", group.Wait())
-		if _, err := tidemarkv1.NewDirectoryClient(c.dialGRPC("admin")).CreateHold(ctx, request); strings.Contains(fmt.Sprint(err), "which is the limit") {
+	var group errgroup.Group
+	group.SetLimit(32)
+	for index := range 2 * collection.MaxHoldCount {
+		group.Go(func() error {
+			response, err := directory.CreateHold(ctx, &tidemarkv1.CreateHoldRequest{Timestamp: int64(timestamp), Label: strconv.Itoa(index)})
+			if err == nil {
+				_, _ = directory.RenewHold(ctx, &tidemarkv1.RenewHoldRequest{HoldId: response.GetHold().GetId(), Ttl: durationpb.New(time.Hour)})
+			} else if !strings.Contains(err.Error(), "which is the limit") {
+				return nil
+			}
 			return err
+		})
+	}
+	if group.Wait() == nil {
+		t.Fatal("the reader has not reached the limit of holds")
+	}
+	for _, name := range []string{"admin", "throttled"} {
+		if _, err := tidemarkv1.NewDirectoryClient(c.dialGRPC(name)).CreateHold(ctx, request); err != nil {
+			t.Errorf("the hold of %s is refused: %v", name, err)
 		}
-		return nil
-	})
+	}
+}
+
+func TestKnownIssueHoldOfAReaderCoversTheKeysOfAllTeams(t *testing.T) {
+	c, ctx := startSharedCluster(t, 1), newContext(t)
+	timestamp := requireValue(c.dialClient("admin").Put(ctx, []byte("orders/1"), nil, client.WriteOptions{}))
+	requireValue(c.dialClient("billing").HoldHistory(ctx, timestamp))
+	var violation error
+	for _, hold := range requireValue(tidemarkv1.NewAdminClient(c.dialGRPC("admin")).ListHolds(ctx, &tidemarkv1.ListHoldsRequest{})).GetHolds() {
+		if hold.GetTimestamp() == int64(timestamp) {
+			violation = fmt.Errorf("an identity with prefixes has a hold without an interval: %v", hold)
+		}
+	}
+	testkit.RequireKnownIssue(t, violation)
 }
 
 func TestKnownIssueAbandonedCommitDelaysAnotherTeam(t *testing.T) {
@@ -81,7 +98,7 @@ func TestKnownIssueAbandonedCommitDelaysAnotherTeam(t *testing.T) {
 	})
 }
 
-func TestKnownIssueLargestGetExceedsTheURLLimit(t *testing.T) {
+func TestLargestGetFitsInTheURL(t *testing.T) {
 	testkit.SkipIfShort(t)
 	c := startSharedCluster(t, 1)
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: requireValue(security.LoadClientTLS(c.certsDirectory, "billing"))}}
@@ -90,11 +107,9 @@ func TestKnownIssueLargestGetExceedsTheURLLimit(t *testing.T) {
 	query := strings.Repeat("&key="+url.QueryEscape(key), meta.MaxRequestBytes/len(key))[1:]
 	request := requireValue(http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+c.nodes[0].config.HTTPAddress+"/v1/get?"+query, nil))
 	response, err := httpClient.Do(request)
-	if err == nil {
-		defer response.Body.Close()
-		if response.StatusCode == http.StatusRequestHeaderFieldsTooLarge {
-			err = errors.New(response.Status)
-		}
+	testkit.RequireNoError(t, err)
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		t.Errorf("the get returned %s: %.200s", response.Status, requireValue(io.ReadAll(response.Body)))
 	}
-	testkit.RequireKnownIssue(t, err)
 }

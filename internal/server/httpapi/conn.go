@@ -11,12 +11,16 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/net/admission"
 	"github.com/tidemark-db/tidemark/internal/net/socket"
 )
 
 // headerFieldBytes is what net/http allocates for a field of a header besides its text.
 const headerFieldBytes = 192
+
+// largeHeaderFactor times its size is charged for the part of a header beyond meta.MaxRequestBytes, because net/http copies and escapes it.
+const largeHeaderFactor = 4
 
 var endOfHeader = []byte("\r\n\r\n")
 
@@ -36,6 +40,9 @@ type clientConn struct {
 	// memory and writer belong to the current request.
 	memory budget.Reservation
 	writer admittedWriter
+
+	// headerBytes counts the input of the current request until isPastHeader.
+	headerBytes atomic.Int64
 
 	isPastHeader, isReceiving, needsDrain atomic.Bool
 	// isRefused ends the input, and hasSentError the output.
@@ -81,7 +88,11 @@ func (c *clientConn) Read(buffer []byte) (int, error) {
 	}
 	if size > 0 && !c.isPastHeader.Load() {
 		c.setReceiving(true)
-		if !c.memory.Reserve(estimateHeaderBytes(buffer[:size])) {
+		chargedBytes := estimateHeaderBytes(buffer[:size])
+		if c.headerBytes.Add(int64(size)) > meta.MaxRequestBytes {
+			chargedBytes *= largeHeaderFactor
+		}
+		if !c.memory.Reserve(chargedBytes) {
 			c.isRefused.Store(true)
 			return 0, io.EOF
 		}
@@ -137,6 +148,7 @@ func (c *clientConn) finishRequest() {
 	c.setReceiving(false)
 	c.memory.Reset()
 	c.needsDrain.Store(false)
+	c.headerBytes.Store(0)
 	c.isPastHeader.Store(false)
 }
 
