@@ -1,12 +1,16 @@
 package e2e
 
 import (
-	"fmt"
+	"cmp"
+	"errors"
+	"io"
 	"os"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+	"github.com/tidemark-db/tidemark/internal/tools/bulk"
 )
 
 // countProlongedHolds runs exportCount exports of one timestamp into a closed pipe.
@@ -26,7 +30,11 @@ func countProlongedHolds(t *testing.T, exportCount int) int {
 			t.Fatal("an export into a closed pipe has succeeded")
 		}
 	}
-	holds := decodeJSON[map[string][]holdJSON](t, c.cli.requireSuccess("hold", "list", "--json"))["holds"]
+	return c.countHoldsAboveAMinute()
+}
+
+func (c backupCluster) countHoldsAboveAMinute() int {
+	holds := decodeJSON[map[string][]holdJSON](c.t, c.cli.requireSuccess("hold", "list", "--json"))["holds"]
 	return len(slices.DeleteFunc(holds, func(hold holdJSON) bool { return hold.TTLSeconds <= 60 }))
 }
 
@@ -36,11 +44,22 @@ func TestExportToAClosedPipeKeepsItsHold(t *testing.T) {
 	}
 }
 
-func TestKnownIssueEachFailedExportAddsAHold(t *testing.T) {
-	const exportCount = 5
-	var violation error
-	if holdCount := countProlongedHolds(t, exportCount); holdCount > 1 {
-		violation = fmt.Errorf("%d failed exports of one timestamp keep %d holds", exportCount, holdCount)
+func TestFailedExportsOfOneTimestampShareAHold(t *testing.T) {
+	if holdCount := countProlongedHolds(t, 5); holdCount != 1 {
+		t.Errorf("%d holds have a TTL above a minute, expected 1", holdCount)
 	}
-	testkit.RequireKnownIssue(t, violation)
+}
+
+func TestExportKeepsItsHoldIfItsCompleteOutputCannotBeStored(t *testing.T) {
+	testkit.SkipIfShort(t)
+	t.Parallel()
+	c := startBackupCluster(t, 1)
+	options := bulk.ExportOptions{Timestamp: c.putRows("a/", 10, 10)}
+	failRename := func(write func(io.Writer) error) error { return cmp.Or[error](write(io.Discard), syscall.ENOSPC) }
+	if _, err := bulk.ExportToDestination(t.Context(), c.database, failRename, options); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("the export returned %v, expected %v", err, syscall.ENOSPC)
+	}
+	if holdCount := c.countHoldsAboveAMinute(); holdCount != 1 {
+		t.Errorf("%d holds have a TTL above a minute, expected 1", holdCount)
+	}
 }

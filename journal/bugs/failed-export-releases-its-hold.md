@@ -10,9 +10,14 @@ Found by reading, beside the same bug of `revert`.
 
 **Cost.** Collection waits for those 10 minutes, also after a successful repeat. If the renewal fails too, the hold expires within a minute.
 
-**Test.** `TestFailedExportOfAGivenTimestampKeepsItsHold`.
+**Test.** `e2e/export_hold_test.go`.
 
 **Rejected.** `backup_hold`, as for `revert`: a reader cannot list holds to continue an earlier one, so a script that fails every minute would use all 1,000.
 
 **Bugs of that fix** (another independent tester). A closed pipe ended the process before it had prolonged its hold, so the command now ignores SIGPIPE (case `export-to-closed-pipe-loses-hold`; `TestExportToAClosedPipeKeepsItsHold`).
-Each failure keeps a hold of its own, so a fast loop uses all of them (case `failed-exports-exhaust-holds`; `TestKnownIssueEachFailedExportAddsAHold`). That is open, and less harmful than the lost history. The directory should merge the holds of one label and timestamp.
+Each failure kept a hold of its own, so a fast loop used all of them (case `failed-exports-exhaust-holds`; `TestFailedExportsOfOneTimestampShareAHold`).
+The command now moves to a hold whose label ends with `meta.SharedHoldSuffix`, and the leader answers each creation of that label and timestamp with the existing hold. That costs two more calls per failure.
+Failures with different timestamps still add holds, but [exclude no backup](one-caller-takes-every-hold.md).
+
+**The same mistake at the end** (a lead, shown on real processes). The hold was released before the file's sync and rename, so their failure left no hold.
+It now lasts until the output is complete (`TestExportKeepsItsHoldIfItsCompleteOutputCannotBeStored`).

@@ -49,7 +49,7 @@ func WithHoldOptions(ctx context.Context, options HoldOptions) context.Context {
 
 type releaseDelayKey struct{}
 
-// WithReleaseDelay returns a context with which Hold.Release makes the hold expire after delay.
+// WithReleaseDelay returns a context with which Hold.Release keeps the history for delay.
 func WithReleaseDelay(ctx context.Context, delay time.Duration) context.Context {
 	return context.WithValue(ctx, releaseDelayKey{}, delay)
 }
@@ -77,25 +77,43 @@ func (h *Hold) Release(ctx context.Context) error {
 	h.stopRenewing()
 	<-h.stopped
 	if delay, isDelayed := ctx.Value(releaseDelayKey{}).(time.Duration); isDelayed {
-		return h.renewLease(ctx, h.id, delay)
+		if err := h.renewSharedLease(ctx, delay); err != nil {
+			return err
+		}
 	}
 	return h.client.releaseHold(ctx, h.id)
+}
+
+// renewSharedLease makes h redundant for ttl, with one hold for any number of calls. After an error, h itself should last that long.
+func (h *Hold) renewSharedLease(ctx context.Context, ttl time.Duration) error {
+	if err := h.renewLease(ctx, h.id, ttl); err != nil {
+		return err
+	}
+	id, err := h.createLease(ctx, h.label+meta.SharedHoldSuffix, true)
+	if err != nil {
+		return err
+	}
+	return h.renewLease(ctx, id, ttl)
+}
+
+func (h *Hold) createLease(ctx context.Context, label string, allowsPartial bool) (id uint64, _ error) {
+	request := &tidemarkv1.CreateHoldRequest{Timestamp: int64(h.timestamp), Label: label, AllowPartial: allowsPartial}
+	createHold := func(ctx context.Context, service tidemarkv1.DirectoryClient) (*tidemarkv1.CreateHoldResponse, error) {
+		return service.CreateHold(ctx, request)
+	}
+	response, requestErr := callMembers(ctx, &h.client.directory, createHold)
+	return response.GetHold().GetId(), exportError(requestErr)
 }
 
 // acquireLease creates a hold in the cluster, and extends it to holdTTL.
 func (h *Hold) acquireLease(ctx context.Context, allowsPartial bool) error {
 	c := h.client
-	request := &tidemarkv1.CreateHoldRequest{Timestamp: int64(h.timestamp), Label: h.label, AllowPartial: allowsPartial}
-	createHold := func(ctx context.Context, service tidemarkv1.DirectoryClient) (*tidemarkv1.CreateHoldResponse, error) {
-		return service.CreateHold(ctx, request)
-	}
 	for {
 		generation := c.GetTopology().GetGeneration()
-		response, requestErr := callMembers(ctx, &c.directory, createHold)
-		if requestErr != nil {
-			return exportError(requestErr)
+		id, err := h.createLease(ctx, h.label, allowsPartial)
+		if err != nil {
+			return err
 		}
-		id := response.GetHold().GetId()
 		switch err := h.renewLease(ctx, id, holdTTL); {
 		case err == nil:
 			h.id, h.generation = id, generation

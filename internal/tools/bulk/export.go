@@ -31,7 +31,7 @@ const (
 	// followerLag is the age at which followers are expected to serve a timestamp.
 	followerLag    = time.Second
 	releaseTimeout = 2 * time.Second
-	// failedExportHoldTTL is short, because each failure adds a hold, and a cluster allows only 1,000.
+	// failedExportHoldTTL is short, because the failures of each timestamp add a hold, and a cluster allows only 1,000.
 	failedExportHoldTTL = 10 * time.Minute
 )
 
@@ -85,7 +85,15 @@ var exportHoldOptions = router.HoldOptions{Label: "export", AllowsPartial: true}
 // Export writes all rows at one timestamp to output, in key order, reading from the nearest replicas.
 // It holds the timestamp against garbage collection for as long as it runs. After an error, the output
 // has no end record, and an absolute options.Timestamp stays held for failedExportHoldTTL, so that the export can be repeated.
-func Export(ctx context.Context, database *client.Client, output io.Writer, options ExportOptions) (_ ExportResult, err error) {
+func Export(ctx context.Context, database *client.Client, output io.Writer, options ExportOptions) (ExportResult, error) {
+	return ExportToDestination(ctx, database, func(write func(io.Writer) error) error { return write(output) }, options)
+}
+
+// Destination opens an output, calls write once, and then completes the output, as by syncing and renaming a file.
+type Destination func(write func(io.Writer) error) error
+
+// ExportToDestination is Export, whose hold also lasts until destination has completed the output.
+func ExportToDestination(ctx context.Context, database *client.Client, destination Destination, options ExportOptions) (result ExportResult, err error) {
 	topology := database.GetTopology()
 	timestamp, err := chooseTimestamp(ctx, database, options)
 	if err != nil {
@@ -119,7 +127,11 @@ func Export(ctx context.Context, database *client.Client, output io.Writer, opti
 	for i, span := range spans {
 		partitions[i] = []scanPart{{span: span, cursor: router.NewCursor(topology, timestamp, span), readPage: readPage}}
 	}
-	return writeExport(ctx, output, partitions, options)
+	err = destination(func(output io.Writer) (err error) {
+		result, err = writeExport(ctx, output, partitions, options)
+		return err
+	})
+	return result, err
 }
 
 func releaseHold(ctx context.Context, hold *client.Hold) {

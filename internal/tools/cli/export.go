@@ -105,20 +105,16 @@ func (r *exportRun) exportPath(path string) error {
 			progress.showProgress("Exporting", formatProgressBar(int64(writtenCount), int64(totalCount)))
 		}
 	}
-	var result bulk.ExportResult
-	writeExport := func(output io.Writer) (err error) {
-		result, err = r.writeSnapshot(cluster, output, options)
-		return err
-	}
+	destination := func(write func(io.Writer) error) error { return atomicfile.ReplaceStream(path, 0o600, write) }
 	startedAt, summaryOutput := time.Now(), r.command.OutOrStdout()
 	if path == "-" {
 		if r.timestamp.isSet {
 			signal.Ignore(syscall.SIGPIPE) // A failed reader must not end the process before it has prolonged its hold.
 		}
-		err, summaryOutput = writeExport(r.command.OutOrStdout()), r.command.ErrOrStderr()
-	} else {
-		err = atomicfile.ReplaceStream(path, 0o600, writeExport)
+		destination = func(write func(io.Writer) error) error { return write(r.command.OutOrStdout()) }
+		summaryOutput = r.command.ErrOrStderr()
 	}
+	result, err := r.writeSnapshot(cluster, destination, options)
 	progress.eraseLine()
 	if errors.Is(err, client.ErrUnavailable) && r.maxStaleness == 0 {
 		err = fmt.Errorf("%w\nIf a majority is lost, --max-staleness exports what the reachable replicas hold", err)
@@ -129,17 +125,21 @@ func (r *exportRun) exportPath(path string) error {
 	return r.printResult(summaryOutput, result, time.Since(startedAt))
 }
 
-func (r *exportRun) writeSnapshot(cluster *client.Client, output io.Writer, options bulk.ExportOptions) (bulk.ExportResult, error) {
+func (r *exportRun) writeSnapshot(cluster *client.Client, destination bulk.Destination, options bulk.ExportOptions) (result bulk.ExportResult, _ error) {
 	if r.maxStaleness == 0 {
-		return bulk.Export(r.command.Context(), cluster, output, options)
+		return bulk.ExportToDestination(r.command.Context(), cluster, destination, options)
 	}
 	node, err := r.connection.loadConfig()
 	if err != nil {
 		return bulk.ExportResult{}, err
 	}
-	return bulk.ExportReachable(r.command.Context(), cluster, output, bulk.ReachableOptions{
-		Prefix: options.Prefix, ReportProgress: options.ReportProgress, MaxStaleness: r.maxStaleness, Node: node,
+	err = destination(func(output io.Writer) (err error) {
+		result, err = bulk.ExportReachable(r.command.Context(), cluster, output, bulk.ReachableOptions{
+			Prefix: options.Prefix, ReportProgress: options.ReportProgress, MaxStaleness: r.maxStaleness, Node: node,
+		})
+		return err
 	})
+	return result, err
 }
 
 func (r *exportRun) checkArguments(path string) error {
