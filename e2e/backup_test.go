@@ -514,8 +514,9 @@ func TestRevertUndoesAPeriodAndSkipsLaterWrites(t *testing.T) {
 	c.requireRows(before)
 	requireContains(t, c.cli.requireSuccess(arguments...), "Restored 2,398 keys and deleted 1.", "p/00001", "p/00002", "p/02000", "p/02001")
 	c.requireRows(expected)
-	// A repeat after a success cannot tell the revert's writes from those of clients.
-	requireContains(t, c.cli.requireSuccess(arguments...), "Restored 0 keys and deleted 0. Skipped 2,403.")
+	requireContains(t, c.cli.requireSuccess(arguments...), "Restored 0 keys and deleted 0. Skipped 4.")
+	c.cli.requireSuccess("put", "p/00003", "later")
+	requireContains(t, c.cli.requireSuccess(arguments...), "Restored 0 keys and deleted 0. Skipped 5.", "skipped: p/00003")
 	c.cli.requireFailure(exitUsage, "expected from < to", "revert", "--prefix", "p/", "--from", to.String(), "--to", from.String())
 }
 
@@ -546,7 +547,7 @@ func TestRevertKeepsWritesBetweenItsReadsAndItsWrites(t *testing.T) {
 		lastClientWrite = c.putRows("q/", 1, 0)
 	})
 	options := backup.RevertOptions{Prefix: []byte("p/"), From: from, To: to, ReportSkipped: func([]byte) { writeConcurrently() }}
-	if result, err := cluster.RunRevert(t.Context(), options); err != nil || result != (backup.RevertResult{SkippedCount: 7, RestoredCount: 1}) {
+	if result, err := cluster.RunRevert(t.Context(), options); err != nil || result != (backup.RevertResult{SkippedCount: 7, RestoredCount: 1, MayHaveWritten: true}) {
 		t.Errorf("the result is %+v (error %v), expected 7 skipped keys and 1 restored", result, err)
 	}
 	c.requireRows(map[string]string{"p/00000": "kept 0", "p/00001": "kept 0", "p/00006": "kept 0", "p/00007": untouchedRow, "q/00000": " 0"})

@@ -111,6 +111,9 @@ func TestFailedRevertKeepsItsHistoryAndListsLaterWrites(t *testing.T) {
 	if !slices.Equal(report.SkippedKeys, expectedKeys) || !slices.Contains(report.RewrittenKeys, "p/new/00002") {
 		t.Errorf("the repeat reports %+v, expected the skipped keys %q, and p/new/00002 as rewritten", report, expectedKeys)
 	}
+	if report := decodeJSON[revertJSON](t, c.cli.requireSuccess(arguments...)); !slices.Equal(report.SkippedKeys, expectedKeys) {
+		t.Errorf("the repeat after the success reports %+v, expected the skipped keys %q", report, expectedKeys)
+	}
 	c.requireRows(expected)
 	c.requireNoLastingHold()
 }

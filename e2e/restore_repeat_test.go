@@ -26,7 +26,7 @@ func TestResumedRestoreOfClearedKeysDoesNotSucceedWithoutRows(t *testing.T) {
 	c.interruptRestoreAt("Verifying", backup.RestoreOptions{Location: objectstore.Location{Directory: directory}})
 	c.cli.requireSuccess("delete-range", "--all")
 	c.cli.requireSuccess("put", "schema-version", "7")
-	c.cli.requireFailure(exitConditionFailed, "10 of 11 rows were not restored", "restore", "--from", directory)
+	c.cli.requireFailure(exitOutcomeUnknown, "10 of 11 rows were not restored", "restore", "--from", directory)
 	c.cli.requireSuccess("delete-range", "--all")
 	c.cli.requireSuccess("restore", "--from", directory)
 	c.requireRows(rows)
@@ -83,6 +83,44 @@ func TestRestoreThatIsCanceledDuringItsVerificationLeavesNoHold(t *testing.T) {
 	if err == nil || len(c.readRows("", 0)) > 0 {
 		t.Errorf("the canceled restore has ended with %v and %d rows", err, len(c.readRows("", 0)))
 	}
+	c.requireNoLastingHold()
+}
+
+func TestCanceledRestoreKeepsTheStartHoldOfANewerOne(t *testing.T) {
+	testkit.SkipIfShort(t)
+	t.Parallel()
+	c, directory := startBackupCluster(t, 1), t.TempDir()
+	c.putRows("a/", 10, 10)
+	rows := c.readRows("", 0)
+	c.runBackup(directory)
+	c.cli.requireSuccess("delete-range", "--all")
+	options := backup.RestoreOptions{Location: objectstore.Location{Directory: directory}}
+	isVerifying, isReplaced, result := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	waitForNewerRestore := sync.OnceFunc(func() {
+		close(isVerifying)
+		select {
+		case <-isReplaced:
+		case <-t.Context().Done():
+		}
+	})
+	older := c.dialBackupCluster(func(stage string) {
+		if stage == "Verifying" {
+			waitForNewerRestore()
+		}
+	})
+	go func() {
+		_, err := older.RunRestore(t.Context(), options)
+		result <- err
+	}()
+	<-isVerifying
+	c.cli.requireSuccess("restore", "--cancel")
+	c.interruptRestoreAt("Verifying", options)
+	close(isReplaced)
+	if err := <-result; err == nil {
+		t.Fatal("the canceled restore has succeeded")
+	}
+	c.cli.requireSuccess("restore", "--from", directory)
+	c.requireRows(rows)
 	c.requireNoLastingHold()
 }
 

@@ -31,7 +31,7 @@ func TestRevertRetriesAnAbsentKeyBelowAPresentKey(t *testing.T) {
 		c.cli.requireSuccess("put", "p/00002", "kept")
 	})
 	options := backup.RevertOptions{Prefix: []byte("p/"), From: from, To: to, ReportSkipped: func([]byte) { writeConcurrently() }}
-	if result, err := cluster.RunRevert(t.Context(), options); err != nil || result != (backup.RevertResult{SkippedCount: 3, RestoredCount: 1}) {
+	if result, err := cluster.RunRevert(t.Context(), options); err != nil || result != (backup.RevertResult{SkippedCount: 3, RestoredCount: 1, MayHaveWritten: true}) {
 		t.Errorf("the result is %+v (error %v), expected 3 skipped keys and 1 restored", result, err)
 	}
 	expected["p/00000"], expected["p/00002"] = "kept 0", "kept 0"

@@ -45,23 +45,22 @@ func TestKnownIssueHTTPCommitLacksExpiresAt(t *testing.T) {
 	testkit.RequireKnownIssue(t, violation)
 }
 
-// The token's prefixes permit the first row, but not the second. A transient failure of the first row needs another trial.
-func TestKnownIssueFailedImportKeepsWritesWithoutExitCode5(t *testing.T) {
+// The token's prefixes permit only the key billing/1.
+func TestFailedImportExitsWithUnknownOutcomeOnlyAfterAWrite(t *testing.T) {
 	testkit.SkipIfShort(t)
-	const permissionDeniedExitCode = 6
+	const outcomeUnknownExitCode, permissionDeniedExitCode = 5, 6
 	c := startSharedCluster(t, 1)
-	testkit.SearchForKnownIssue(t, func() error {
+	for _, rows := range []string{"orders/1,open\norders/2,open\n", "billing/1,paid\norders/2,open\n"} {
 		command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "import", "-", "--host", c.nodes[0].config.ListenAddress,
 			"--certs-dir", c.certsDirectory, "--timeout", testTimeout.String())
 		command.Env = append(command.Environ(), "TIDEMARK_TOKEN="+c.tokens["billing"])
-		command.Stdin = strings.NewReader("key,value\nbilling/1,paid\norders/2,open\n")
+		command.Stdin = strings.NewReader("key,value\n" + rows)
 		output, err := command.CombinedOutput()
-		if command.ProcessState.ExitCode() != permissionDeniedExitCode {
-			t.Fatalf("the import returned %v with output %q, expected exit code %d", err, output, permissionDeniedExitCode)
+		isWritten := requireValue(c.dialClient("admin").Get(newContext(t), []byte("billing/1"), client.ReadOptions{})).IsFound
+		// A transient failure of the permitted row allows both codes.
+		exitCode := command.ProcessState.ExitCode()
+		if (exitCode != outcomeUnknownExitCode || !strings.Contains(rows, "billing/")) && (exitCode != permissionDeniedExitCode || isWritten) {
+			t.Errorf("the import of %q returned %v with output %q, and billing/1 exists: %t", rows, err, output, isWritten)
 		}
-		if !requireValue(c.dialClient("admin").Get(newContext(t), []byte("billing/1"), client.ReadOptions{})).IsFound {
-			return nil
-		}
-		return fmt.Errorf("the first row remains after exit code %d: %s", permissionDeniedExitCode, output)
-	})
+	}
 }

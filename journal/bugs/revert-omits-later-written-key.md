@@ -8,6 +8,10 @@ Parcels that had been delivered after `--to` went back on their first truck, and
 **Fix.** Every key that was written after `--to` is listed. The history does not say who wrote a version, so the label of the revert's hold records when its first attempt began.
 A key that has returned to its earlier state since then is listed separately.
 
-**Cost.** Another run after a success lists all reverted keys as skipped. A batch also reads the later changes if any of its keys is absent.
+**Cost.** A batch also reads the later changes if any of its keys is absent.
 
-**Test.** `TestFailedRevertKeepsItsHistoryAndListsLaterWrites`.
+**A bug of that fix.** A success released the hold, so a repeat listed every reverted key as skipped: 2,403 instead of 4 in the test.
+From cluster version 8 on, the system group keeps the start of the last 256 finished reverts, and a repeat treats them like a failed attempt. That costs one more call per command.
+A hold as the record was rejected, because a script's reverts would use all holds. Omitting the list if nothing was written would hide real later writes.
+
+**Tests.** `TestFailedRevertKeepsItsHistoryAndListsLaterWrites`, and the repeats in `e2e/backup_test.go`.

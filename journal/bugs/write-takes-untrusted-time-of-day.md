@@ -13,3 +13,7 @@ With a `request_id` the error is `unavailable`, because `timestamp_refused` woul
 **Cost.** A command with such a time makes one more call. Writes without one are unaffected.
 
 **Tests.** `TestWriteRefusesATimeOfDayWhileTheWallClockIsOff`, `TestWriteChecksATimeOfDayAgainstTheNodesReading`, `TestWriteCommandsRefuseATimeOfDayWhileTheWallClockIsOff`.
+
+**What remains.** The repeat of a committed `request_id` gets that `unavailable` too, and not its first result (`TestKnownIssueWrongWallClockHidesTheResultOfARequestID`).
+Sending the write with an unsatisfiable `max_timestamp` would return that result. It was rejected on paper: for a first attempt it records a refusal, so the retry through a healthy node would fail for 24 hours.
+A fix needs a lookup of a request ID that records nothing, which is a new operation.

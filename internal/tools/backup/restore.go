@@ -43,6 +43,8 @@ type RestoreResult struct {
 	// SupersededRowCount counts the rows that are not restored because a client has written or deleted their keys since the restore's start.
 	SupersededRowCount int64
 	IsResumed          bool
+	// MayHaveWritten is true if a node has restored a row, or has failed a request for that. After an error, only this field is meaningful.
+	MayHaveWritten bool
 }
 
 // RunRestore writes the selected rows into an empty interval, or resumes an unfinished restore with the same options.
@@ -82,10 +84,10 @@ func (c *Cluster) RunRestore(ctx context.Context, options RestoreOptions) (Resto
 	r.tasks = planRestoreTasks(snapshot.span, snapshot.segments, taskBytes)
 	for _, runStep := range []func(context.Context) error{r.verifySegments, r.replaceStartHold, r.splitRanges, r.writeRows, r.unsplitRanges} {
 		if err := runStep(ctx); err != nil {
-			return RestoreResult{}, r.handleFailedStep(ctx, err)
+			return r.result, r.handleFailedStep(ctx, err)
 		}
 	}
-	return r.result, cmp.Or(c.endRestore(ctx, r.record, options.Keys.getStartLabelPrefix()), r.checkMostRowsRestored())
+	return r.result, cmp.Or(r.finishRestore(ctx), r.checkMostRowsRestored())
 }
 
 // checkCancellation follows beginRecord. Before that, CancelRestore could only release the start hold.
@@ -95,8 +97,7 @@ func (r *restoreRun) checkCancellation(ctx context.Context) error {
 		// A concurrent attempt of the same restore may have replaced the start hold by that of the record.
 		r.hasRecordHold = false
 		if err = r.findStartTimestamp(ctx); err == nil && !r.hasRecordHold {
-			return cmp.Or(r.cluster.endRestore(ctx, r.record, r.options.Keys.getStartLabelPrefix()),
-				error(meta.NewError(meta.CodeConditionFailed, "another command has canceled or finished the restore, or released its hold")))
+			return cmp.Or[error](r.finishRestore(ctx), errRestoreEnded)
 		} else if err == nil {
 			err = r.maintainHold(ctx, r.record.GetHoldLabel())
 		}
@@ -361,6 +362,7 @@ func (r *restoreRun) restoreSpan(ctx context.Context, task restoreTask) (resumeK
 	})
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.result.MayHaveWritten = r.result.MayHaveWritten || err != nil || response.GetRowCount() > 0
 	r.result.RowCount += response.GetRowCount()
 	r.result.RowBytes += response.GetRowBytes()
 	r.result.ExpiredRowCount += response.GetExpiredRowCount()

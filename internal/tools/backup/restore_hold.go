@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -83,7 +84,35 @@ func (r *restoreRun) replaceStartHold(ctx context.Context) error {
 		}
 		r.hasRecordHold = true
 	}
-	return r.cluster.releaseHolds(ctx, r.options.Keys.getStartLabelPrefix(), hlc.MaxTimestamp)
+	return r.releaseStartHolds(ctx)
+}
+
+var errRestoreEnded = meta.NewError(meta.CodeConditionFailed, "another command has canceled or finished the restore, or released its hold")
+
+// releaseStartHolds returns errRestoreEnded if the record is gone, because the holds may then be those of a newer restore.
+func (r *restoreRun) releaseStartHolds(ctx context.Context) error {
+	holds, err := r.cluster.listHolds(ctx, r.options.Keys.getStartLabelPrefix())
+	if err != nil || len(holds) == 0 {
+		return err
+	}
+	state, err := r.cluster.updateState(ctx, backupstate.Command{})
+	if err == nil && !state.HasRestore(r.record.ID) {
+		return errRestoreEnded
+	}
+	for _, hold := range holds {
+		if err == nil {
+			err = r.cluster.releaseHold(ctx, hold.GetId())
+		}
+	}
+	return err
+}
+
+// finishRestore is endRestore for the restore's own command.
+func (r *restoreRun) finishRestore(ctx context.Context) error {
+	if err := r.releaseStartHolds(ctx); err != nil && !errors.Is(err, errRestoreEnded) {
+		return err
+	}
+	return r.cluster.endRecord(ctx, r.record)
 }
 
 // endRestore removes the record and the holds of a restore.
@@ -92,6 +121,10 @@ func (c *Cluster) endRestore(ctx context.Context, record backupstate.Restore, st
 	if err := c.releaseHolds(ctx, startLabelPrefix, hlc.MaxTimestamp); err != nil {
 		return err
 	}
+	return c.endRecord(ctx, record)
+}
+
+func (c *Cluster) endRecord(ctx context.Context, record backupstate.Restore) error {
 	if _, err := c.updateState(ctx, backupstate.Command{EndRestoreID: record.ID}); err != nil {
 		return err
 	}

@@ -43,6 +43,8 @@ type RevertResult struct {
 	RestoredCount, DeletedCount int64
 	// SkippedCount keys were passed to ReportSkipped. UnchangedCount others were in their earlier state already.
 	UnchangedCount, SkippedCount int64
+	// MayHaveWritten is true if any write of this call has succeeded, or has had an unknown outcome.
+	MayHaveWritten bool
 }
 
 // keyChangedError is a transient error that does not depend on the size of the attempt.
@@ -54,6 +56,7 @@ type revertRun struct {
 	cluster *Cluster
 	sizer   *attemptSizer
 	options RevertOptions
+	id      uint64
 	// ranges are those of the prefix at the start.
 	ranges []router.Range
 	// firstAttemptAt precedes all writes of this revert. isResumed is true if an earlier command has begun it.
@@ -77,7 +80,7 @@ func (c *Cluster) RunRevert(ctx context.Context, options RevertOptions) (RevertR
 		return RevertResult{}, meta.NewError(meta.CodeInvalidArgument, "from is %s and to is %s, expected from < to <= the present, %s",
 			options.From, options.To, present.ReadTimestamp)
 	}
-	labelPrefix := options.getHoldLabelPrefix()
+	id := options.computeID()
 	// The revert's own writes must not count as changes to undo.
 	options.To = min(options.To, max(present.ReadTimestamp, options.From))
 	// This hold also outlasts a concurrent command that completes the revert, and releases the lasting one.
@@ -86,8 +89,8 @@ func (c *Cluster) RunRevert(ctx context.Context, options RevertOptions) (RevertR
 		return RevertResult{}, err
 	}
 	defer release()
-	r := &revertRun{cluster: c, sizer: newAttemptSizer(), options: options, firstAttemptAt: present.ReadTimestamp}
-	err = r.revertUnderLastingHold(ctx, labelPrefix)
+	r := &revertRun{cluster: c, sizer: newAttemptSizer(), options: options, id: id, firstAttemptAt: present.ReadTimestamp}
+	err = r.revertUnderLastingHold(ctx)
 	return r.result, err
 }
 
@@ -121,7 +124,11 @@ func (r *revertRun) revertChanges(ctx context.Context) error {
 	if err := cmp.Or(writers.Wait(), readErr); err != nil {
 		return err
 	}
-	_, err = r.cluster.updateState(ctx, backupstate.Command{}) // A recovery may have given up acknowledged writes.
+	var command backupstate.Command
+	if !r.options.IsDryRun {
+		command.FinishRevert = backupstate.Revert{ID: r.id, FirstAttemptAt: r.firstAttemptAt}
+	}
+	_, err = r.cluster.updateState(ctx, command) // A recovery may have given up acknowledged writes.
 	return err
 }
 
@@ -167,6 +174,9 @@ func (r *revertRun) attemptKeys(ctx context.Context, keys [][]byte, mayHaveWritt
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for i, result := range results {
+		if !r.options.IsDryRun && (result.Err == nil || errors.Is(result.Err, router.ErrOutcomeUnknown)) {
+			r.result.MayHaveWritten = true
+		}
 		switch {
 		case errors.Is(result.Err, router.ErrConditionFailed):
 			// The next attempt tells a later write from an expiration.

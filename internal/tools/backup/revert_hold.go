@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/cluster/backupstate"
 )
 
 // DryRunHoldDuration is how long a dry run of a revert keeps the history for the actual one.
@@ -19,25 +20,31 @@ const (
 	attemptLabelInfix = " since "
 )
 
-// getHoldLabelPrefix is the same for all attempts and dry runs of one command.
-func (o RevertOptions) getHoldLabelPrefix() string {
-	return fmt.Sprintf("unfinished revert %016x", computeDigest(o.Prefix, int64(o.From), int64(o.To)))
-}
+// computeID is the same for all attempts and dry runs of one command.
+func (o RevertOptions) computeID() uint64 { return computeDigest(o.Prefix, int64(o.From), int64(o.To)) }
 
-// findEarlierAttempt sets r.firstAttemptAt and r.isResumed if a failed attempt has left its hold.
+// findEarlierAttempt sets r.firstAttemptAt and r.isResumed if a failed attempt has left its hold, or a successful one its record.
 func (r *revertRun) findEarlierAttempt(ctx context.Context, labelPrefix string) error {
+	// A concurrent attempt stores its record before it releases its hold.
 	holds, err := r.cluster.listHolds(ctx, labelPrefix+attemptLabelInfix)
+	if err != nil {
+		return err
+	}
 	for _, hold := range holds {
 		if startedAt, err := strconv.ParseInt(strings.TrimPrefix(hold.GetLabel(), labelPrefix+attemptLabelInfix), 10, 64); err == nil {
 			r.firstAttemptAt, r.isResumed = min(r.firstAttemptAt, hlc.Timestamp(startedAt)), true
 		}
 	}
+	state, err := r.cluster.updateState(ctx, backupstate.Command{})
+	if record := state.FindRevert(r.id); record.ID != 0 {
+		r.firstAttemptAt, r.isResumed = min(r.firstAttemptAt, record.FirstAttemptAt), true
+	}
 	return err
 }
 
 // revertUnderLastingHold releases the history at From only after a success, because it may be the only copy of the rows.
-func (r *revertRun) revertUnderLastingHold(ctx context.Context, labelPrefix string) error {
-	c := r.cluster
+func (r *revertRun) revertUnderLastingHold(ctx context.Context) error {
+	c, labelPrefix := r.cluster, fmt.Sprintf("unfinished revert %016x", r.id)
 	ttl, err := c.fetchHoldDuration(ctx)
 	if err == nil {
 		err = r.findEarlierAttempt(ctx, labelPrefix)

@@ -153,6 +153,7 @@ func (b *batch) attemptCommit(ctx context.Context, writer BatchWriter, options c
 	commitCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	_, err := writer.Commit(commitCtx, request)
+	b.recordOutcome(err)
 	if err != nil && !isTransient(err) { // Single writes can span ranges, and tell which row is refused.
 		return b.attemptWrites(ctx, writer, options, size)
 	}
@@ -161,6 +162,10 @@ func (b *batch) attemptCommit(ctx context.Context, writer BatchWriter, options c
 	}
 	b.result.WrittenCount, b.rows = b.result.WrittenCount+int64(len(b.rows)), nil
 	return false, nil
+}
+
+func (b *batch) recordOutcome(err error) {
+	b.result.MayHaveWritten = b.result.MayHaveWritten || err == nil || errors.Is(err, client.ErrOutcomeUnknown)
 }
 
 func newWriteError(row Row, err error) error {
@@ -184,7 +189,7 @@ func (b *batch) attemptWrites(ctx context.Context, writer BatchWriter, options c
 	var failedRows []Row
 	for i, result := range results {
 		row := b.rows[i]
-		switch {
+		switch b.recordOutcome(result.Err); {
 		case result.Err == nil:
 			b.result.WrittenCount++
 		case errors.Is(result.Err, client.ErrConditionFailed):

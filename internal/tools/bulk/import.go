@@ -43,6 +43,8 @@ type ImportResult struct {
 	// LastFile and LastLine locate the last of them. After an error, some later rows may be written too.
 	LastFile string
 	LastLine int
+	// MayHaveWritten is true if any row is written, or any attempt has had an unknown outcome.
+	MayHaveWritten bool
 }
 
 // importer writes batches concurrently. Their order does not matter, because a plan has each key once.
@@ -64,6 +66,7 @@ func Import(ctx context.Context, writer BatchWriter, rows *Reader, plan *Plan, o
 	cancel()
 	for _, pending := range m.inFlight {
 		<-pending.done
+		m.result.MayHaveWritten = m.result.MayHaveWritten || pending.result.MayHaveWritten
 	}
 	return m.result, err
 }
@@ -97,6 +100,7 @@ func (m *importer) waitForBatches(maxCount int) error {
 		if <-oldest.done; oldest.err != nil {
 			return oldest.err
 		}
+		m.result.MayHaveWritten = m.result.MayHaveWritten || oldest.result.MayHaveWritten
 		m.result.WrittenCount += oldest.result.WrittenCount
 		m.result.SkippedCount += oldest.result.SkippedCount
 		m.result.ExpiredCount += oldest.result.ExpiredCount

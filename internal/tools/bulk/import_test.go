@@ -158,7 +158,7 @@ func TestLastRowWinsAndCountsAreTrueDespiteFailures(t *testing.T) {
 				maps.Copy(expected, existing)
 			}
 			plan, result, err := importText(t, writer, string(input), string(input), ImportOptions{SkipExisting: skipExisting})
-			expectedResult := ImportResult{WrittenCount: int64(len(last)) - expectedSkippedCount, SkippedCount: expectedSkippedCount, LastLine: rowCount + 1}
+			expectedResult := ImportResult{WrittenCount: int64(len(last)) - expectedSkippedCount, SkippedCount: expectedSkippedCount, LastLine: rowCount + 1, MayHaveWritten: true}
 			if err != nil || result != expectedResult || plan.RowCount != rowCount || plan.ReplacedCount != int64(rowCount-len(last)) {
 				t.Errorf("SkipExisting %t: result %+v with %d of %d rows replaced and error %v, expected %+v",
 					skipExisting, result, plan.ReplacedCount, plan.RowCount, err, expectedResult)
@@ -179,7 +179,7 @@ func TestKeyThatAnotherWriterCreatesDuringARetryCountsAsSkipped(t *testing.T) {
 			return cmp.Or(writer.applyWrite(client.Write{Key: write.Key, Value: write.Value}), client.ErrOutcomeUnknown)
 		}
 		_, result, err := importText(t, writer, input, input, ImportOptions{SkipExisting: true})
-		if expected := (ImportResult{SkippedCount: 1, LastLine: 2}); err != nil || result != expected {
+		if expected := (ImportResult{SkippedCount: 1, LastLine: 2, MayHaveWritten: true}); err != nil || result != expected {
 			t.Errorf("result %+v with error %v, expected %+v", result, err, expected)
 		}
 	})
@@ -251,7 +251,7 @@ func TestInsertWithALostReplyCountsAsWritten(t *testing.T) {
 			return errors.Join(writer.applyWrite(write), client.ErrOutcomeUnknown)
 		}
 		_, result, err := importText(t, writer, input, input, ImportOptions{SkipExisting: true})
-		if expected := (ImportResult{WrittenCount: 1, LastLine: 2}); err != nil || result != expected {
+		if expected := (ImportResult{WrittenCount: 1, LastLine: 2, MayHaveWritten: true}); err != nil || result != expected {
 			t.Errorf("result %+v with error %v, expected %+v", result, err, expected)
 		}
 	})

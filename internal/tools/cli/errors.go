@@ -46,6 +46,17 @@ func newUsageError(format string, arguments ...any) error {
 	return usageError{fmt.Errorf(format, arguments...)}
 }
 
+// partialWriteError is the error of a command of many writes, of which some may have taken effect.
+type partialWriteError struct{ error }
+
+// markPartialWrite makes err, if any, end the process with exitOutcomeUnknown if mayHaveWritten is true.
+func markPartialWrite(err error, mayHaveWritten bool) error {
+	if err != nil && mayHaveWritten {
+		return partialWriteError{err}
+	}
+	return err
+}
+
 // reportError prints err and returns its exit code.
 func reportError(command *cobra.Command, err error) int {
 	message := strings.ReplaceAll(err.Error(), context.Canceled.Error(), "interrupted")
@@ -54,6 +65,9 @@ func reportError(command *cobra.Command, err error) int {
 		lines[i] = escapeText(strings.ReplaceAll(line, "\t", "  "))
 	}
 	command.PrintErrln("Error:", strings.Join(lines, "\n"))
+	if _, isPartial := errors.AsType[partialWriteError](err); isPartial {
+		return exitOutcomeUnknown
+	}
 	if _, isUsage := errors.AsType[usageError](err); isUsage {
 		command.PrintErrf("Run '%s --help' for usage.\n", command.CommandPath())
 		return exitUsage

@@ -34,6 +34,8 @@ type importRun struct {
 	files       []*importFile
 	currentFile *os.File
 	document    importOutput
+
+	mayHaveWritten bool
 }
 
 type importOutput struct {
@@ -119,11 +121,11 @@ func (r *importRun) importFiles(paths []string) error {
 		err = r.checkAndWriteInput()
 	}
 	r.progress.eraseLine()
-	if err != nil {
-		return err
+	if err == nil {
+		r.document.Seconds, r.document.IsDryRun = time.Since(startedAt).Seconds(), r.isDryRun
+		err = r.printResult(time.Since(startedAt))
 	}
-	r.document.Seconds, r.document.IsDryRun = time.Since(startedAt).Seconds(), r.isDryRun
-	return r.printResult(time.Since(startedAt))
+	return markPartialWrite(err, r.mayHaveWritten)
 }
 
 func (r *importRun) checkAndWriteInput() error {
@@ -166,7 +168,7 @@ func (r *importRun) previewInput() error {
 
 func (r *importRun) writeInput(cluster *client.Client, plan *bulk.Plan) error {
 	result, err := bulk.Import(r.command.Context(), cluster, r.openRows("Writing"), plan, r.options)
-	if err != nil {
+	if r.mayHaveWritten = result.MayHaveWritten; err != nil {
 		return newIncompleteImportError(err, result)
 	}
 	r.document.WrittenCount, r.document.SkippedCount, r.document.ExpiredCount = result.WrittenCount, result.SkippedCount, result.ExpiredCount

@@ -148,9 +148,10 @@ func formatExactTimestamp(timestamp hlc.Timestamp) string {
 	return fmt.Sprintf("%d (%s)", timestamp, timestamp.Time().Format(time.RFC3339Nano))
 }
 
-func (r *restoreRun) restoreRows(cluster *backup.Cluster, options backup.RestoreOptions) error {
+func (r *restoreRun) restoreRows(cluster *backup.Cluster, options backup.RestoreOptions) (err error) {
 	startedAt := time.Now()
 	result, err := cluster.RunRestore(r.command.Context(), options)
+	defer func() { err = markPartialWrite(err, result.MayHaveWritten) }()
 	if err != nil {
 		return fmt.Errorf("the restore from %s has failed: %w", options.Location, err)
 	}

@@ -66,7 +66,7 @@ func (r *revertRun) runCommand() error {
 	return r.runWithCluster(func(cluster *backup.Cluster) error { return r.revertPrefix(cluster, prefix) }, r.from, r.to)
 }
 
-func (r *revertRun) revertPrefix(cluster *backup.Cluster, prefix []byte) error {
+func (r *revertRun) revertPrefix(cluster *backup.Cluster, prefix []byte) (err error) {
 	skippedKeys, rewrittenKeys := []string{}, []string{}
 	var encodingErr error
 	reportKey := func(keys *[]string, description string, key []byte) {
@@ -82,6 +82,7 @@ func (r *revertRun) revertPrefix(cluster *backup.Cluster, prefix []byte) error {
 		ReportSkipped:   func(key []byte) { reportKey(&skippedKeys, "Written later, and skipped", key) },
 		ReportRewritten: func(key []byte) { reportKey(&rewrittenKeys, "Reverted by an earlier attempt or a client", key) },
 	})
+	defer func() { err = markPartialWrite(err, result.MayHaveWritten) }()
 	if err != nil {
 		return fmt.Errorf("the revert has failed after %s: %w", formatQuantity(int(result.RestoredCount+result.DeletedCount), "key"), err)
 	}
