@@ -36,6 +36,8 @@ type fakeNode struct {
 	listRanges func(ctx context.Context, limit uint32)
 	// isOutdated is called for each topology. stream is nil for the unary method.
 	isOutdated func(stream *fakeStream) bool
+	// readClock returns the cluster time. Without it, the topology has none.
+	readClock func() int64
 	// isAdvertised makes address that of the node, and not that of a load balancer.
 	isAdvertised bool
 
@@ -71,6 +73,9 @@ func (n *fakeNode) newTopology(stream *fakeStream) *v1.GetTopologyResponse {
 		node.Address = n.address
 	}
 	topology := &v1.Topology{ClusterId: "fake", NodeId: node.GetId(), Nodes: []*v1.Node{node}}
+	if n.readClock != nil {
+		topology.AgeClock = n.readClock()
+	}
 	return &v1.GetTopologyResponse{Topology: topology, IsOutdated: n.isOutdated != nil && n.isOutdated(stream)}
 }
 

@@ -3,10 +3,10 @@ import * as kv from "./generated/tidemark/v1/kv.js";
 import type { ReadPlan } from "./messages.js";
 
 /** The request field of a Call message. */
-export type Request = Omit<kv.Call, "id" | "timeout">;
+export type Request = Omit<kv.Call, "id" | "sendTimestamp" | "timeout">;
 
 export function encodeRequest(request: Request): Uint8Array {
-  return kv.Call.encode({ id: 0n, ...request }).finish();
+  return kv.Call.encode({ id: 0n, sendTimestamp: 0n, ...request }).finish();
 }
 
 /** The state of one call across its attempts. */

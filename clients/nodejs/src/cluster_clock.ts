@@ -45,6 +45,11 @@ export class ClusterClock {
     return createUnavailable(`${message}; its clocks may have stopped in a pause`);
   }
 
+  /** Returns the cluster time in nanoseconds, or 0 before the first sample. */
+  estimateTimestamp(localTime: number): bigint {
+    return this.#sampledTime ? BigInt(Math.round((this.#sampledTime + localTime - this.#localTime) * 1e6)) : 0n;
+  }
+
   #computeBound(localTime: number): number {
     const elapsedMs = localTime - this.#localTime;
     return this.#sampledTime && this.#sampledTime + elapsedMs - rateError * Math.abs(elapsedMs);

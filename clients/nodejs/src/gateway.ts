@@ -32,7 +32,7 @@ const deadlineStepMs = 10;
 const maxBatchKeyCount = 128;
 // A node that refuses a message for its size ends the stream. So a larger call gets a stream of its own.
 const maxSharedMessageBytes = 32 << 10;
-const callHeaderBytes = 32;
+const callHeaderBytes = 48;
 const callsFieldNumber = 1;
 // A node ends a stream with one of these codes only instead of starting the calls of a message.
 const refusalCodes = [...denialCodes, "overloaded", "invalid_argument"];
@@ -239,12 +239,18 @@ export class Gateway {
       const firstId = this.#nextId;
       for (const call of members) this.pending.set(this.#nextId++, call);
       const requestBytes = request.length + callHeaderBytes;
+      const now = performance.now();
+      const header = {
+        id: BigInt(firstId),
+        timeout: encodeDuration(Math.max(deadline - now, 1)),
+        sendTimestamp: members[0]!.plan ? 0n : this.owner.clock.estimateTimestamp(now),
+      };
       if (requestBytes > maxSharedMessageBytes) {
         const callIds = members.map((_, index) => firstId + index);
         const stream = this.#openStream(callIds, (cause, isRefused) => this.#abandonCalls(callIds, cause, isRefused));
         this.#largeStreams.add(stream);
         stream.maxBlockedMs = Math.min((deadline - performance.now()) / 2, maxBlockedWriteMs);
-        stream.rpc.end(appendCall(new BinaryWriter(), firstId, deadline, request));
+        stream.rpc.end(appendCall(new BinaryWriter(), header, request));
         stream.rpc.on("finish", () => {
           stream.maxBlockedMs = 0;
           // The client has yet to read what has arrived during a blocked write.
@@ -256,7 +262,7 @@ export class Gateway {
         this.#outbox.set(message, messageDeadline);
         [message, messageBytes, messageDeadline] = [new BinaryWriter(), 0, 0];
       }
-      appendCall(message, firstId, deadline, request);
+      appendCall(message, header, request);
       messageBytes += requestBytes;
       messageDeadline = Math.max(messageDeadline, deadline);
     }
@@ -338,7 +344,7 @@ export class Gateway {
       const message = `${this.address} did not answer within ${Math.round(timeoutMs)} ms`;
       const timer = setTimeout(() => settleProbe(createError(createUnavailable(message))), timeoutMs);
       this.#probes.set(id, settleProbe);
-      this.#outbox.set(kv.PipelineRequest.encode({ calls: [{ id: BigInt(id), getTopology: {} }] }), Infinity);
+      this.#outbox.set(kv.PipelineRequest.encode({ calls: [{ id: BigInt(id), sendTimestamp: 0n, getTopology: {} }] }), Infinity);
       this.#flushOutbox();
     });
   }
@@ -443,8 +449,7 @@ function finishMessage(writer: BinaryWriter): Buffer {
 }
 
 /** Appends a Call to a PipelineRequest. Protobuf merges the concatenated header and request. */
-function appendCall(message: BinaryWriter, id: number, deadline: number, request: Uint8Array): BinaryWriter {
-  const header = { id: BigInt(id), timeout: encodeDuration(Math.max(deadline - performance.now(), 1)) };
+function appendCall(message: BinaryWriter, header: kv.Call, request: Uint8Array): BinaryWriter {
   return kv.Call.encode(header, message.tag(callsFieldNumber, WireType.LengthDelimited).fork()).raw(request).join();
 }
 

@@ -54,6 +54,10 @@ class ClusterClock:
         message = f"a node answered with data from {age:.1f} s ago, expected at most {staleness_seconds} s"
         return types_pb2.Error(code="unavailable", message=f"{message}; its clocks may have stopped in a pause")
 
+    def estimate_timestamp(self, local_time: float) -> int:
+        """Returns the cluster time in nanoseconds, or 0 before the first sample."""
+        return round((self._sampled_time + local_time - self._local_time) * 1e9) if self._sampled_time else 0
+
     def _compute_bound(self, local_time: float) -> float:
         elapsed = local_time - self._local_time
         return self._sampled_time + elapsed - _RATE_ERROR * abs(elapsed) if self._sampled_time else 0

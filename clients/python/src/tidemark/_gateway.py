@@ -236,6 +236,8 @@ class Gateway:
             self.pending.update(zip(call_ids, members, strict=True))
             request.id = call_ids.start
             request.timeout.CopyFrom(encode_duration(max(deadline - time.monotonic(), 0.001)))
+            if members[0].plan is None:
+                request.send_timestamp = self._owner.clock.estimate_timestamp(time.monotonic())
             request_bytes = request.ByteSize() + _CALL_HEADER_BYTES
             if request_bytes > _MAX_SHARED_MESSAGE_BYTES:
                 encoded = kv_pb2.PipelineRequest(calls=[request]).SerializeToString()
