@@ -23,10 +23,18 @@ So a full follower now counts for the majority until a put has been withheld fro
 A range with two copies, one on a full disk, gets its third only after its next put, which waits for that snapshot.
 So puts to many ranges during such a moment can still fill the scarce disks. And if two copies do not fit, puts fail until there are new nodes.
 
+## Second copies
+
+The first link to offer a range got its second copy. In one run, the survivors got 23, 24 and 13. Two of them then stayed low, with 175 and 185 MiB free, since that state ends only at 204 MiB, and all puts failed.
+
+An offer of a second copy now obeys the receiver's limit too, until one target has refused it and every other live one has had an offer since. So no disk goes below its placement reserve while another target has space.
+The offer's existing flag says that, so no message has changed. Test: `TestSecondCopyPrefersADiskAboveItsReserve`. The run on real processes was not repeated.
+
+The cost: if no target has space, a range's writes wait for two refusals and one more offer. If only a slow target has space, they wait for its transfer.
+
 ## What remains
 
-The first link to offer a range gets its second copy. In one run, the survivors got 23, 24 and 13. Two of them then stayed low, with 175 and 185 MiB free, since that state ends only at 204 MiB, and all puts failed.
-A fix needs the sender to know each target's free space. Test: `TestKnownIssueSecondCopyIgnoresFreeSpace`.
+Once all targets are below their placement reserve, the first link gets the copy again. Two copies that barely fit above the low mark can therefore still make two disks low.
 
 ## Tests
 

@@ -68,7 +68,7 @@ type Offer struct {
 	Closed hlc.Timestamp
 	// IsNeededForQuorum tells a receiver with a full disk that the range cannot commit without it.
 	IsNeededForQuorum bool
-	// IsHedge means that a sole voter is already sending the range's second copy to another node.
+	// IsHedge means that a sole voter is already sending the range's second copy to another node, or has yet to try one.
 	IsHedge bool
 }
 

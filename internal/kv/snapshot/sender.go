@@ -40,6 +40,8 @@ type Source interface {
 	OpenSnapshot(request Request) (Offer, *Exporter)
 	// FinishRequest is called once for each request, whatever its result. err is that of the exporter.
 	FinishRequest(request Request, isDelivered bool, err error)
+	// RecordRefusal precedes FinishRequest if the target has refused the offer.
+	RecordRefusal(request Request)
 	// IsSecondCopy reports whether the range needs one more copy, which any of its targets can provide.
 	IsSecondCopy(request Request) bool
 	NewTransferID() TransferID
@@ -363,7 +365,9 @@ func (s *Sender) HandleReply(from meta.NodeID, m *Message) {
 	if t.acceptedCount == 0 {
 		t.after = m.after
 		t.exporter.skipThrough(m.after)
-		t.link.recordOfferReply(m.kind)
+		if t.link.recordOfferReply(m.kind); m.kind == kindRefuse {
+			s.Source.RecordRefusal(t.Request)
+		}
 	}
 	t.link.memoryBytes = min(m.maxWindowBytes, s.MemoryBytes/countNodes(s.active, func(t *outgoing) meta.NodeID { return t.Target.NodeID }))
 	s.Throttle.hasDelayedReceiver = s.Throttle.hasDelayedReceiver || m.isDelayed

@@ -54,6 +54,8 @@ type leadership struct {
 	growthAwaitedSince hlc.Instant
 	// promotionDeadline is how long a sole voter waits for the learner that has its snapshot, before it sends one to another.
 	promotionDeadline hlc.Instant
+	// triedTargets has the learners that have refused the second copy, and those that have had an offer since the first refusal.
+	triedTargets []meta.ReplicaID
 	// requestCount counts the requests of the current load window.
 	requestCount uint32
 	// measureAt and loadSplitAt are the earliest times of the next size measurement and split by load.

@@ -93,7 +93,12 @@ func (ss *snapshotSource) OpenSnapshot(request snapshot.Request) (snapshot.Offer
 	ss.splitter.pruneSplitRecords(r)
 	offer := snapshot.Offer{From: request.From, To: request.Target.ID, State: *r.state, Closed: r.getClosed()}
 	offer.IsNeededForQuorum = ss.isNeededForQuorum(r, request.Target)
-	offer.IsHedge = ss.IsSecondCopy(request) && ss.outgoing.IsSending(request.RangeID)
+	if ss.IsSecondCopy(request) {
+		offer.IsHedge = ss.outgoing.IsSending(request.RangeID) || ss.hasUntriedTarget(r)
+		if len(r.leader.triedTargets) > 0 {
+			r.addTriedTarget(request.Target.ID)
+		}
+	}
 	exporter, err := snapshot.NewExporter(&r.machine, ss.storage.data, ss.storage.requests)
 	if ss.recordFatalError(err); err != nil {
 		return snapshot.Offer{}, nil
@@ -113,6 +118,31 @@ func (r *localReplica) isEmptyFollower(id meta.ReplicaID) bool {
 func (ss *snapshotSource) IsSecondCopy(request snapshot.Request) bool {
 	r := ss.findReplica(request)
 	return r != nil && r.isEmptyFollower(request.Target.ID) && r.lacksSecondCopy(ss.deps.Cluster)
+}
+
+func (ss *snapshotSource) RecordRefusal(request snapshot.Request) {
+	if ss.IsSecondCopy(request) {
+		ss.findReplica(request).addTriedTarget(request.Target.ID)
+	}
+}
+
+func (r *localReplica) addTriedTarget(id meta.ReplicaID) {
+	if !slices.Contains(r.leader.triedTargets, id) {
+		r.leader.triedTargets = append(r.leader.triedTargets, id)
+	}
+}
+
+// hasUntriedTarget reports whether the second copy has several possible targets, and one may still have space above its reserve.
+func (ss *snapshotSource) hasUntriedTarget(r *localReplica) bool {
+	targetCount, triedCount := 0, 0
+	for _, member := range r.state.Descriptor.Replicas {
+		if member.IsLearner() && r.isEmptyFollower(member.ID) && ss.peers.isLive(member.NodeID) && !ss.peers.isDiskFull(member.NodeID) {
+			if targetCount++; slices.Contains(r.leader.triedTargets, member.ID) {
+				triedCount++
+			}
+		}
+	}
+	return targetCount > 1 && triedCount < targetCount
 }
 
 // mustDeferThirdCopy reports whether target would get a third copy, while the node has second copies to send.

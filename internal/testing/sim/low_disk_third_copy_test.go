@@ -44,10 +44,9 @@ func TestFullDiskNeedsAThirdCopyOnlyForAWithheldPut(t *testing.T) {
 	})
 }
 
-// The first link to offer a range gets its second copy. So two of three survivors can become low while the third has space.
-func TestKnownIssueSecondCopyIgnoresFreeSpace(t *testing.T) {
+// Otherwise two of three survivors can become low while the third has space.
+func TestSecondCopyPrefersADiskAboveItsReserve(t *testing.T) {
 	t.Parallel()
-	var violation error
 	for scarceIndex := range 2 {
 		runScenario(t, newParameters(5), func(s *scenario) {
 			s.requirePut(s.holder)
@@ -56,8 +55,27 @@ func TestKnownIssueSecondCopyIgnoresFreeSpace(t *testing.T) {
 			s.runFor(time.Second)
 			s.setFreeBytesOfSurvivors(2 * belowReserveFreeBytes)
 			targets[scarceIndex].disk.engine.SetFreeBytes(belowReserveFreeBytes - 1)
-			if s.runFor(40 * time.Second); targets[scarceIndex].hasReplica(0) {
-				violation = errors.New("the scarce disk has taken the second copy, although another survivor has space")
+			s.runFor(40 * time.Second)
+			oracle.Require(!targets[scarceIndex].hasReplica(0), "the scarce disk has taken the second copy, although another survivor has space")
+			s.requireWriteOfSize(0, 100)
+		})
+	}
+}
+
+// Once all targets are below the reserve, the first link to offer the range again gets its second copy.
+func TestKnownIssueSecondCopyIgnoresFreeSpaceBelowTheReserve(t *testing.T) {
+	t.Parallel()
+	var violation error
+	for fullerIndex := range 2 {
+		runScenario(t, newParameters(5), func(s *scenario) {
+			s.requirePut(s.holder)
+			targets := slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m.process == nil || m.hasReplica(0) })
+			s.recoverFromTheHolder()
+			s.runFor(time.Second)
+			s.setFreeBytesOfSurvivors(belowReserveFreeBytes - 1)
+			targets[fullerIndex].disk.engine.SetFreeBytes(belowReserveFreeBytes * 3 / 4)
+			if s.runFor(40 * time.Second); targets[fullerIndex].hasReplica(0) {
+				violation = errors.New("the fuller disk has taken the second copy")
 			}
 		})
 	}
