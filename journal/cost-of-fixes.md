@@ -100,4 +100,4 @@ Commits were compared with 1eee2e87, in the same way, with up to 2% of CPU steal
 | The same per batch of puts | 243; 153; 153 | 161; 146; 162 |
 | The same per increment | 36; 36; 38 | 36; 35; 43 |
 
-The median commit costs 13% more, and so many more fail at that rate. The ranges overlap. [The cause of the failures](bugs/commits-collapse-at-capacity.md) has been fixed since.
+The median commit costs 13% more, and so many more fail at that rate. The ranges overlap. [Most of those failures](bugs/commits-collapse-at-capacity.md) have been fixed since; the cost was not traced.
