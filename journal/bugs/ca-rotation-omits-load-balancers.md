@@ -7,3 +7,10 @@
 **Fix.** It now updates and reloads them before any certificate is reissued. Both configurations say so too.
 
 **Test.** None in the project. The case's control follows the new procedure with HAProxy. It was not run with nginx.
+
+## Certificates that stayed in use
+
+**Found by** an independent tester (a model), at 4eacda4d. Case: `ca-rotation-leaves-old-certificates-in-use`.
+The procedure reloaded nginx and restarted the clients only before it reissued the certificates. They kept their old ones, which failed once the old CA was removed.
+
+**Fix.** The procedure does so again after the reissue. Only the manual has changed, so there is no test in the project.
