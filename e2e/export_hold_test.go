@@ -63,3 +63,20 @@ func TestExportKeepsItsHoldIfItsCompleteOutputCannotBeStored(t *testing.T) {
 		t.Errorf("%d holds have a TTL above a minute, expected 1", holdCount)
 	}
 }
+
+// An outage can end the export, and then no call can prolong the hold.
+func TestRunningExportOfATimestampHasALastingHold(t *testing.T) {
+	testkit.SkipIfShort(t)
+	t.Parallel()
+	c := startBackupCluster(t, 1)
+	runningCount := 0
+	countHolds := func(write func(io.Writer) error) error {
+		runningCount = c.countHoldsAboveAMinute()
+		return write(io.Discard)
+	}
+	_, err := bulk.ExportToDestination(t.Context(), c.database, countHolds, bulk.ExportOptions{Timestamp: c.putRows("a/", 10, 10)})
+	testkit.RequireNoError(t, err)
+	if runningCount != 1 {
+		t.Errorf("%d holds have a TTL above a minute during the export, expected 1", runningCount)
+	}
+}

@@ -21,3 +21,13 @@ Failures with different timestamps still add holds, but [exclude no backup](one-
 
 **The same mistake at the end** (a lead, shown on real processes). The hold was released before the file's sync and rename, so their failure left no hold.
 It now lasts until the output is complete (`TestExportKeepsItsHoldIfItsCompleteOutputCannotBeStored`).
+
+## After an outage
+
+**Found by** an independent tester (a model), at 4eacda4d. Case: `export-loses-hold-after-outage`. All nodes were killed during an export, and its repeat 75 s after their restart got `history_collected`.
+
+**Cause.** The hold was prolonged only after the failure, by a call that the same outage made fail.
+
+**Fix.** An export with `--timestamp` renews its hold for over 10 minutes from the start. **Cost.** A killed export keeps its history that long too.
+
+**Test.** `TestRunningExportOfATimestampHasALastingHold`.

@@ -23,6 +23,7 @@ type Hold struct {
 	client       *Client
 	timestamp    Timestamp
 	label        string
+	ttl          time.Duration
 	stopRenewing context.CancelFunc
 	// stopped is closed after the last renewal has ended. Until then, the renewing goroutine owns the fields below.
 	stopped chan struct{}
@@ -34,10 +35,12 @@ type Hold struct {
 	renewedAt hlc.Instant
 }
 
-// HoldOptions are the fields of tidemarkv1.CreateHoldRequest that the public client does not expose.
+// HoldOptions are the parameters of a hold that the public client does not expose.
 type HoldOptions struct {
 	Label         string
 	AllowsPartial bool
+	// MinTTL is how long the hold must outlast an end of its renewals.
+	MinTTL time.Duration
 }
 
 type holdOptionsKey struct{}
@@ -61,6 +64,7 @@ func (c *Client) HoldHistory(ctx context.Context, timestamp Timestamp) (*Hold, e
 	}
 	options, _ := ctx.Value(holdOptionsKey{}).(HoldOptions)
 	hold := &Hold{client: c, timestamp: timestamp, label: options.Label, stopped: make(chan struct{})}
+	hold.ttl = max(holdTTL, options.MinTTL+holdRenewalInterval)
 	callCtx, cancel := c.applyTimeout(ctx)
 	defer cancel()
 	if err := hold.acquireLease(callCtx, options.AllowsPartial); err != nil {
@@ -105,7 +109,7 @@ func (h *Hold) createLease(ctx context.Context, label string, allowsPartial bool
 	return response.GetHold().GetId(), exportError(requestErr)
 }
 
-// acquireLease creates a hold in the cluster, and extends it to holdTTL.
+// acquireLease creates a hold in the cluster, and extends it to its ttl.
 func (h *Hold) acquireLease(ctx context.Context, allowsPartial bool) error {
 	c := h.client
 	for {
@@ -114,7 +118,7 @@ func (h *Hold) acquireLease(ctx context.Context, allowsPartial bool) error {
 		if err != nil {
 			return err
 		}
-		switch err := h.renewLease(ctx, id, holdTTL); {
+		switch err := h.renewLease(ctx, id, h.ttl); {
 		case err == nil:
 			h.id, h.generation = id, generation
 			return nil
@@ -137,10 +141,10 @@ func (h *Hold) renewPeriodically(ctx context.Context) {
 // maintainLease renews the hold, and reports whether an operator has released it. holdTTL outlasts several failed calls.
 // If the hold may instead have expired or been lost in a recovery, a new one keeps the history that is left.
 func (h *Hold) maintainLease(ctx context.Context) (isReleased bool) {
-	if !errors.Is(h.renewLease(ctx, h.id, holdTTL), ErrConditionFailed) {
+	if !errors.Is(h.renewLease(ctx, h.id, h.ttl), ErrConditionFailed) {
 		return false
 	}
-	if h.client.time.ReadMonotonic().Sub(h.renewedAt) < holdTTL-holdRenewalInterval {
+	if h.client.time.ReadMonotonic().Sub(h.renewedAt) < h.ttl-holdRenewalInterval {
 		topology, err := h.client.FetchTopology(ctx)
 		if err != nil || topology.GetGeneration() == h.generation {
 			return err == nil

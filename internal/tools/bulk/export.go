@@ -99,12 +99,15 @@ func ExportToDestination(ctx context.Context, database *client.Client, destinati
 	if err != nil {
 		return ExportResult{}, fmt.Errorf("choosing the export's timestamp: %w", err)
 	}
-	holdCtx := router.WithHoldOptions(ctx, exportHoldOptions)
+	holdOptions, isRepeatable := exportHoldOptions, options.Timestamp != 0 && !options.IsTimestampRelative
+	if isRepeatable {
+		holdOptions.MinTTL = failedExportHoldTTL // After an outage has ended the export, no call can prolong the hold.
+	}
+	holdCtx := router.WithHoldOptions(ctx, holdOptions)
 	var hold *client.Hold
 	if err := retry.RepeatAttempt(ctx, isTransient, func() (err error) { hold, err = database.HoldHistory(holdCtx, timestamp); return err }); err != nil {
 		return ExportResult{}, fmt.Errorf("holding timestamp %s: %w", timestamp, err)
 	}
-	isRepeatable := options.Timestamp != 0 && !options.IsTimestampRelative
 	defer func() {
 		if err != nil && isRepeatable {
 			releaseHold(router.WithReleaseDelay(ctx, failedExportHoldTTL), hold)
