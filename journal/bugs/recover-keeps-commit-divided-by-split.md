@@ -10,7 +10,7 @@
 That also covers a survivor that was removed from its range before the merge. No format changes.
 
 **Cost.** `recover` also asks for the flag if a survivor lags behind a commit of several keys that any split has followed. After a split, other ranges can keep the votes of its last transactions 10 s longer.
-Splits that an earlier release has applied left no such bound.
+Splits that an earlier release has applied need [another bound](recover-after-split-of-earlier-release.md).
 
 **Rejected on paper.** Suspecting every newer adjacent copy would ask for the flag in nearly every recovery under load.
 

@@ -39,6 +39,8 @@ const (
 	CursorTimeMarks Version = 8
 	// LastingStepHolds lets the hold of a step of the cluster time last for the rows that outlive the step.
 	LastingStepHolds Version = 8
+	// UnmarkedCommitBounds lets the transactions of a range store which commits an earlier release may have divided by a split.
+	UnmarkedCommitBounds Version = 8
 	// HoldOwners lets a node rely on the name that starts the label of each hold of a reader or writer.
 	HoldOwners Version = 8
 	// ReservedHolds lets a caller with few holds exceed the limit of all holds.

@@ -85,6 +85,7 @@ func convertTransactions(inventory *store.TransactionInventory) *controlv1.Trans
 		DeletedBound:     int64(inventory.Deleted),
 		UnconfirmedBound: int64(inventory.Unconfirmed),
 		MultiKeyBound:    int64(inventory.MultiKey),
+		UnmarkedBound:    int64(inventory.Unmarked),
 	}
 }
 
@@ -99,6 +100,7 @@ func parseTransactions(m *controlv1.TransactionInventory) *store.TransactionInve
 			Deleted:     hlc.Timestamp(m.GetDeletedBound()),
 			Unconfirmed: hlc.Timestamp(m.GetUnconfirmedBound()),
 			MultiKey:    hlc.Timestamp(m.GetMultiKeyBound()),
+			Unmarked:    hlc.Timestamp(m.GetUnmarkedBound()),
 		},
 	}
 }

@@ -156,7 +156,7 @@ func findUnverifiedTimestamp(segments []segment, lostAt hlc.Timestamp) (unverifi
 		if len(segments[i].newest) == 0 || slices.ContainsFunc(segments[i].newest, func(c *candidate) bool { return c.hasMajority }) {
 			continue
 		}
-		completeThrough, untracked := segments[i].getCompleteThrough(), max(unconfirmed, findLastSplitOffCommit(segments, i))
+		completeThrough, untracked := segments[i].getCompleteThrough(), max(unconfirmed, findLastSplitOffCommit(segments, i), findLastUnmarkedCommit(segments, i))
 		if completeThrough < untracked || completeThrough < min(deleted, lostAt.Add(-meta.MaxAttemptLifetime)) {
 			unverifiedAbove = replica.GetEarlier(unverifiedAbove, completeThrough)
 		}
@@ -176,6 +176,23 @@ func findLastSplitOffCommit(segments []segment, index int) (last hlc.Timestamp) 
 	for i := findSegment(segments, own.getSpan().Start); i < len(segments) && segments[i].span.Overlaps(own.getSpan()); i++ {
 		if compareProgress(segments[i].newest[0], own) > 0 {
 			last = max(last, segments[i].getTransactions().MultiKey)
+		}
+	}
+	return last
+}
+
+// findLastUnmarkedCommit returns the highest CommitBounds.Unmarked of the neighbors with which the range of the segment with index
+// can have merged and split since its copy. If such a commit is in some copies and not in others, two of them are neighbors.
+func findLastUnmarkedCommit(segments []segment, index int) (last hlc.Timestamp) {
+	// The merge and the split each raise the descriptor version.
+	const minVersionIncrease = 2
+	for _, direction := range []int{-1, 1} {
+		i := index + direction
+		for i >= 0 && i < len(segments) && len(segments[i].newest) == 0 {
+			i += direction
+		}
+		if i >= 0 && i < len(segments) && segments[i].newest[0].Info.Descriptor.Version >= segments[index].newest[0].Info.Descriptor.Version+minVersionIncrease {
+			last = max(last, segments[i].getTransactions().Unmarked)
 		}
 	}
 	return last

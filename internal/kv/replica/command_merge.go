@@ -176,6 +176,7 @@ func (t *Transactions) addVotesOf(other *Transactions, index meta.LogIndex) {
 		Deleted:     max(t.bounds.Deleted, other.bounds.Deleted),
 		Unconfirmed: max(t.bounds.Unconfirmed, other.bounds.Unconfirmed),
 		MultiKey:    max(t.bounds.MultiKey, other.bounds.MultiKey),
+		Unmarked:    max(t.bounds.Unmarked, other.bounds.Unmarked),
 	}
 	for _, inherited := range other.votes {
 		inherited.Index = index

@@ -3,6 +3,7 @@ package replica
 import (
 	"testing"
 
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 )
@@ -32,7 +33,7 @@ func TestMergeTakesOverRecordsAndVotes(t *testing.T) {
 		half.Retries.addRecord(retryRecord{nonce: 1, expiration: 100})
 	}
 	right.recordAbort(partID, write.Key)
-	right.Transactions.bounds = CommitBounds{Deleted: 3, Unconfirmed: 2, MultiKey: 4}
+	right.Transactions.bounds = CommitBounds{Deleted: 3, Unconfirmed: 2, MultiKey: 4, Unmarked: 1}
 	left.Requests, right.Requests = RequestState{MaxExpiredIssueTime: 1, Oldest: 7}, RequestState{MaxExpiredIssueTime: 2, Oldest: 5}
 
 	left.expectMergeStep(Merge{Step: MergeBegin, ID: id}, true)
@@ -41,7 +42,7 @@ func TestMergeTakesOverRecordsAndVotes(t *testing.T) {
 	if left.applyCommand(Command{Kind: CommandSplit, LeaseSequence: 1, Split: Split{Key: []byte("c"), RightID: 10, Timestamp: 35}}).Right != nil {
 		t.Fatal("the left range splits during its merge")
 	}
-	left.expectMergeStep(Merge{Step: MergeCommit, ID: id, Timestamp: 40, RightRecords: right.AppendAllRecords(nil)}, true)
+	left.expectMergeStep(Merge{Step: MergeCommit, ID: id, Timestamp: 40, RightRecords: right.AppendAllRecords(nil, clusterversion.Latest)}, true)
 	mergeIndex := left.State.AppliedIndex
 	left.expectMergeStep(Merge{Step: MergeAbort, ID: id}, false)
 

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
@@ -21,7 +22,7 @@ func TestRetryOfACommitGetsItsConflictKey(t *testing.T) {
 		m.expectOutcome(command, OutcomeConditionFailed)
 
 		var loaded Machine
-		encoded := m.AppendAllRecords(nil)
+		encoded := m.AppendAllRecords(nil, clusterversion.Latest)
 		testkit.RequireNoError(t, loaded.LoadRecords(encoded))
 		if result, _ := loaded.Retries.findResult(1, 11, true); len(result.ConflictKey) != test.expectedBytes || result.Value != write.Step.Failure.KeyHash {
 			t.Errorf("%+v: the result is %+v", test, result)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/testing/golden"
 )
@@ -29,6 +30,7 @@ func TestGoldenFormats(t *testing.T) {
 	golden.AddFormat(f, "state", func(s *State) []byte { return s.AppendTo(nil) })
 	golden.AddFormat(f, "retry record", func(r *retryRecord) []byte { return r.appendTo(nil) })
 	golden.AddFormat(f, "records", func(transactions *Transactions) []byte {
-		return (&Machine{Transactions: transactions, Requests: RequestState{MaxExpiredIssueTime: 2, Oldest: 3}}).AppendAllRecords(nil)
+		return (&Machine{Transactions: transactions, Requests: RequestState{MaxExpiredIssueTime: 2, Oldest: 3}}).AppendAllRecords(nil, clusterversion.First)
 	})
+	f.AddLine("transactions with Unmarked: %x", (&Transactions{bounds: CommitBounds{MultiKey: 4, Unmarked: 3}}).AppendTo(nil, clusterversion.UnmarkedCommitBounds))
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
@@ -25,10 +26,10 @@ func (m *Machine) AppendRecords(buffer []byte, offset int) []byte {
 	return append(buffer, m.Retries.getEncoded()[max(offset-m.Retries.droppedBytes, 0):]...)
 }
 
-// AppendAllRecords appends all of the machine but its State.
-func (m *Machine) AppendAllRecords(buffer []byte) []byte {
+// AppendAllRecords appends all of the machine but its State, in the format of version.
+func (m *Machine) AppendAllRecords(buffer []byte, version clusterversion.Version) []byte {
 	if m.Transactions != nil {
-		buffer = wire.AppendBytes(append(buffer, transactionsMarker), m.Transactions.AppendTo(nil))
+		buffer = wire.AppendBytes(append(buffer, transactionsMarker), m.Transactions.AppendTo(nil, version))
 	}
 	return m.AppendRecords(buffer, 0)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
@@ -28,6 +29,8 @@ type CommitBounds struct {
 	Deleted, Unconfirmed hlc.Timestamp
 	// MultiKey covers all transactions with several writes or parts.
 	MultiKey hlc.Timestamp
+	// Unmarked covers those of MultiKey that a release without markCommitsDivided may have divided.
+	Unmarked hlc.Timestamp
 }
 
 // PreparedPart is an applied meta.StepPrepare without a decision. It is immutable.
@@ -188,8 +191,8 @@ func (t *Transactions) isDividedBy(splitKey []byte) bool {
 	})
 }
 
-// AppendTo appends the encoding of t, which is not nil, to buffer.
-func (t *Transactions) AppendTo(buffer []byte) []byte {
+// AppendTo appends the encoding of t, which is not nil, to buffer, in the format of version.
+func (t *Transactions) AppendTo(buffer []byte, version clusterversion.Version) []byte {
 	buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, t.maxCommit), t.bounds.Deleted), t.bounds.Unconfirmed)
 	buffer = wire.AppendInt(wire.AppendInt(buffer, t.bounds.MultiKey), len(t.prepared))
 	for _, part := range t.prepared {
@@ -199,6 +202,9 @@ func (t *Transactions) AppendTo(buffer []byte) []byte {
 	for _, vote := range t.votes {
 		buffer = wire.AppendInt(wire.AppendBytes(vote.ID.AppendTo(buffer), vote.Anchor), vote.CommitTimestamp)
 		buffer = wire.AppendBytes(wire.AppendInt(buffer, vote.Index), vote.participants)
+	}
+	if version >= clusterversion.UnmarkedCommitBounds {
+		buffer = wire.AppendInt(buffer, t.bounds.Unmarked)
 	}
 	return buffer
 }
@@ -221,6 +227,9 @@ func DecodeTransactions(encoded []byte) (*Transactions, error) {
 			ID: meta.DecodePartID(decoder), Anchor: bytes.Clone(decoder.ReadBytes()), CommitTimestamp: wire.ReadInt[hlc.Timestamp](decoder),
 			Index: wire.ReadInt[meta.LogIndex](decoder), participants: bytes.Clone(decoder.ReadBytes()),
 		})
+	}
+	if t.bounds.Unmarked = t.bounds.MultiKey; decoder.HasMore() {
+		t.bounds.Unmarked = wire.ReadInt[hlc.Timestamp](decoder)
 	}
 	return t, decoder.Finish()
 }

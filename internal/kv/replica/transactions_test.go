@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
@@ -70,7 +71,7 @@ func TestIncrementKeepsItsSumForARetryAndRefusesAnOverflow(t *testing.T) {
 	increment := meta.Write{Key: []byte("k"), IsIncrement: true, Delta: math.MinInt64, Nonce: 1, Expiration: 100}
 	first := Result{Outcome: OutcomeCommitted, Timestamp: 10, Value: math.MinInt64}
 	m.expectWrite(increment, 10, first)
-	records := m.AppendAllRecords(nil)
+	records := m.AppendAllRecords(nil, clusterversion.Latest)
 	*m.Machine = Machine{State: m.State}
 	testkit.RequireNoError(t, m.LoadRecords(records))
 	increment.IsRetry = true

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"errors"
 
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
@@ -25,7 +26,7 @@ type Exporter struct {
 }
 
 // NewExporter fixes the snapshot's content. Storage must match machine, and no batch may commit during the call.
-func NewExporter(machine *replica.Machine, versions *mvcc.Store, requests requeststore.Store) (*Exporter, error) {
+func NewExporter(machine *replica.Machine, versions *mvcc.Store, requests requeststore.Store, activeVersion clusterversion.Version) (*Exporter, error) {
 	span := machine.State.Descriptor.Span
 	exporter, err := versions.NewExporter(span)
 	if err != nil {
@@ -35,7 +36,7 @@ func NewExporter(machine *replica.Machine, versions *mvcc.Store, requests reques
 	if err != nil {
 		return nil, errors.Join(err, exporter.Close())
 	}
-	head := wire.AppendBytes(machine.State.AppendTo(nil), machine.AppendAllRecords(nil))
+	head := wire.AppendBytes(machine.State.AppendTo(nil), machine.AppendAllRecords(nil, activeVersion))
 	return &Exporter{RequestsDeletedAt: hlc.MaxTimestamp, head: head, versions: exporter, requests: cursor}, nil
 }
 

@@ -139,7 +139,7 @@ func (p *pair) runTransfers() {
 
 func (p *pair) OpenSnapshot(request Request) (Offer, *Exporter) {
 	machine := replica.Machine{State: makeState(request.RangeID, p.getRangeBytes())}
-	exporter, err := NewExporter(&machine, mvcc.NewStore(p.source), requeststore.New(p.source.GetUnversioned()))
+	exporter, err := NewExporter(&machine, mvcc.NewStore(p.source), requeststore.New(p.source.GetUnversioned()), clusterversion.Latest)
 	testkit.RequireNoError(p.t, err)
 	return Offer{State: machine.State}, exporter
 }

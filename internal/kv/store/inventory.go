@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
@@ -69,7 +70,7 @@ func (i *Inventory) addReplica(r *localReplica, requests requeststore.Store, isW
 	machine := replica.Machine{State: *r.state}
 	data := dryRunData{requests: requests, changed: map[requestInputKey]requestInput{}, inventory: i}
 	if r.group.Log.GetLastIndex() > r.state.AppliedIndex {
-		if err := machine.LoadRecords(r.machine.AppendAllRecords(nil)); err != nil {
+		if err := machine.LoadRecords(r.machine.AppendAllRecords(nil, clusterversion.Latest)); err != nil {
 			return err
 		}
 	}

@@ -174,7 +174,7 @@ func (rm *rangeMerger) advanceAttempt(left *localReplica, attempt *mergeAttempt)
 	if isStamped {
 		rm.proposeStep(left, &replica.Merge{
 			Step: replica.MergeCommit, ID: attempt.id, Timestamp: timestamp,
-			RightEnd: right.state.Descriptor.Span.End, RightRecords: right.machine.AppendAllRecords(nil),
+			RightEnd: right.state.Descriptor.Span.End, RightRecords: right.machine.AppendAllRecords(nil, rm.deps.Versions.GetRange().Min),
 		})
 	}
 	return isStamped

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/eventloop"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -111,7 +112,7 @@ func (rv *recovery) saveRebuiltRange(rebuilt RebuiltRange, writeLowerBound hlc.T
 		}
 		r.state.CollectionThreshold, r.state.SizeBytes = source.state.CollectionThreshold, source.state.SizeBytes
 		r.state.IsStartReleased = source.state.IsStartReleased || !bytes.Equal(source.state.Descriptor.Span.Start, descriptor.Span.Start)
-		if err := r.machine.LoadRecords(source.machine.AppendAllRecords(nil)); err != nil {
+		if err := r.machine.LoadRecords(source.machine.AppendAllRecords(nil, clusterversion.Latest)); err != nil {
 			return err
 		}
 		rv.rebuildTransactions(&r.machine, &rebuilt)

@@ -99,7 +99,7 @@ func (ss *snapshotSource) OpenSnapshot(request snapshot.Request) (snapshot.Offer
 			r.addTriedTarget(request.Target.ID)
 		}
 	}
-	exporter, err := snapshot.NewExporter(&r.machine, ss.storage.data, ss.storage.requests)
+	exporter, err := snapshot.NewExporter(&r.machine, ss.storage.data, ss.storage.requests, ss.deps.Versions.GetRange().Min)
 	if ss.recordFatalError(err); err != nil {
 		return snapshot.Offer{}, nil
 	}

@@ -94,7 +94,7 @@ func (st *storage) commitBatch() {
 // saveState adds the applied state to the checkpoint that is about to be sealed.
 func (st *storage) saveState(r *localReplica) {
 	st.local.SaveState(r.group.GetID(), r.group.GetHardState(), r.state)
-	st.local.SaveRequests(&r.machine, &r.savedRequests)
+	st.local.SaveRequests(&r.machine, &r.savedRequests, st.deps.Versions.GetRange().Min)
 }
 
 // saveWatermark adds the logged watermark to the checkpoint, which must have the replica's state too.

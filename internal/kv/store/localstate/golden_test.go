@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/closedts"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
@@ -33,7 +34,7 @@ func TestGoldenFormats(t *testing.T) {
 	s.SaveIdentity(4)
 	s.SaveFirstSegment(6)
 	s.SaveState(2, raftpb.HardState{Term: 3, Vote: 1}, &machine.State)
-	s.SaveRequests(machine, &SavedRequests{})
+	s.SaveRequests(machine, &SavedRequests{}, clusterversion.First)
 	s.SaveWatermark(7, &closedts.SavedWatermark{})
 	s.DeleteReplica(9, newMachine(8), &SavedRequests{})
 	s.AddDroppedSpan(meta.Span{Start: []byte("a"), End: []byte("b")})

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/prefetch"
@@ -37,8 +38,8 @@ func (s *SavedRequests) HasChunks() bool { return len(s.chunks) > 0 }
 // PrefetchChunks prefetches what SaveRequests reads.
 func (s *SavedRequests) PrefetchChunks(batch *prefetch.Batch) { prefetch.AddSlice(batch, s.chunks) }
 
-// SaveRequests brings what is saved up to date with machine, whose expired retry records it releases.
-func (s *Store) SaveRequests(machine *replica.Machine, saved *SavedRequests) {
+// SaveRequests brings what is saved up to date with machine, whose expired retry records it releases. It uses the format of version.
+func (s *Store) SaveRequests(machine *replica.Machine, saved *SavedRequests, version clusterversion.Version) {
 	rangeID, lastWrite, retries := machine.State.Descriptor.RangeID, machine.State.LastWrite, &machine.Retries
 	retries.ReleaseExpired(lastWrite)
 	s.deleteChunks(rangeID, saved, retries.GetStartOffset())
@@ -56,7 +57,7 @@ func (s *Store) SaveRequests(machine *replica.Machine, saved *SavedRequests) {
 		s.saveEncoded(makeRequestsKey(rangeID, lastWrite), func(buffer []byte) []byte { return machine.AppendRecords(buffer, offset) })
 		saved.chunks = append(saved.chunks, savedChunk{lastWrite: lastWrite, endOffset: endOffset})
 	}
-	s.saveTransactions(rangeID, machine.Transactions, saved)
+	s.saveTransactions(rangeID, machine.Transactions, saved, version)
 	if saved.state != machine.Requests {
 		saved.state = machine.Requests
 		if key := makeRequestsKey(rangeID, requestStateTimestamp); saved.state == (replica.RequestState{}) {
@@ -67,9 +68,9 @@ func (s *Store) SaveRequests(machine *replica.Machine, saved *SavedRequests) {
 	}
 }
 
-func (s *Store) saveTransactions(rangeID meta.RangeID, transactions *replica.Transactions, saved *SavedRequests) {
+func (s *Store) saveTransactions(rangeID meta.RangeID, transactions *replica.Transactions, saved *SavedRequests, version clusterversion.Version) {
 	if transactions != nil {
-		s.saveEncoded(makeRangeKey(keyTransactions, rangeID), transactions.AppendTo)
+		s.saveEncoded(makeRangeKey(keyTransactions, rangeID), func(buffer []byte) []byte { return transactions.AppendTo(buffer, version) })
 	} else if saved.hasTransactions {
 		s.deleteKey(makeRangeKey(keyTransactions, rangeID))
 	}
@@ -96,7 +97,7 @@ func (s *Store) DeleteRequests(machine *replica.Machine, saved *SavedRequests) {
 	if saved.state != (replica.RequestState{}) {
 		s.deleteKey(makeRequestsKey(rangeID, requestStateTimestamp))
 	}
-	s.saveTransactions(rangeID, nil, saved)
+	s.saveTransactions(rangeID, nil, saved, clusterversion.Oldest)
 	*saved = SavedRequests{}
 }
 

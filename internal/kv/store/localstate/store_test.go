@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/closedts"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
@@ -45,7 +46,7 @@ func TestReplicaLoadsWithoutItsCommitIndexUntilItIsDeleted(t *testing.T) {
 	machine := replica.Machine{State: replica.NewState(meta.RangeInfo{Descriptor: descriptor})}
 	machine.Requests.Oldest = 5
 	s.SaveState(replicaID, raftpb.HardState{Term: 3, Vote: 1, Commit: 9}, &machine.State)
-	s.SaveRequests(&machine, &SavedRequests{})
+	s.SaveRequests(&machine, &SavedRequests{}, clusterversion.Latest)
 	s.SaveWatermark(rangeID, &closedts.SavedWatermark{})
 	testkit.RequireNoError(t, flush())
 

@@ -438,6 +438,7 @@ type TransactionInventory struct {
 	DeletedBound     int64                  `protobuf:"fixed64,3,opt,name=deleted_bound,json=deletedBound,proto3" json:"deleted_bound,omitempty"`
 	UnconfirmedBound int64                  `protobuf:"fixed64,4,opt,name=unconfirmed_bound,json=unconfirmedBound,proto3" json:"unconfirmed_bound,omitempty"`
 	MultiKeyBound    int64                  `protobuf:"fixed64,5,opt,name=multi_key_bound,json=multiKeyBound,proto3" json:"multi_key_bound,omitempty"`
+	UnmarkedBound    int64                  `protobuf:"fixed64,6,opt,name=unmarked_bound,json=unmarkedBound,proto3" json:"unmarked_bound,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -503,6 +504,13 @@ func (x *TransactionInventory) GetUnconfirmedBound() int64 {
 func (x *TransactionInventory) GetMultiKeyBound() int64 {
 	if x != nil {
 		return x.MultiKeyBound
+	}
+	return 0
+}
+
+func (x *TransactionInventory) GetUnmarkedBound() int64 {
+	if x != nil {
+		return x.UnmarkedBound
 	}
 	return 0
 }
@@ -1700,13 +1708,14 @@ const file_tidemark_control_v1_recovery_proto_rawDesc = "" +
 	"\x04info\x18\x01 \x01(\fR\x04info\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06closed\x18\x03 \x01(\x10R\x06closed\x12M\n" +
-	"\ftransactions\x18\x04 \x01(\v2).tidemark.control.v1.TransactionInventoryR\ftransactions\"\x92\x02\n" +
+	"\ftransactions\x18\x04 \x01(\v2).tidemark.control.v1.TransactionInventoryR\ftransactions\"\xb9\x02\n" +
 	"\x14TransactionInventory\x12>\n" +
 	"\bprepared\x18\x01 \x03(\v2\".tidemark.control.v1.PartInventoryR\bprepared\x12@\n" +
 	"\tcommitted\x18\x02 \x03(\v2\".tidemark.control.v1.PartInventoryR\tcommitted\x12#\n" +
 	"\rdeleted_bound\x18\x03 \x01(\x10R\fdeletedBound\x12+\n" +
 	"\x11unconfirmed_bound\x18\x04 \x01(\x10R\x10unconfirmedBound\x12&\n" +
-	"\x0fmulti_key_bound\x18\x05 \x01(\x10R\rmultiKeyBound\"\xb8\x01\n" +
+	"\x0fmulti_key_bound\x18\x05 \x01(\x10R\rmultiKeyBound\x12%\n" +
+	"\x0eunmarked_bound\x18\x06 \x01(\x10R\runmarkedBound\"\xb8\x01\n" +
 	"\rPartInventory\x128\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1e.tidemark.control.v1.AttemptIDR\aattempt\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x03R\x05index\x12\x1c\n" +

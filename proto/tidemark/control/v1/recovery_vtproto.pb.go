@@ -563,6 +563,12 @@ func (m *TransactionInventory) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnmarkedBound != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UnmarkedBound))
+		i--
+		dAtA[i] = 0x31
+	}
 	if m.MultiKeyBound != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MultiKeyBound))
@@ -1844,6 +1850,9 @@ func (m *TransactionInventory) SizeVT() (n int) {
 		n += 9
 	}
 	if m.MultiKeyBound != 0 {
+		n += 9
+	}
+	if m.UnmarkedBound != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -3657,6 +3666,16 @@ func (m *TransactionInventory) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.MultiKeyBound = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnmarkedBound", wireType)
+			}
+			m.UnmarkedBound = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnmarkedBound = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
