@@ -12,9 +12,12 @@ The bound falls only after a step, or once a live node has kept a lower time bey
 
 Sending the bound as `session_timestamp` was only argued. A resumed leaseholder would give the final `timestamp_refused` for it, and so would every node after a downtime that the cluster time has not counted.
 
-**Cost.** One comparison per read with a staleness. After a pause of all machines that no clock shows, such reads wait for about 4 s.
+**New clients and commands** have no time from before the pause, but a wall clock. If that is over a second ahead of the first node's, they treat the difference as a pause, until a node's liveness reaches 4 s beyond that node's time. Only a heartbeat from after the pause gives that. A topology now has this expiration.
+Sending the wall clock as `min_timestamp` was only argued: a client whose clock is ahead would then never read.
 
-**What remains.** Plain HTTP and gRPC, the commands, and a client that first connects after the pause and reaches only that node: they have no time from before it.
+**Cost.** One comparison per read with a staleness, and one more round trip for a command with one. After a pause of all machines that no clock shows, such reads wait for about 2 s. So do the first ones of a client whose wall clock is ahead, and in a cut-off region they fail.
+
+**What remains.** Plain HTTP and gRPC, `export --max-staleness`, which must work without a majority, and a new client whose own wall clock is behind, as on the paused machine. Behind a load balancer, a client can also compare its clock with another node than the one that answers.
 Confirming each read with a peer would end the reads of a cut-off region. `TestKnownIssuePauseThatNoClockShowsHidesWrites` shows the node's side.
 
-**Tests.** `test_cluster_clock.py` and `cluster_clock.test.ts`.
+**Tests.** `test_cluster_clock.py`, `cluster_clock.test.ts` and `TestNewClientNeedsAConfirmedTimeFromANodeThatIsBehindIt`.

@@ -1,6 +1,6 @@
 // The client's own bound for reads with a staleness.
 // A node cannot notice a pause that stops both its clocks, and then measures a staleness from the start of the pause.
-// The client's monotonic clock has run on, so it refuses such an answer.
+// The client's monotonic clock has run on, so it refuses such an answer. A new client has only its wall clock for that.
 
 import { createUnavailable, type Failure } from "./errors.js";
 import type { GetTopologyResponse } from "./generated/tidemark/v1/directory.js";
@@ -9,7 +9,7 @@ import type { Reply } from "./generated/tidemark/v1/kv.js";
 // Two nodes' clocks can differ by this much, and the cluster time can run this much slower or faster than the client's.
 const toleranceMs = 1000;
 const rateError = 0.04;
-// A node that is still live this long after a sample has had the time from the system group since.
+// A node whose liveness lasts until this long after a sample has had the time from the system group since.
 const confirmationMs = 4000;
 
 /** A lower bound of the cluster time. All times are milliseconds, and local times are those of performance.now. */
@@ -22,13 +22,19 @@ export class ClusterClock {
 
   /** Lowers the bound only if the cluster time itself has lost time, as in a downtime of all system voters. */
   recordSample({ topology, isOutdated }: GetTopologyResponse, localTime: number): void {
-    if (isOutdated || !topology?.ageClock) return;
+    if (!topology?.ageClock) return;
     const sampledTime = Number(topology.ageClock) / 1e6;
+    if (!this.#sampledTime && topology.ageExpiration) {
+      const { seconds = 0n, nanos = 0 } = topology.excessClockOffset ?? {};
+      const wallLeadMs = Date.now() - (Number(topology.clock + seconds * 10n ** 9n) + nanos) / 1e6;
+      if (wallLeadMs > toleranceMs) [this.#sampledTime, this.#localTime, this.#ageFloor] = [sampledTime + wallLeadMs, localTime, topology.ageFloor];
+    }
+    if (isOutdated) return;
     const lagMs = this.#computeBound(localTime) - sampledTime;
     if (lagMs > toleranceMs && topology.ageFloor <= this.#ageFloor) {
       const firstTime = this.#laggingTimes.get(topology.nodeId) ?? sampledTime;
       this.#laggingTimes.set(topology.nodeId, firstTime);
-      if (sampledTime < firstTime + confirmationMs) return;
+      if (Math.max(sampledTime, Number(topology.ageExpiration) / 1e6) < firstTime + confirmationMs) return;
     }
     this.#laggingTimes.clear();
     if (lagMs <= 0 || lagMs > toleranceMs) [this.#sampledTime, this.#localTime] = [sampledTime, localTime];

@@ -23,7 +23,7 @@ void test("an answer from before a pause is refused, but a cursor continues", as
   const first = await session.scanPage({ prefix: "aged/", pageSize: 1, stalenessMs: 100 });
   // The node now seems to have lost an hour. No further sample corrects that.
   const ageClock = first.readTimestamp + 3600n * 10n ** 9n;
-  clock.recordSample({ topology: { nodeId: 9, ageClock, ageFloor: 0n }, isOutdated: false }, performance.now());
+  clock.recordSample({ topology: { nodeId: 9, ageClock, ageFloor: 0n, ageExpiration: 0n }, isOutdated: false }, performance.now());
   t.mock.method(clock, "recordSample", () => undefined);
   for (const options of [{ stalenessMs: 100, timeoutMs: 300 }, { maxStalenessMs: 100, timeoutMs: 300 }]) {
     await assert.rejects(client.get("aged/1", options), { code: "unavailable" });
@@ -48,8 +48,32 @@ void test("the bound falls only with the cluster time", async (t) => {
     ["a step after a downtime", 200, 1, 1020n, 1n, false, false],
     ["a resumed node that has missed the step", 210, 2, 1015n, 0n, false, true],
   ] as const) {
-    clock.recordSample({ topology: { nodeId, ageClock: sampledSeconds * 10n ** 9n, ageFloor }, isOutdated }, localSeconds * 1000);
+    clock.recordSample({ topology: { nodeId, ageClock: sampledSeconds * 10n ** 9n, ageFloor, ageExpiration: 0n }, isOutdated }, localSeconds * 1000);
     const failure = clock.checkReply({ get: { readTimestamp: (sampledSeconds - 3n) * 10n ** 9n } }, 3000, localSeconds * 1000);
     assert.equal(Boolean(failure), isExpectedRefusal, description);
   }
+});
+
+void test("the wall clock is the first bound, until the node has a later heartbeat", async (t) => {
+  const clock = new ((await connectClient(t)).clock.constructor as new () => ClusterClock)();
+  const startSeconds = BigInt(Date.now()) / 1000n - 60n;
+  for (const [description, elapsedSeconds, expirationSeconds, isOutdated, isExpectedRefusal] of [
+    ["a cut-off node whose wall clock is 60 s behind", 0, 0n, true, true],
+    ["a live one", 1, 3n, false, true],
+    ["a heartbeat that may precede a pause", 1, 4n, false, true],
+    ["a later heartbeat", 2, 6n, false, false],
+  ] as const) {
+    const nodeTime = (startSeconds + BigInt(elapsedSeconds)) * 10n ** 9n;
+    const topology = { nodeId: 1, clock: nodeTime, ageClock: nodeTime, ageFloor: 0n, ageExpiration: (startSeconds + expirationSeconds) * 10n ** 9n };
+    clock.recordSample({ topology, isOutdated }, elapsedSeconds * 1000);
+    const failure = clock.checkReply({ get: { readTimestamp: nodeTime - 3n * 10n ** 9n } }, 3000, elapsedSeconds * 1000);
+    assert.equal(Boolean(failure), isExpectedRefusal, description);
+  }
+});
+
+void test("a client with a fast wall clock reads", async (t) => {
+  const readWallClock = Date.now.bind(Date);
+  t.mock.method(Date, "now", () => readWallClock() + 60_000);
+  const { readTimestamp } = await (await connectClient(t)).client.get("aged/1", { stalenessMs: 100 });
+  assert.ok(Number(readTimestamp) / 1e6 < Date.now() - 30_000);
 });

@@ -72,3 +72,29 @@ def test_bound_falls_only_with_the_cluster_time() -> None:
         clock.record_sample(directory_pb2.GetTopologyResponse(topology=topology, is_outdated=is_outdated), local_time)
         reply = kv_pb2.Reply(get=kv_pb2.GetResponse(read_timestamp=(sampled_time - 3) * 10**9))
         assert bool(clock.check_reply(reply, 3, local_time)) == is_expected_refusal, description
+
+
+def test_wall_clock_is_the_first_bound_until_the_node_has_a_later_heartbeat() -> None:
+    clock, start = ClusterClock(), int(time.time()) - 60
+    for description, elapsed, expiration, is_outdated, is_expected_refusal in [
+        ("a cut-off node whose wall clock is 60 s behind", 0, 0, True, True),
+        ("a live one", 1, 3, False, True),
+        ("a heartbeat that may precede a pause", 1, 4, False, True),
+        ("a later heartbeat", 2, 6, False, False),
+    ]:
+        node_time = (start + elapsed) * 10**9
+        topology = types_pb2.Topology(clock=node_time, age_clock=node_time, age_expiration=(start + expiration) * 10**9)
+        clock.record_sample(directory_pb2.GetTopologyResponse(topology=topology, is_outdated=is_outdated), elapsed)
+        reply = kv_pb2.Reply(get=kv_pb2.GetResponse(read_timestamp=node_time - 3 * 10**9))
+        assert bool(clock.check_reply(reply, 3, elapsed)) == is_expected_refusal, description
+
+
+def test_client_with_a_fast_wall_clock_reads(monkeypatch: pytest.MonkeyPatch) -> None:
+    read_wall_clock = time.time
+    monkeypatch.setattr(time, "time", lambda: read_wall_clock() + 60)
+
+    async def run_test() -> None:
+        async with await AsyncClient.connect([os.environ["PLAINTEXT_ADDRESS"]], timeout=30) as client:
+            assert (await client.get("paused", staleness=0.1)).read_timestamp < (time.time() - 30) * 1e9
+
+    asyncio.run(run_test())

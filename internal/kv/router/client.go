@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/rangecache"
 	"github.com/tidemark-db/tidemark/internal/kv/routepolicy"
+	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 )
 
 // Defaults of Config.
@@ -84,9 +85,11 @@ type Client struct {
 	lifetime    context.Context
 	endLifetime context.CancelCauseFunc
 	rollback    rollbackDetector
-	readCalls   sync.Pool
-	getBatches  sync.Pool
-	writeCalls  sync.Pool
+	// possiblePause is set by Dial.
+	possiblePause apiconvert.PossiblePause
+	readCalls     sync.Pool
+	getBatches    sync.Pool
+	writeCalls    sync.Pool
 }
 
 // Dial learns the cluster's nodes from the first of config.Addresses that answers.
@@ -121,6 +124,7 @@ func DialWithDialer(ctx context.Context, config Config, dialer Dialer) (*Client,
 	c.dialAddress = c.dials.wrapDialer(dialer)
 	callCtx, cancel := c.applyTimeout(ctx)
 	defer cancel()
+	wall := c.time.ReadWall()
 	err := c.resolveSeeds(callCtx)
 	if err == nil {
 		err = c.directory.joinCluster(callCtx)
@@ -129,6 +133,7 @@ func DialWithDialer(ctx context.Context, config Config, dialer Dialer) (*Client,
 		c.Close()
 		return nil, addContextError(ctx, err)
 	}
+	c.possiblePause = apiconvert.FindPossiblePause(c.GetTopology(), wall)
 	return c, nil
 }
 

@@ -96,7 +96,8 @@ func (m *stalenessMeasurement) measureTimestamp(client *Client) Timestamp {
 func (m *stalenessMeasurement) measureExcessLag(client *Client, reading hlc.Reading, maxLag time.Duration) (excessLag time.Duration, canMeasure bool) {
 	// The drift after the expiration uses up part of the tolerance.
 	excessLag = max(maxLag-hlc.GetMaxClockError(m.staleness-max(reading.Time.Sub(reading.Expiration), 0)), 0)
-	if !reading.CanMeasure(m.staleness) || client.gateway != nil && excessLag > maxGatewayAdvance {
+	if !reading.CanMeasure(m.staleness) || client.possiblePause.CanExceedTolerance(m.staleness, reading.Expiration) ||
+		client.gateway != nil && excessLag > maxGatewayAdvance {
 		return 0, false
 	}
 	return excessLag, true

@@ -37,7 +37,7 @@ func (s *Service) GetTopology(context.Context, *tidemarkv1.GetTopologyRequest) (
 	reading := hlc.GetForwardedReading(clock, clock.ReadMonotonic())
 	topology.IsClockEstimated, topology.TimeOfDayFloor = !reading.HasSample(), int64(reading.MinTimeOfDay)
 	if topology.AgeFloor = int64(reading.MinStalenessTimestamp); reading.IsTrusted() {
-		topology.AgeClock = int64(reading.Time)
+		topology.AgeClock, topology.AgeExpiration = int64(reading.Time), int64(reading.Expiration)
 	}
 	if offset := s.config.GetExcessClockOffset(); offset != 0 {
 		topology.ExcessClockOffset = durationpb.New(offset)

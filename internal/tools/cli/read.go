@@ -57,6 +57,11 @@ func (f *readFlags) buildOptions(ctx context.Context, command *cobra.Command, no
 	if err := f.checkTimeFlags(ctx, node); err != nil {
 		return nil, err
 	}
+	if staleness := max(f.staleness, f.maxStaleness); staleness > 0 {
+		if err := waitForConfirmedClock(ctx, node, staleness); err != nil {
+			return nil, err
+		}
+	}
 	options := &tidemarkv1.ReadOptions{Route: tidemarkv1.Route(tidemarkv1.Route_value["ROUTE_"+strings.ToUpper(string(f.route))])}
 	options.TrustLease = f.trustsLease
 	switch {

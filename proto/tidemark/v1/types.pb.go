@@ -523,8 +523,10 @@ type Topology struct {
 	AgeFloor int64 `protobuf:"varint,10,opt,name=age_floor,json=ageFloor,proto3" json:"age_floor,omitempty"`
 	// True until that node first has the cluster time. Until then, excess_clock_offset and time_of_day_floor can miss a sleep of all machines.
 	IsClockEstimated bool `protobuf:"varint,13,opt,name=is_clock_estimated,json=isClockEstimated,proto3" json:"is_clock_estimated,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The end of that node's liveness, a few seconds after the last time that it had from the system group. Zero if age_clock is.
+	AgeExpiration int64 `protobuf:"varint,14,opt,name=age_expiration,json=ageExpiration,proto3" json:"age_expiration,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -632,6 +634,13 @@ func (x *Topology) GetIsClockEstimated() bool {
 		return x.IsClockEstimated
 	}
 	return false
+}
+
+func (x *Topology) GetAgeExpiration() int64 {
+	if x != nil {
+		return x.AgeExpiration
+	}
+	return 0
 }
 
 // VersionRange is the cluster versions that a process can use. The min of a node is the version that it has stored.
@@ -813,7 +822,7 @@ const file_tidemark_v1_types_proto_rawDesc = "" +
 	"\tRoundTrip\x12!\n" +
 	"\ffirst_region\x18\x01 \x01(\tR\vfirstRegion\x12#\n" +
 	"\rsecond_region\x18\x02 \x01(\tR\fsecondRegion\x125\n" +
-	"\bduration\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bduration\"\xf4\x03\n" +
+	"\bduration\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bduration\"\x9b\x04\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -829,7 +838,8 @@ const file_tidemark_v1_types_proto_rawDesc = "" +
 	"\tage_clock\x18\t \x01(\x03R\bageClock\x12\x1b\n" +
 	"\tage_floor\x18\n" +
 	" \x01(\x03R\bageFloor\x12,\n" +
-	"\x12is_clock_estimated\x18\r \x01(\bR\x10isClockEstimatedJ\x04\b\v\x10\fJ\x04\b\f\x10\rR\vpause_floorR\x0epause_duration\"2\n" +
+	"\x12is_clock_estimated\x18\r \x01(\bR\x10isClockEstimated\x12%\n" +
+	"\x0eage_expiration\x18\x0e \x01(\x03R\rageExpirationJ\x04\b\v\x10\fJ\x04\b\f\x10\rR\vpause_floorR\x0epause_duration\"2\n" +
 	"\fVersionRange\x12\x10\n" +
 	"\x03min\x18\x01 \x01(\rR\x03min\x12\x10\n" +
 	"\x03max\x18\x02 \x01(\rR\x03max\"\x96\x01\n" +

@@ -414,6 +414,11 @@ func (m *Topology) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AgeExpiration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgeExpiration))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.IsClockEstimated {
 		i--
 		if m.IsClockEstimated {
@@ -806,6 +811,9 @@ func (m *Topology) SizeVT() (n int) {
 	}
 	if m.IsClockEstimated {
 		n += 2
+	}
+	if m.AgeExpiration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AgeExpiration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2126,6 +2134,25 @@ func (m *Topology) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsClockEstimated = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgeExpiration", wireType)
+			}
+			m.AgeExpiration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AgeExpiration |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,8 +1,10 @@
 """The client's own bound for reads with a staleness.
 
 A node cannot notice a pause that stops both its clocks, and then measures a staleness from the start of the pause.
-The client's monotonic clock has run on, so it refuses such an answer.
+The client's monotonic clock has run on, so it refuses such an answer. A new client has only its wall clock for that.
 """
+
+import time
 
 from ._call import Call
 from .v1 import directory_pb2, kv_pb2, types_pb2
@@ -10,7 +12,7 @@ from .v1 import directory_pb2, kv_pb2, types_pb2
 # Two nodes' clocks can differ by this much, and the cluster time can run this much slower or faster than the client's.
 _TOLERANCE_SECONDS = 1
 _RATE_ERROR = 0.04
-# A node that is still live this long after a sample has had the time from the system group since.
+# A node whose liveness lasts until this long after a sample has had the time from the system group since.
 _CONFIRMATION_SECONDS = 4
 
 
@@ -26,12 +28,17 @@ class ClusterClock:
     def record_sample(self, response: directory_pb2.GetTopologyResponse, local_time: float) -> None:
         """Lowers the bound only if the cluster time itself has lost time, as in a downtime of all system voters."""
         topology, sampled_time = response.topology, response.topology.age_clock / 1e9
+        if not self._sampled_time and topology.age_expiration:
+            wall_lead = time.time() - topology.clock / 1e9 - topology.excess_clock_offset.ToNanoseconds() / 1e9
+            if wall_lead > _TOLERANCE_SECONDS:
+                self._sampled_time, self._local_time = sampled_time + wall_lead, local_time
+                self._age_floor = topology.age_floor
         if response.is_outdated or not sampled_time:
             return
         lag = self._compute_bound(local_time) - sampled_time
         if lag > _TOLERANCE_SECONDS and topology.age_floor <= self._age_floor:
             first_time = self._lagging_times.setdefault(topology.node_id, sampled_time)
-            if sampled_time < first_time + _CONFIRMATION_SECONDS:
+            if max(sampled_time, topology.age_expiration / 1e9) < first_time + _CONFIRMATION_SECONDS:
                 return
         self._lagging_times.clear()
         if not 0 < lag <= _TOLERANCE_SECONDS:

@@ -73,6 +73,7 @@ export interface Topology {
   ageClock: bigint;
   ageFloor: bigint;
   isClockEstimated: boolean;
+  ageExpiration: bigint;
 }
 
 export interface VersionRange {
@@ -621,6 +622,7 @@ function createBaseTopology(): Topology {
     ageClock: 0n,
     ageFloor: 0n,
     isClockEstimated: false,
+    ageExpiration: 0n,
   };
 }
 
@@ -670,6 +672,12 @@ export const Topology: MessageFns<Topology> = {
     }
     if (message.isClockEstimated !== false) {
       writer.uint32(104).bool(message.isClockEstimated);
+    }
+    if (message.ageExpiration !== 0n) {
+      if (BigInt.asIntN(64, message.ageExpiration) !== message.ageExpiration) {
+        throw new globalThis.Error("value provided for field message.ageExpiration of type int64 too large");
+      }
+      writer.uint32(112).int64(message.ageExpiration);
     }
     return writer;
   },
@@ -773,6 +781,14 @@ export const Topology: MessageFns<Topology> = {
             }
 
             message.isClockEstimated = reader.bool();
+            continue;
+          }
+          case 14: {
+            if (tag !== 112) {
+              break;
+            }
+
+            message.ageExpiration = reader.int64() as bigint;
             continue;
           }
         }

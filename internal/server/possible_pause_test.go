@@ -1,0 +1,56 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+	"github.com/tidemark-db/tidemark/internal/tools/localcluster/clustertest"
+)
+
+// A node whose wall clock and cluster time are an hour behind is in the state that a pause of both its clocks leaves.
+func TestNewClientNeedsAConfirmedTimeFromANodeThatIsBehindIt(t *testing.T) {
+	testkit.SkipIfShort(t)
+	t.Parallel()
+	const staleness = 10 * time.Minute
+	binary := clustertest.BuildBinary(t)
+	nodes := startNodes(t, 3, func(config *Config) { config.ClockOffset = -time.Hour })
+	testkit.RequireNoError(t, nodes[0].requestInit(3))
+	waitUntilReady(nodes...)
+	readWithClient := func(staleness, timeout time.Duration) error {
+		database := nodes[0].dialClient()
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		_, err := database.Get(ctx, []byte("a"), client.ReadOptions{MaxStaleness: staleness})
+		return err
+	}
+	readWithCommand := func(staleness, timeout time.Duration) (string, error) {
+		output, err := exec.CommandContext(t.Context(), binary, "get", "a", "--max-staleness", staleness.String(),
+			"--timeout", timeout.String(), "--host", nodes[0].config.ListenAddress).CombinedOutput()
+		return string(output), err
+	}
+	expectReads := func(staleness time.Duration) {
+		t.Helper()
+		testkit.RequireNoError(t, readWithClient(staleness, testTimeout))
+		if output, err := readWithCommand(staleness, testTimeout); err != nil {
+			t.Fatalf("with staleness %s, the command fails with %v: %s", staleness, err, output)
+		}
+	}
+	nodes[0].putValue("a", "delivered")
+	nodes[0].waitForHTTP("/v1/get?key=a&max_staleness=10m&route=local", "", "delivered")
+	expectReads(staleness)
+
+	stopNodes(nodes[1:]...)
+	expectReads(1000 * time.Hour) // Its tolerance exceeds the hour.
+	if err := readWithClient(staleness, time.Second); !errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("without a majority, the client's get returns %v, expected unavailable", err)
+	}
+	if output, err := readWithCommand(staleness, time.Second); err == nil || strings.Contains(output, "delivered") {
+		t.Errorf("without a majority, the command prints %q, expected an error", output)
+	}
+}

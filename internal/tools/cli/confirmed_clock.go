@@ -1,0 +1,32 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/retry"
+	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
+	"github.com/tidemark-db/tidemark/internal/tools/rpcclient"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+const confirmationPollInterval = 100 * time.Millisecond
+
+// waitForConfirmedClock returns once no apiconvert.PossiblePause of node affects a read with staleness.
+func waitForConfirmedClock(ctx context.Context, node *rpcclient.Client, staleness time.Duration) error {
+	wall := hlc.Timestamp(time.Now().UnixNano())
+	response, err := node.Directory.GetTopology(ctx, &tidemarkv1.GetTopologyRequest{})
+	pause := apiconvert.FindPossiblePause(response.GetTopology(), wall)
+	for err == nil && pause.CanExceedTolerance(staleness, hlc.Timestamp(response.GetTopology().GetAgeExpiration())) {
+		if retry.SleepFor(ctx, confirmationPollInterval) == nil {
+			response, err = node.Directory.GetTopology(ctx, &tidemarkv1.GetTopologyRequest{})
+		}
+		if ctx.Err() != nil {
+			return meta.NewError(meta.CodeUnavailable, "staleness %s cannot be measured: the node's wall clock is behind this machine's, as after a pause, "+
+				"and the system group has not confirmed its time; correct the wrong clock, or use --min-timestamp", staleness)
+		}
+	}
+	return err
+}
