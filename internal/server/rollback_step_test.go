@@ -2,14 +2,22 @@ package server
 
 import (
 	"encoding/json"
-	"fmt"
+	"errors"
 	"net/http"
 	"net/url"
-	"strings"
 	"testing"
+	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/backupstate"
+	"github.com/tidemark-db/tidemark/internal/storage/objectstore"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+	"github.com/tidemark-db/tidemark/internal/tools/backup"
+	"github.com/tidemark-db/tidemark/internal/tools/rpcclient"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
 const rollbackMessage = "restarted on old or empty disks"
@@ -51,15 +59,59 @@ func TestCursorExposesARollbackAfterAClockStep(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSecondRebootHidesARollbackFromCursors(t *testing.T) {
-	n, _, lostCursor := startRolledBackNode(t)
-	n.waitForHTTP("/v1/scan?cursor="+lostCursor, "", rollbackMessage)
+func TestCursorExposesARollbackAfterASecondReboot(t *testing.T) {
+	n, keptCursor, lostCursor := startRolledBackNode(t)
+	earlierCursor := n.readScanCursor()
 	stopNodes(n)
 	rebootStoppedNodes(n)
 	n.putValue("c", "present")
-	var violation error
-	if _, reply := n.callHTTP("/v1/scan?cursor="+lostCursor, ""); !strings.Contains(reply, rollbackMessage) {
-		violation = fmt.Errorf("the scan returns %s, expected %s", reply, meta.CodeHistoryCollected)
+	n.expectHTTP("/v1/scan?cursor="+lostCursor, "", http.StatusGone, rollbackMessage)
+	request := client.ScanRequest{Cursor: requireValue(url.QueryUnescape(lostCursor))}
+	_, err := n.dialClient().ScanPage(newContext(t), request, client.ReadOptions{})
+	expectCode(t, err, meta.CodeHistoryCollected, rollbackMessage)
+	for _, cursor := range []string{keptCursor, earlierCursor} {
+		n.expectHTTP("/v1/scan?cursor="+cursor, "", http.StatusOK, "delivered")
 	}
-	testkit.RequireKnownIssue(t, violation)
+}
+
+// The client is idle between the rollback and the second reboot, so it gets no pong in between.
+func TestGoClientStopsAfterARollbackAndASecondReboot(t *testing.T) {
+	testkit.SkipIfShort(t)
+	n := startCluster(t, 1)[0]
+	snapshots := takeSnapshots(n)
+	database := n.dialClient()
+	requireValue(database.Put(newContext(t), []byte("c"), []byte("delivered"), client.WriteOptions{}))
+	stopNodes(n)
+	n.config.DataDirectory = snapshots[0]
+	rebootStoppedNodes(n)
+	stopNodes(n)
+	rebootStoppedNodes(n)
+	testkit.WaitUntil(t, testTimeout, "the client stops", func() bool {
+		_, err := database.Get(newContext(t), []byte("c"), client.ReadOptions{})
+		return errors.Is(err, client.ErrHistoryCollected)
+	})
+}
+
+// A failed attempt at the second run has left its hold on the snapshot.
+func TestHoldOfAFailedBackupHidesNoRollback(t *testing.T) {
+	testkit.SkipIfShort(t)
+	n, directory := startCluster(t, 1)[0], t.TempDir()
+	runBackup := func() (backup.Run, error) {
+		config := rpcclient.Config{Address: n.config.ListenAddress, Timeout: testTimeout}
+		cluster := requireValue(backup.Dial(newContext(t), config, func(string, int64, int64) {}))
+		defer cluster.Close()
+		return cluster.RunBackup(newContext(t), objectstore.Location{Directory: directory})
+	}
+	first, holds := requireValue(runBackup()), tidemarkv1.NewDirectoryClient(n.dialNode())
+	request := &tidemarkv1.CreateHoldRequest{Timestamp: int64(first.Timestamp + 1), Label: backupstate.ChainHoldPrefix + first.ChainID}
+	holdID := requireValue(holds.CreateHold(newContext(t), request)).GetHold().GetId()
+	requireValue(holds.RenewHold(newContext(t), &tidemarkv1.RenewHoldRequest{HoldId: holdID, Ttl: durationpb.New(time.Hour)}))
+	snapshots := takeSnapshots(n)
+	n.putValue("a", "delivered")
+	requireValue(runBackup())
+	stopNodes(n)
+	n.config.DataDirectory = snapshots[0]
+	rebootStoppedNodes(n)
+	_, err := runBackup()
+	expectCode(t, err, meta.CodeConditionFailed, rollbackMessage)
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
 	"github.com/tidemark-db/tidemark/internal/server/admin"
@@ -64,7 +65,7 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 		Region:               p.config.Region,
 		Time:                 p.time,
 		Clock:                r.node.Clock,
-		GetFirstSample:       r.node.Clock.GetFirstSample,
+		GetRestarts:          func() hlc.Restarts { return r.node.GetView().Restarts },
 		Versions:             p.versions,
 		GetExcessClockOffset: getExcessClockOffset,
 		EarlierCommitsEnd:    p.earlierCommitsEnd,

@@ -6,13 +6,16 @@
 
 **Cause.** A cursor's mark was compared only with the present `MinStalenessTimestamp`. A jump of the voters' wall clocks, or a pause, raises that like a second reboot.
 
-**Fix.** A node keeps the first sample of its process, and compares each mark with that too. Any earlier reading is valid for this, since a node may always have missed a step.
-A node that follows the cluster back to an earlier time replaces the sample.
+**First fix.** A node kept the first sample of its process, and compared each mark with that too. A second reboot, a node that started later, and a Go client still missed the rollback.
+Saving that sample with the clock was rejected: that file can outlive the disks to which it belongs, and a sample from a lost history refuses valid cursors.
 
-**What was rejected.** The sample could be saved with the clock. But that file can outlive the disks to which it belongs, and a sample from a lost history refuses valid cursors.
+**Fix.** From cluster version 8 on, the system group records its last 32 restarts of the cluster time, in the entry of their first heartbeat. Views and topologies carry them, and each mark is compared with all. The list is on the disks, so it is rolled back with them.
+A Go client fetches the list whenever it sees another floor.
 
-**Cost.** One atomic load per part of a scan and per batch of a watch. No format changes.
+**The same list fixes backups.** A chain accepted any of its holds from after the previous run as the record of the last one. So the hold of a failed attempt, on a snapshot, hid the loss of the run that followed. A manifest now has a mark too.
 
-**What remains.** A node that gets its first sample after the later step notices nothing, and a Go client still uses only its present reading. That needs the gaps between floor and step in the state of the system group, and in each reading: a change of two formats.
+**Cost.** One command per restart, and up to 700 bytes in each update of a view and each topology. A Go client fetches one topology after each restart, and a backup run one more.
 
-**Tests.** `TestCursorExposesARollbackAfterAClockStep`, `TestFirstSampleOutlastsStepsButNotARollback` and `TestKnownIssueSecondRebootHidesARollbackFromCursors`.
+**What remains.** The 32nd later restart drops a rollback from the list. Cursors rarely last that long, because they need the history of their timestamp.
+
+**Tests.** `TestCursorExposesARollbackAfterAClockStep`, `TestCursorExposesARollbackAfterASecondReboot`, `TestGoClientStopsAfterARollbackAndASecondReboot`, `TestHoldOfAFailedBackupHidesNoRollback` and `TestRestartsExposeARollbackUntilTheListIsFull`.

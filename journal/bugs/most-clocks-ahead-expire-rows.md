@@ -16,8 +16,12 @@ Expiring rows by the time without its steps has the same effect on sessions, and
 From cluster version 8 on, the hold of a step above the retention lasts until the last such row would have expired. Its timestamp advances, so it keeps at most twice the step of history.
 For a smaller step the retention keeps the row.
 
-**Cost.** After an outage above the retention, that history and the warning stay until the hold is released, or the longest TTL has elapsed.
+Two series still lost a row, as a tester suspected and a test of the state machine showed. Steps within the retention could add up to more than it, also days apart. And a `recover` without a system member kept an earlier hold only for the size of its own step.
+The system group now adds up the steps that a row can have undergone, and the hold of the step that exceeds the retention lasts. After a recovery or the upgrade, the unknown sum counts as the whole retention. A hold that has survived only in a view lasts too.
+A lasting hold for every step would need no sum, but would leave a warning for the longest TTL after each reboot. That was only argued.
 
-**What remains.** The rows are absent until an operator imports them. Several steps within the retention can add up to more than it. A `recover` without a system member keeps the hold only until the size of its own step has elapsed, counted from the held timestamp.
+**Cost.** After outages that add up to more than the retention, and after each `recover` of rows with a TTL, that history and the warning stay until the hold is released, or the longest TTL has elapsed.
 
-**Tests.** `TestClockStepKeepsARowThatOutlivesItUntilItsTTLHasElapsed`, `TestStepHoldKeepsEachRowUntilItsTTLHasElapsed`, `TestStepHoldLastsForLaterRowsOnceTheVersionAllowsIt`, and `TestKnownIssueMostClocksAheadExpireRowsEarly`.
+**What remains.** The rows are absent until an operator imports them. By reading, a hold ends with the highest expiry that the leader knows when it creates the hold. A row from the last heartbeat interval before a power loss can exceed that, if its replicas return later than a majority of the nodes.
+
+**Tests.** `TestClockStepKeepsARowThatOutlivesItUntilItsTTLHasElapsed`, `TestStepHoldKeepsEachRowUntilItsTTLHasElapsed`, `TestStepHoldLastsForLaterRowsOnceTheVersionAllowsIt`, those in `step_sum_test.go`, and `TestKnownIssueMostClocksAheadExpireRowsEarly`.

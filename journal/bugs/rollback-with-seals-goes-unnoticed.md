@@ -18,6 +18,6 @@ So was a generation from the present at `init`, because the surviving nodes of t
 **Cost.** Up to 24 characters per cursor, from cluster version 8 on. One clock reading per part of a scan and per batch of a watch, and one list of the holds per backup run.
 A chain whose hold was released is refused if another chain has run since.
 
-**What remains.** A second reboot hides the first from cursors and clients. A Go client answers calls until it has confirmed the generation. A caller without a cursor sees nothing.
+**What remains.** A second reboot needed [another fix](clock-step-hid-rollback.md). A Go client answers calls until it has confirmed the generation. A caller without a cursor sees nothing.
 
 **Test.** The four tests named `...ARollback` in `internal/server/rollback_test.go`, and `TestOnlyARestartBelowTheMarkIsARollback`.

@@ -21,7 +21,7 @@ func (r Reading) GetTimeMark() TimeMark {
 // IsRolledBackFrom reports whether the system group has restarted without the heartbeat of mark, which is of the same cluster generation.
 //
 // That heartbeat had committed, so a later restart sets MinStalenessTimestamp to at least its expiration.
-// A second restart, or a step after a pause or a jump of the wall clocks, hides the first from later readings.
+// A second restart, or a step after a pause or a jump of the wall clocks, hides the first from later readings, but not from Restarts.
 func (r Reading) IsRolledBackFrom(mark TimeMark) bool {
 	floor := r.MinStalenessTimestamp
 	// A step towards the wall clocks keeps the floor. A node that has missed a restart has a step from before the floor of mark.

@@ -66,14 +66,16 @@ func ParseCommand(v *wire.Validator, m *controlv1.CollectionCommand) Command {
 // ToProto returns the message for s.
 func (s *State) ToProto() *controlv1.CollectionState {
 	return &controlv1.CollectionState{
-		Bound:        int64(s.bound),
-		BoundOrigin:  uint32(s.boundOrigin),
-		Holds:        wire.ConvertList(s.holds, Hold.ToProto),
-		Present:      int64(s.time.present),
-		LastExpiry:   int64(s.time.lastExpiry),
-		StepFrom:     int64(s.time.stepFrom),
-		StepTo:       int64(s.time.stepTo),
-		LastStepFrom: int64(s.time.lastStepFrom),
+		Bound:         int64(s.bound),
+		BoundOrigin:   uint32(s.boundOrigin),
+		Holds:         wire.ConvertList(s.holds, Hold.ToProto),
+		Present:       int64(s.time.present),
+		LastExpiry:    int64(s.time.lastExpiry),
+		StepFrom:      int64(s.time.stepFrom),
+		StepTo:        int64(s.time.stepTo),
+		LastStepFrom:  int64(s.time.lastStepFrom),
+		StepSumNanos:  int64(s.time.stepSum),
+		StepSumExpiry: int64(s.time.stepSumExpiry),
 	}
 }
 
@@ -84,11 +86,13 @@ func ParseState(v *wire.Validator, m *controlv1.CollectionState) State {
 		boundOrigin: wire.ParseEnum(v, m.GetBoundOrigin(), boundUnknown),
 		holds:       wire.ConvertList(m.GetHolds(), ParseHold),
 		time: timeRecord{
-			present:      hlc.Timestamp(m.GetPresent()),
-			lastExpiry:   hlc.Timestamp(m.GetLastExpiry()),
-			stepFrom:     hlc.Timestamp(m.GetStepFrom()),
-			stepTo:       hlc.Timestamp(m.GetStepTo()),
-			lastStepFrom: hlc.Timestamp(m.GetLastStepFrom()),
+			present:       hlc.Timestamp(m.GetPresent()),
+			lastExpiry:    hlc.Timestamp(m.GetLastExpiry()),
+			stepFrom:      hlc.Timestamp(m.GetStepFrom()),
+			stepTo:        hlc.Timestamp(m.GetStepTo()),
+			lastStepFrom:  hlc.Timestamp(m.GetLastStepFrom()),
+			stepSum:       time.Duration(m.GetStepSumNanos()),
+			stepSumExpiry: hlc.Timestamp(m.GetStepSumExpiry()),
 		},
 	}
 }

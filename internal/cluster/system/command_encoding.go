@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/cluster/backupstate"
 	"github.com/tidemark-db/tidemark/internal/cluster/collection"
 	"github.com/tidemark-db/tidemark/internal/cluster/settings"
+	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 	controlv1 "github.com/tidemark-db/tidemark/proto/tidemark/control/v1"
 )
 
@@ -74,6 +75,8 @@ func parseCommand(v *wire.Validator, m *controlv1.Command) command {
 	case *controlv1.Command_SetFlagSettings_:
 		c := m.GetSetFlagSettings()
 		return flagSettingsCommand{parseNodeID(v, c.GetNodeId()), settings.ParseValues(c.GetValues())}
+	case *controlv1.Command_RecordRestart:
+		return recordRestartCommand{apiconvert.DecodeRestart(m.GetRecordRestart())}
 	case *controlv1.Command_SetReadOnlyRegion_:
 		return readOnlyRegionCommand{meta.Region(m.GetSetReadOnlyRegion().GetRegion()), m.GetSetReadOnlyRegion().GetIsReadOnly()}
 	default:

@@ -39,6 +39,7 @@ type state struct {
 	// readOnlyRegions is in ascending order.
 	readOnlyRegions []meta.Region
 	backup          backupstate.State
+	restarts        hlc.Restarts
 	// explicitSettings has the values that an operator has set.
 	explicitSettings settings.Values
 	// activeVersion is the highest cluster version that was finalized.
@@ -147,7 +148,7 @@ func (s *state) getViewUpdate(baseVersion ViewVersion) viewUpdate {
 	if baseVersion >= s.viewVersion {
 		return viewUpdate{historyHold: hlc.MaxTimestamp}
 	}
-	update := viewUpdate{baseVersion: baseVersion, version: s.viewVersion, historyHold: s.collection.GetLowestHold(), settings: s.getSettings()}
+	update := viewUpdate{baseVersion: baseVersion, version: s.viewVersion, historyHold: s.collection.GetLowestHold(), settings: s.getSettings(), restarts: s.restarts}
 	// Each version changes at most one record.
 	update.nodes = make([]meta.NodeRecord, 0, min(s.viewVersion-baseVersion, ViewVersion(len(s.nodes))))
 	for _, node := range s.nodes {
@@ -160,7 +161,7 @@ func (s *state) getViewUpdate(baseVersion ViewVersion) viewUpdate {
 
 func (s *state) getView() *View {
 	update := s.getViewUpdate(0)
-	return &View{Version: update.version, Nodes: update.nodes, HistoryHold: update.historyHold, Settings: update.settings}
+	return &View{Version: update.version, Nodes: update.nodes, HistoryHold: update.historyHold, Settings: update.settings, Restarts: update.restarts}
 }
 
 func (s *state) listPlacementNodes() []placement.Node {

@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/cluster/liveness"
 	"github.com/tidemark-db/tidemark/internal/cluster/placement"
 	"github.com/tidemark-db/tidemark/internal/cluster/settings"
+	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 	controlv1 "github.com/tidemark-db/tidemark/proto/tidemark/control/v1"
 )
 
@@ -31,6 +32,7 @@ func (s *state) encodeCore() []byte {
 		Backup:           s.backup.ToProto(),
 		ExplicitSettings: s.explicitSettings.ToProto(),
 		ActiveVersion:    uint32(s.activeVersion),
+		Restarts:         apiconvert.EncodeRestarts(s.restarts),
 		ReadOnlyRegions:  wire.ConvertList(s.readOnlyRegions, func(region meta.Region) string { return string(region) }),
 	}
 	return wire.AppendBytes([]byte(corePrefix), s.nextVersion.appendToCore(wire.AppendProto(nil, core)))
@@ -66,6 +68,7 @@ func parseCore(v *wire.Validator, m *controlv1.SystemCore) *state {
 	s.backup = backupstate.ParseState(m.GetBackup())
 	s.explicitSettings = settings.ParseValues(m.GetExplicitSettings())
 	s.activeVersion = clusterversion.Version(m.GetActiveVersion())
+	s.restarts = apiconvert.DecodeRestarts(m.GetRestarts())
 	return s
 }
 

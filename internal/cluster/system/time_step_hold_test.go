@@ -16,12 +16,16 @@ func rebootWithClocksAhead(t *testing.T, version clusterversion.Version, rowTTL 
 	c := startTestCluster(t, 3, 1, func(config *Config) {
 		config.Versions = clusterversion.NewTracker(clusterversion.Range{Min: version, Max: version}, nil)
 	})
-	report := meta.CollectionReport{LastExpiry: c.nodes[0].ReadWall().Add(rowTTL), FlagRetention: 10 * time.Minute}
+	report := meta.CollectionReport{FlagRetention: 10 * time.Minute}
 	setReports := func() {
 		for _, node := range c.nodes {
 			node.process.store.collectionReport = report
 		}
 	}
+	// As in a real cluster, the retention is known before the first row.
+	setReports()
+	c.runFor(2 * time.Second)
+	report.LastExpiry = c.nodes[0].ReadWall().Add(rowTTL)
 	setReports()
 	c.runFor(10 * time.Second)
 	expiration := c.getState().getHighestExpiration()

@@ -9,7 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/cluster/settings"
 )
 
-// ViewVersion increases with every change of a node record, of the lowest history hold or of a setting.
+// ViewVersion increases with every change of a node record, of the lowest history hold, of a setting or of the restarts.
 type ViewVersion uint64
 
 // View is the part of the system group's state that every node keeps. It is immutable once shared.
@@ -20,6 +20,7 @@ type View struct {
 	// HistoryHold is the lowest timestamp that must stay readable, or hlc.MaxTimestamp.
 	HistoryHold hlc.Timestamp
 	Settings    settings.Values
+	Restarts    hlc.Restarts
 }
 
 // GetNode returns the record of a node.
@@ -47,10 +48,11 @@ type viewUpdate struct {
 	nodes                []meta.NodeRecord
 	historyHold          hlc.Timestamp
 	settings             settings.Values
+	restarts             hlc.Restarts
 }
 
 func (v *View) getFullUpdate() viewUpdate {
-	return viewUpdate{version: v.Version, nodes: v.Nodes, historyHold: v.HistoryHold, settings: v.Settings}
+	return viewUpdate{version: v.Version, nodes: v.Nodes, historyHold: v.HistoryHold, settings: v.Settings, restarts: v.Restarts}
 }
 
 // applyUpdate returns the next view, or false if update is not newer or does not connect to v.
@@ -58,7 +60,7 @@ func (v *View) applyUpdate(update viewUpdate) (*View, bool) {
 	if update.version <= v.Version || update.baseVersion > v.Version {
 		return nil, false
 	}
-	next := &View{Version: update.version, Nodes: slices.Clone(v.Nodes), HistoryHold: update.historyHold, Settings: update.settings}
+	next := &View{Version: update.version, Nodes: slices.Clone(v.Nodes), HistoryHold: update.historyHold, Settings: update.settings, Restarts: update.restarts}
 	for _, record := range update.nodes {
 		switch cmp.Compare(int(record.ID), len(next.Nodes)+1) {
 		case -1:

@@ -7,6 +7,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/cluster/settings"
+	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 	controlv1 "github.com/tidemark-db/tidemark/proto/tidemark/control/v1"
 )
 
@@ -44,7 +45,7 @@ func ParseView(v *wire.Validator, m *controlv1.ViewUpdate) *View {
 	}
 	update := parseViewUpdate(v, m)
 	v.Require(update.baseVersion == 0 && areConsecutive(update.nodes))
-	return &View{Version: update.version, Nodes: update.nodes, HistoryHold: update.historyHold, Settings: update.settings}
+	return &View{Version: update.version, Nodes: update.nodes, HistoryHold: update.historyHold, Settings: update.settings, Restarts: update.restarts}
 }
 
 // areConsecutive reports whether records has the IDs 1 to len(records), in that order.
@@ -63,6 +64,7 @@ func (u viewUpdate) toProto() *controlv1.ViewUpdate {
 		Version:     uint64(u.version),
 		Nodes:       wire.ConvertList(u.nodes, convertNodeRecord),
 		Settings:    u.settings.ToProto(),
+		Restarts:    apiconvert.EncodeRestarts(u.restarts),
 	}
 	if u.historyHold != hlc.MaxTimestamp {
 		m.HistoryHold = new(int64(u.historyHold))
@@ -77,6 +79,7 @@ func parseViewUpdate(v *wire.Validator, m *controlv1.ViewUpdate) viewUpdate {
 		nodes:       wire.ParseList(v, m.GetNodes(), parseNodeRecord),
 		historyHold: hlc.MaxTimestamp,
 		settings:    settings.ParseValues(m.GetSettings()),
+		restarts:    apiconvert.DecodeRestarts(m.GetRestarts()),
 	}
 	if m != nil && m.HistoryHold != nil {
 		update.historyHold = hlc.Timestamp(m.GetHistoryHold())

@@ -37,8 +37,8 @@ type GatewayConfig struct {
 	Time   hlc.Source
 	// Clock is the node's cluster time, on the monotonic clock of Time.
 	Clock hlc.ClusterSource
-	// GetFirstSample, unless nil, is hlc.ClusterClock.GetFirstSample of Clock.
-	GetFirstSample func() hlc.Reading
+	// GetRestarts, unless nil, returns the restarts in the node's view.
+	GetRestarts func() hlc.Restarts
 	// Versions may be nil, which activates no cluster version.
 	Versions *clusterversion.Tracker
 	// GetExcessClockOffset returns the argument of meta.CheckTimeOfDay. If it is nil, that is zero.

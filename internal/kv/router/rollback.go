@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 )
 
 // Nodes that are all restored from disk snapshots with their seals cannot tell that from a power loss. Cursors and clients have seen the later time.
@@ -21,7 +22,7 @@ func newRollbackError(advice string) *Error {
 // It follows each read, because the node may learn the cluster time only while the read waits.
 func (c *Client) advanceTimeMark(mark *hlc.TimeMark) *Error {
 	reading := c.getReading(c.time.ReadMonotonic())
-	if reading.IsRolledBackFrom(*mark) || c.gateway != nil && c.gateway.GetFirstSample != nil && c.gateway.GetFirstSample().IsRolledBackFrom(*mark) {
+	if reading.IsRolledBackFrom(*mark) || mark.Expiration != 0 && c.getRestarts().IsRolledBackFrom(*mark) {
 		return newRollbackError("start the scan again, or the watch with a snapshot")
 	}
 	if present := reading.GetTimeMark(); present.Expiration > mark.Expiration &&
@@ -29,6 +30,19 @@ func (c *Client) advanceTimeMark(mark *hlc.TimeMark) *Error {
 		*mark = present
 	}
 	return nil
+}
+
+// getRestarts returns the newest list that the client has.
+func (c *Client) getRestarts() hlc.Restarts {
+	if c.gateway != nil && c.gateway.GetRestarts != nil {
+		return c.gateway.GetRestarts()
+	}
+	c.rollback.mutex.Lock()
+	defer c.rollback.mutex.Unlock()
+	if c.rollback.restarts == nil {
+		c.rollback.restarts = apiconvert.DecodeRestarts(c.GetTopology().GetRestarts())
+	}
+	return c.rollback.restarts
 }
 
 // appendTimeMark omits a zero mark, which gives the encoding that earlier releases accept.
@@ -52,6 +66,8 @@ type rollbackDetector struct {
 	mark  hlc.TimeMark
 	// generation is the client's at the time of mark.
 	generation uint32
+	// restarts is from the first topology, or from the last confirmRollback.
+	restarts hlc.Restarts
 	// isConfirming is true while confirmRollback runs.
 	isConfirming bool
 }
@@ -66,7 +82,9 @@ func (c *Client) detectRollback(reading hlc.Reading) {
 	defer d.mutex.Unlock()
 	switch mark := reading.GetTimeMark(); {
 	case d.isConfirming:
-	case reading.IsRolledBackFrom(d.mark):
+	case reading.IsRolledBackFrom(d.mark),
+		d.mark.Expiration != 0 && mark.Expiration > d.mark.Expiration && mark.MinStalenessTimestamp != d.mark.MinStalenessTimestamp:
+		// A restart that the client has missed can be a rollback too.
 		d.isConfirming = true
 		go c.confirmRollback(reading)
 	case mark.Expiration > d.mark.Expiration:
@@ -74,18 +92,20 @@ func (c *Client) detectRollback(reading hlc.Reading) {
 	}
 }
 
-// confirmRollback stops the client, unless a recovery has reported the loss. After an error, the next pong repeats it.
+// confirmRollback stops the client after a rollback, unless a recovery has reported the loss.
+// After an error, or an answer from before the restart of reading, the next pong repeats it.
 func (c *Client) confirmRollback(reading hlc.Reading) {
 	topology, err := c.FetchTopology(c.lifetime)
 	d := &c.rollback
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	restarts, isSameGeneration := apiconvert.DecodeRestarts(topology.GetRestarts()), topology.GetGeneration() == d.generation
 	switch d.isConfirming = false; {
 	case err != nil:
-	case topology.GetGeneration() == d.generation:
+	case isSameGeneration && (reading.IsRolledBackFrom(d.mark) || restarts.IsRolledBackFrom(d.mark)):
 		c.endLifetime(newRollbackError("this client may have used them, and has stopped; dial again to accept the loss"))
-	default:
-		d.mark, d.generation = reading.GetTimeMark(), topology.GetGeneration()
+	case !isSameGeneration || hlc.Timestamp(topology.GetAgeFloor()) >= reading.MinStalenessTimestamp:
+		d.mark, d.generation, d.restarts = reading.GetTimeMark(), topology.GetGeneration(), restarts
 	}
 }
 

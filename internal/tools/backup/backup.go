@@ -130,7 +130,7 @@ func (c *Cluster) planManifest(ctx context.Context, archive backupformat.Archive
 	topology, err := repeatCall(ctx, func() (*tidemarkv1.Topology, error) { return c.client.FetchTopology(ctx) })
 	return &controlv1.BackupManifest{
 		ChainId: chainID, Sequence: runs.count + 1, After: previous.GetThrough(), Through: max(previous.GetThrough(), int64(present.ReadTimestamp)),
-		MinTimeOfDay: int64(getMinTimeOfDay(topology)),
+		MinTimeOfDay: int64(getMinTimeOfDay(topology)), AgeFloor: topology.GetAgeFloor(), AgeExpiration: topology.GetAgeExpiration(),
 	}, err
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/backupstate"
+	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 	controlv1 "github.com/tidemark-db/tidemark/proto/tidemark/control/v1"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -15,6 +16,14 @@ import (
 //
 // A run has a hold before it has a manifest. It then raises the cluster's last backup, and releases the chain's earlier holds.
 func (c *Cluster) checkRunIsRecorded(ctx context.Context, last *controlv1.BackupManifest) error {
+	topology, err := repeatCall(ctx, func() (*tidemarkv1.Topology, error) { return c.client.FetchTopology(ctx) })
+	if err != nil {
+		return err
+	}
+	mark := hlc.TimeMark{MinStalenessTimestamp: hlc.Timestamp(last.GetAgeFloor()), Expiration: hlc.Timestamp(last.GetAgeExpiration())}
+	if apiconvert.DecodeRestarts(topology.GetRestarts()).IsRolledBackFrom(mark) {
+		return newUnrecordedRunError(last)
+	}
 	holds, err := c.listHolds(ctx, Run{ChainID: last.GetChainId()}.getHoldLabel())
 	// The hold of an earlier attempt at the same run can stand in for its own; see releaseRedundantHold.
 	isOfLastRun := func(hold *tidemarkv1.Hold) bool {
@@ -34,7 +43,11 @@ func (c *Cluster) checkRunIsRecorded(ctx context.Context, last *controlv1.Backup
 	if err != nil || len(holds) == 0 && isRecorded {
 		return err
 	}
+	return newUnrecordedRunError(last)
+}
+
+func newUnrecordedRunError(last *controlv1.BackupManifest) error {
 	return meta.NewError(meta.CodeConditionFailed, "the cluster has no record of run %d, at timestamp %s, so it has restarted on old or empty disks, "+
 		"or the chain's hold was released; start a new chain in an empty destination, and keep this one for any writes that the cluster has lost",
-		last.GetSequence(), through)
+		last.GetSequence(), hlc.Timestamp(last.GetThrough()))
 }

@@ -525,6 +525,8 @@ type Topology struct {
 	IsClockEstimated bool `protobuf:"varint,13,opt,name=is_clock_estimated,json=isClockEstimated,proto3" json:"is_clock_estimated,omitempty"`
 	// The end of that node's liveness, a few seconds after the last time that it had from the system group. Zero if age_clock is.
 	AgeExpiration int64 `protobuf:"varint,14,opt,name=age_expiration,json=ageExpiration,proto3" json:"age_expiration,omitempty"`
+	// The last restarts of the cluster time, oldest first. They expose a rollback to old disks.
+	Restarts      []*TimeRestart `protobuf:"bytes,15,rep,name=restarts,proto3" json:"restarts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -643,6 +645,68 @@ func (x *Topology) GetAgeExpiration() int64 {
 	return 0
 }
 
+func (x *Topology) GetRestarts() []*TimeRestart {
+	if x != nil {
+		return x.Restarts
+	}
+	return nil
+}
+
+// TimeRestart follows a reboot, pause or forward clock jump of all system voters.
+type TimeRestart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Topology.age_floor since then.
+	AgeFloor int64 `protobuf:"varint,1,opt,name=age_floor,json=ageFloor,proto3" json:"age_floor,omitempty"`
+	// The cluster time after the last step with that floor.
+	StepStart     int64 `protobuf:"varint,2,opt,name=step_start,json=stepStart,proto3" json:"step_start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimeRestart) Reset() {
+	*x = TimeRestart{}
+	mi := &file_tidemark_v1_types_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimeRestart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimeRestart) ProtoMessage() {}
+
+func (x *TimeRestart) ProtoReflect() protoreflect.Message {
+	mi := &file_tidemark_v1_types_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimeRestart.ProtoReflect.Descriptor instead.
+func (*TimeRestart) Descriptor() ([]byte, []int) {
+	return file_tidemark_v1_types_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TimeRestart) GetAgeFloor() int64 {
+	if x != nil {
+		return x.AgeFloor
+	}
+	return 0
+}
+
+func (x *TimeRestart) GetStepStart() int64 {
+	if x != nil {
+		return x.StepStart
+	}
+	return 0
+}
+
 // VersionRange is the cluster versions that a process can use. The min of a node is the version that it has stored.
 type VersionRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -654,7 +718,7 @@ type VersionRange struct {
 
 func (x *VersionRange) Reset() {
 	*x = VersionRange{}
-	mi := &file_tidemark_v1_types_proto_msgTypes[6]
+	mi := &file_tidemark_v1_types_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +730,7 @@ func (x *VersionRange) String() string {
 func (*VersionRange) ProtoMessage() {}
 
 func (x *VersionRange) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_types_proto_msgTypes[6]
+	mi := &file_tidemark_v1_types_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +743,7 @@ func (x *VersionRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRange.ProtoReflect.Descriptor instead.
 func (*VersionRange) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_types_proto_rawDescGZIP(), []int{6}
+	return file_tidemark_v1_types_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *VersionRange) GetMin() uint32 {
@@ -713,7 +777,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_tidemark_v1_types_proto_msgTypes[7]
+	mi := &file_tidemark_v1_types_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +789,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_types_proto_msgTypes[7]
+	mi := &file_tidemark_v1_types_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +802,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_types_proto_rawDescGZIP(), []int{7}
+	return file_tidemark_v1_types_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Hold) GetId() uint64 {
@@ -822,7 +886,7 @@ const file_tidemark_v1_types_proto_rawDesc = "" +
 	"\tRoundTrip\x12!\n" +
 	"\ffirst_region\x18\x01 \x01(\tR\vfirstRegion\x12#\n" +
 	"\rsecond_region\x18\x02 \x01(\tR\fsecondRegion\x125\n" +
-	"\bduration\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bduration\"\x9b\x04\n" +
+	"\bduration\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bduration\"\xd1\x04\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -839,7 +903,12 @@ const file_tidemark_v1_types_proto_rawDesc = "" +
 	"\tage_floor\x18\n" +
 	" \x01(\x03R\bageFloor\x12,\n" +
 	"\x12is_clock_estimated\x18\r \x01(\bR\x10isClockEstimated\x12%\n" +
-	"\x0eage_expiration\x18\x0e \x01(\x03R\rageExpirationJ\x04\b\v\x10\fJ\x04\b\f\x10\rR\vpause_floorR\x0epause_duration\"2\n" +
+	"\x0eage_expiration\x18\x0e \x01(\x03R\rageExpiration\x124\n" +
+	"\brestarts\x18\x0f \x03(\v2\x18.tidemark.v1.TimeRestartR\brestartsJ\x04\b\v\x10\fJ\x04\b\f\x10\rR\vpause_floorR\x0epause_duration\"I\n" +
+	"\vTimeRestart\x12\x1b\n" +
+	"\tage_floor\x18\x01 \x01(\x03R\bageFloor\x12\x1d\n" +
+	"\n" +
+	"step_start\x18\x02 \x01(\x03R\tstepStart\"2\n" +
 	"\fVersionRange\x12\x10\n" +
 	"\x03min\x18\x01 \x01(\rR\x03min\x12\x10\n" +
 	"\x03max\x18\x02 \x01(\rR\x03max\"\x96\x01\n" +
@@ -871,7 +940,7 @@ func file_tidemark_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_tidemark_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tidemark_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_tidemark_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_tidemark_v1_types_proto_goTypes = []any{
 	(Membership)(0),             // 0: tidemark.v1.Membership
 	(*Error)(nil),               // 1: tidemark.v1.Error
@@ -880,23 +949,25 @@ var file_tidemark_v1_types_proto_goTypes = []any{
 	(*Range)(nil),               // 4: tidemark.v1.Range
 	(*RoundTrip)(nil),           // 5: tidemark.v1.RoundTrip
 	(*Topology)(nil),            // 6: tidemark.v1.Topology
-	(*VersionRange)(nil),        // 7: tidemark.v1.VersionRange
-	(*Hold)(nil),                // 8: tidemark.v1.Hold
-	(*durationpb.Duration)(nil), // 9: google.protobuf.Duration
+	(*TimeRestart)(nil),         // 7: tidemark.v1.TimeRestart
+	(*VersionRange)(nil),        // 8: tidemark.v1.VersionRange
+	(*Hold)(nil),                // 9: tidemark.v1.Hold
+	(*durationpb.Duration)(nil), // 10: google.protobuf.Duration
 }
 var file_tidemark_v1_types_proto_depIdxs = []int32{
-	0, // 0: tidemark.v1.Node.membership:type_name -> tidemark.v1.Membership
-	3, // 1: tidemark.v1.Range.replicas:type_name -> tidemark.v1.Replica
-	9, // 2: tidemark.v1.RoundTrip.duration:type_name -> google.protobuf.Duration
-	2, // 3: tidemark.v1.Topology.nodes:type_name -> tidemark.v1.Node
-	5, // 4: tidemark.v1.Topology.simulated_round_trips:type_name -> tidemark.v1.RoundTrip
-	9, // 5: tidemark.v1.Topology.excess_clock_offset:type_name -> google.protobuf.Duration
-	9, // 6: tidemark.v1.Hold.ttl:type_name -> google.protobuf.Duration
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	0,  // 0: tidemark.v1.Node.membership:type_name -> tidemark.v1.Membership
+	3,  // 1: tidemark.v1.Range.replicas:type_name -> tidemark.v1.Replica
+	10, // 2: tidemark.v1.RoundTrip.duration:type_name -> google.protobuf.Duration
+	2,  // 3: tidemark.v1.Topology.nodes:type_name -> tidemark.v1.Node
+	5,  // 4: tidemark.v1.Topology.simulated_round_trips:type_name -> tidemark.v1.RoundTrip
+	10, // 5: tidemark.v1.Topology.excess_clock_offset:type_name -> google.protobuf.Duration
+	7,  // 6: tidemark.v1.Topology.restarts:type_name -> tidemark.v1.TimeRestart
+	10, // 7: tidemark.v1.Hold.ttl:type_name -> google.protobuf.Duration
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_tidemark_v1_types_proto_init() }
@@ -910,7 +981,7 @@ func file_tidemark_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidemark_v1_types_proto_rawDesc), len(file_tidemark_v1_types_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -146,7 +146,10 @@ type BackupManifest struct {
 	// Keys without data have no segment.
 	Segments []*BackupSegment `protobuf:"bytes,5,rep,name=segments,proto3" json:"segments,omitempty"`
 	// A lower timestamp of this run does not tell the time of day. Zero if all do, or if an earlier release wrote the run.
-	MinTimeOfDay  int64 `protobuf:"fixed64,6,opt,name=min_time_of_day,json=minTimeOfDay,proto3" json:"min_time_of_day,omitempty"`
+	MinTimeOfDay int64 `protobuf:"fixed64,6,opt,name=min_time_of_day,json=minTimeOfDay,proto3" json:"min_time_of_day,omitempty"`
+	// The hlc.TimeMark from after the choice of through, or zero.
+	AgeFloor      int64 `protobuf:"fixed64,7,opt,name=age_floor,json=ageFloor,proto3" json:"age_floor,omitempty"`
+	AgeExpiration int64 `protobuf:"fixed64,8,opt,name=age_expiration,json=ageExpiration,proto3" json:"age_expiration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -219,6 +222,20 @@ func (x *BackupManifest) GetSegments() []*BackupSegment {
 func (x *BackupManifest) GetMinTimeOfDay() int64 {
 	if x != nil {
 		return x.MinTimeOfDay
+	}
+	return 0
+}
+
+func (x *BackupManifest) GetAgeFloor() int64 {
+	if x != nil {
+		return x.AgeFloor
+	}
+	return 0
+}
+
+func (x *BackupManifest) GetAgeExpiration() int64 {
+	if x != nil {
+		return x.AgeExpiration
 	}
 	return 0
 }
@@ -1529,14 +1546,16 @@ const file_tidemark_control_v1_backup_proto_rawDesc = "" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\rR\n" +
-	"generation\"\xde\x01\n" +
+	"generation\"\xa2\x02\n" +
 	"\x0eBackupManifest\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x10R\x05after\x12\x18\n" +
 	"\athrough\x18\x04 \x01(\x10R\athrough\x12>\n" +
 	"\bsegments\x18\x05 \x03(\v2\".tidemark.control.v1.BackupSegmentR\bsegments\x12%\n" +
-	"\x0fmin_time_of_day\x18\x06 \x01(\x10R\fminTimeOfDay\"(\n" +
+	"\x0fmin_time_of_day\x18\x06 \x01(\x10R\fminTimeOfDay\x12\x1b\n" +
+	"\tage_floor\x18\a \x01(\x10R\bageFloor\x12%\n" +
+	"\x0eage_expiration\x18\b \x01(\x10R\rageExpiration\"(\n" +
 	"\n" +
 	"BackupHead\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\"\xfa\x01\n" +

@@ -148,6 +148,18 @@ func (m *BackupManifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AgeExpiration != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AgeExpiration))
+		i--
+		dAtA[i] = 0x41
+	}
+	if m.AgeFloor != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AgeFloor))
+		i--
+		dAtA[i] = 0x39
+	}
 	if m.MinTimeOfDay != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MinTimeOfDay))
@@ -1447,6 +1459,12 @@ func (m *BackupManifest) SizeVT() (n int) {
 	if m.MinTimeOfDay != 0 {
 		n += 9
 	}
+	if m.AgeFloor != 0 {
+		n += 9
+	}
+	if m.AgeExpiration != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2309,6 +2327,26 @@ func (m *BackupManifest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.MinTimeOfDay = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgeFloor", wireType)
+			}
+			m.AgeFloor = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AgeFloor = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgeExpiration", wireType)
+			}
+			m.AgeExpiration = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AgeExpiration = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

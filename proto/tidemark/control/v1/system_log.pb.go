@@ -87,6 +87,7 @@ type Command struct {
 	//	*Command_Collection
 	//	*Command_SetSetting_
 	//	*Command_SetFlagSettings_
+	//	*Command_RecordRestart
 	//	*Command_Backup
 	//	*Command_SetReadOnlyRegion_
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
@@ -266,6 +267,15 @@ func (x *Command) GetSetFlagSettings() *Command_SetFlagSettings {
 	return nil
 }
 
+func (x *Command) GetRecordRestart() *v1.TimeRestart {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RecordRestart); ok {
+			return x.RecordRestart
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetBackup() *BackupCommand {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Backup); ok {
@@ -348,6 +358,10 @@ type Command_SetFlagSettings_ struct {
 	SetFlagSettings *Command_SetFlagSettings `protobuf:"bytes,15,opt,name=set_flag_settings,json=setFlagSettings,proto3,oneof"`
 }
 
+type Command_RecordRestart struct {
+	RecordRestart *v1.TimeRestart `protobuf:"bytes,16,opt,name=record_restart,json=recordRestart,proto3,oneof"`
+}
+
 type Command_Backup struct {
 	Backup *BackupCommand `protobuf:"bytes,30,opt,name=backup,proto3,oneof"`
 }
@@ -385,6 +399,8 @@ func (*Command_Collection) isCommand_Kind() {}
 func (*Command_SetSetting_) isCommand_Kind() {}
 
 func (*Command_SetFlagSettings_) isCommand_Kind() {}
+
+func (*Command_RecordRestart) isCommand_Kind() {}
 
 func (*Command_Backup) isCommand_Kind() {}
 
@@ -686,6 +702,7 @@ type SystemCore struct {
 	Collection       *CollectionState   `protobuf:"bytes,8,opt,name=collection,proto3" json:"collection,omitempty"`
 	ExplicitSettings []int64            `protobuf:"varint,9,rep,packed,name=explicit_settings,json=explicitSettings,proto3" json:"explicit_settings,omitempty"`
 	ActiveVersion    uint32             `protobuf:"varint,10,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
+	Restarts         []*v1.TimeRestart  `protobuf:"bytes,11,rep,name=restarts,proto3" json:"restarts,omitempty"`
 	Backup           *BackupState       `protobuf:"bytes,30,opt,name=backup,proto3" json:"backup,omitempty"`
 	ReadOnlyRegions  []string           `protobuf:"bytes,20,rep,name=read_only_regions,json=readOnlyRegions,proto3" json:"read_only_regions,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -790,6 +807,13 @@ func (x *SystemCore) GetActiveVersion() uint32 {
 		return x.ActiveVersion
 	}
 	return 0
+}
+
+func (x *SystemCore) GetRestarts() []*v1.TimeRestart {
+	if x != nil {
+		return x.Restarts
+	}
+	return nil
 }
 
 func (x *SystemCore) GetBackup() *BackupState {
@@ -948,6 +972,8 @@ type CollectionState struct {
 	StepFrom      int64                  `protobuf:"fixed64,6,opt,name=step_from,json=stepFrom,proto3" json:"step_from,omitempty"`
 	StepTo        int64                  `protobuf:"fixed64,7,opt,name=step_to,json=stepTo,proto3" json:"step_to,omitempty"`
 	LastStepFrom  int64                  `protobuf:"fixed64,8,opt,name=last_step_from,json=lastStepFrom,proto3" json:"last_step_from,omitempty"`
+	StepSumNanos  int64                  `protobuf:"varint,9,opt,name=step_sum_nanos,json=stepSumNanos,proto3" json:"step_sum_nanos,omitempty"`
+	StepSumExpiry int64                  `protobuf:"fixed64,10,opt,name=step_sum_expiry,json=stepSumExpiry,proto3" json:"step_sum_expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1034,6 +1060,20 @@ func (x *CollectionState) GetStepTo() int64 {
 func (x *CollectionState) GetLastStepFrom() int64 {
 	if x != nil {
 		return x.LastStepFrom
+	}
+	return 0
+}
+
+func (x *CollectionState) GetStepSumNanos() int64 {
+	if x != nil {
+		return x.StepSumNanos
+	}
+	return 0
+}
+
+func (x *CollectionState) GetStepSumExpiry() int64 {
+	if x != nil {
+		return x.StepSumExpiry
 	}
 	return 0
 }
@@ -1749,7 +1789,7 @@ const file_tidemark_control_v1_system_log_proto_rawDesc = "" +
 	"\n" +
 	"$tidemark/control/v1/system_log.proto\x12\x13tidemark.control.v1\x1a\x1ftidemark/control/v1/agent.proto\x1a tidemark/control/v1/backup.proto\x1a\x17tidemark/v1/types.proto\"G\n" +
 	"\vSystemEntry\x128\n" +
-	"\bcommands\x18\x0f \x03(\v2\x1c.tidemark.control.v1.CommandR\bcommands\"\xba\r\n" +
+	"\bcommands\x18\x0f \x03(\v2\x1c.tidemark.control.v1.CommandR\bcommands\"\xfd\r\n" +
 	"\aCommand\x12>\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1e.tidemark.control.v1.HeartbeatH\x00R\theartbeat\x12D\n" +
 	"\tend_epoch\x18\x02 \x01(\v2%.tidemark.control.v1.Command.EndEpochH\x00R\bendEpoch\x12+\n" +
@@ -1770,7 +1810,8 @@ const file_tidemark_control_v1_system_log_proto_rawDesc = "" +
 	"collection\x12J\n" +
 	"\vset_setting\x18\x0e \x01(\v2'.tidemark.control.v1.Command.SetSettingH\x00R\n" +
 	"setSetting\x12Z\n" +
-	"\x11set_flag_settings\x18\x0f \x01(\v2,.tidemark.control.v1.Command.SetFlagSettingsH\x00R\x0fsetFlagSettings\x12<\n" +
+	"\x11set_flag_settings\x18\x0f \x01(\v2,.tidemark.control.v1.Command.SetFlagSettingsH\x00R\x0fsetFlagSettings\x12A\n" +
+	"\x0erecord_restart\x18\x10 \x01(\v2\x18.tidemark.v1.TimeRestartH\x00R\rrecordRestart\x12<\n" +
 	"\x06backup\x18\x1e \x01(\v2\".tidemark.control.v1.BackupCommandH\x00R\x06backup\x12a\n" +
 	"\x14set_read_only_region\x18\x19 \x01(\v2..tidemark.control.v1.Command.SetReadOnlyRegionH\x00R\x11setReadOnlyRegion\x1a\\\n" +
 	"\bEndEpoch\x12\x17\n" +
@@ -1844,7 +1885,7 @@ const file_tidemark_control_v1_system_log_proto_rawDesc = "" +
 	"\tRenewHold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\tttl_nanos\x18\x02 \x01(\x03R\bttlNanosB\v\n" +
-	"\toperation\"\xb8\x04\n" +
+	"\toperation\"\xee\x04\n" +
 	"\n" +
 	"SystemCore\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12!\n" +
@@ -1860,7 +1901,8 @@ const file_tidemark_control_v1_system_log_proto_rawDesc = "" +
 	"collection\x12+\n" +
 	"\x11explicit_settings\x18\t \x03(\x03R\x10explicitSettings\x12%\n" +
 	"\x0eactive_version\x18\n" +
-	" \x01(\rR\ractiveVersion\x128\n" +
+	" \x01(\rR\ractiveVersion\x124\n" +
+	"\brestarts\x18\v \x03(\v2\x18.tidemark.v1.TimeRestartR\brestarts\x128\n" +
 	"\x06backup\x18\x1e \x01(\v2 .tidemark.control.v1.BackupStateR\x06backup\x12*\n" +
 	"\x11read_only_regions\x18\x14 \x03(\tR\x0freadOnlyRegions\"\xdc\x03\n" +
 	"\tNodeState\x12=\n" +
@@ -1880,7 +1922,7 @@ const file_tidemark_control_v1_system_log_proto_rawDesc = "" +
 	"\fview_version\x18\n" +
 	" \x01(\x04R\vviewVersion\x12#\n" +
 	"\rflag_settings\x18\v \x03(\x03R\fflagSettings\x125\n" +
-	"\bversions\x18\f \x01(\v2\x19.tidemark.v1.VersionRangeR\bversions\"\x92\x02\n" +
+	"\bversions\x18\f \x01(\v2\x19.tidemark.v1.VersionRangeR\bversions\"\xe0\x02\n" +
 	"\x0fCollectionState\x12\x14\n" +
 	"\x05bound\x18\x01 \x01(\x10R\x05bound\x12!\n" +
 	"\fbound_origin\x18\x02 \x01(\rR\vboundOrigin\x12/\n" +
@@ -1890,7 +1932,10 @@ const file_tidemark_control_v1_system_log_proto_rawDesc = "" +
 	"lastExpiry\x12\x1b\n" +
 	"\tstep_from\x18\x06 \x01(\x10R\bstepFrom\x12\x17\n" +
 	"\astep_to\x18\a \x01(\x10R\x06stepTo\x12$\n" +
-	"\x0elast_step_from\x18\b \x01(\x10R\flastStepFrom\"\xab\x01\n" +
+	"\x0elast_step_from\x18\b \x01(\x10R\flastStepFrom\x12$\n" +
+	"\x0estep_sum_nanos\x18\t \x01(\x03R\fstepSumNanos\x12&\n" +
+	"\x0fstep_sum_expiry\x18\n" +
+	" \x01(\x10R\rstepSumExpiry\"\xab\x01\n" +
 	"\x04Hold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x10R\ttimestamp\x12\x1b\n" +
@@ -1936,10 +1981,11 @@ var file_tidemark_control_v1_system_log_proto_goTypes = []any{
 	(*CollectionCommand_RenewHold)(nil),   // 19: tidemark.control.v1.CollectionCommand.RenewHold
 	(*Heartbeat)(nil),                     // 20: tidemark.control.v1.Heartbeat
 	(*DirectoryUpdate)(nil),               // 21: tidemark.control.v1.DirectoryUpdate
-	(*BackupCommand)(nil),                 // 22: tidemark.control.v1.BackupCommand
-	(*BackupState)(nil),                   // 23: tidemark.control.v1.BackupState
-	(*LivenessRecord)(nil),                // 24: tidemark.control.v1.LivenessRecord
-	(*v1.VersionRange)(nil),               // 25: tidemark.v1.VersionRange
+	(*v1.TimeRestart)(nil),                // 22: tidemark.v1.TimeRestart
+	(*BackupCommand)(nil),                 // 23: tidemark.control.v1.BackupCommand
+	(*BackupState)(nil),                   // 24: tidemark.control.v1.BackupState
+	(*LivenessRecord)(nil),                // 25: tidemark.control.v1.LivenessRecord
+	(*v1.VersionRange)(nil),               // 26: tidemark.v1.VersionRange
 }
 var file_tidemark_control_v1_system_log_proto_depIdxs = []int32{
 	1,  // 0: tidemark.control.v1.SystemEntry.commands:type_name -> tidemark.control.v1.Command
@@ -1954,25 +2000,27 @@ var file_tidemark_control_v1_system_log_proto_depIdxs = []int32{
 	4,  // 9: tidemark.control.v1.Command.collection:type_name -> tidemark.control.v1.CollectionCommand
 	13, // 10: tidemark.control.v1.Command.set_setting:type_name -> tidemark.control.v1.Command.SetSetting
 	15, // 11: tidemark.control.v1.Command.set_flag_settings:type_name -> tidemark.control.v1.Command.SetFlagSettings
-	22, // 12: tidemark.control.v1.Command.backup:type_name -> tidemark.control.v1.BackupCommand
-	14, // 13: tidemark.control.v1.Command.set_read_only_region:type_name -> tidemark.control.v1.Command.SetReadOnlyRegion
-	16, // 14: tidemark.control.v1.CollectionCommand.raise_bound:type_name -> tidemark.control.v1.CollectionCommand.RaiseBound
-	17, // 15: tidemark.control.v1.CollectionCommand.observe_time:type_name -> tidemark.control.v1.CollectionCommand.ObserveTime
-	18, // 16: tidemark.control.v1.CollectionCommand.create_hold:type_name -> tidemark.control.v1.CollectionCommand.CreateHold
-	19, // 17: tidemark.control.v1.CollectionCommand.renew_hold:type_name -> tidemark.control.v1.CollectionCommand.RenewHold
-	6,  // 18: tidemark.control.v1.SystemCore.nodes:type_name -> tidemark.control.v1.NodeState
-	3,  // 19: tidemark.control.v1.SystemCore.preferences:type_name -> tidemark.control.v1.LeasePreference
-	7,  // 20: tidemark.control.v1.SystemCore.collection:type_name -> tidemark.control.v1.CollectionState
-	23, // 21: tidemark.control.v1.SystemCore.backup:type_name -> tidemark.control.v1.BackupState
-	2,  // 22: tidemark.control.v1.NodeState.identity:type_name -> tidemark.control.v1.NodeIdentity
-	24, // 23: tidemark.control.v1.NodeState.liveness:type_name -> tidemark.control.v1.LivenessRecord
-	25, // 24: tidemark.control.v1.NodeState.versions:type_name -> tidemark.v1.VersionRange
-	8,  // 25: tidemark.control.v1.CollectionState.holds:type_name -> tidemark.control.v1.Hold
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	22, // 12: tidemark.control.v1.Command.record_restart:type_name -> tidemark.v1.TimeRestart
+	23, // 13: tidemark.control.v1.Command.backup:type_name -> tidemark.control.v1.BackupCommand
+	14, // 14: tidemark.control.v1.Command.set_read_only_region:type_name -> tidemark.control.v1.Command.SetReadOnlyRegion
+	16, // 15: tidemark.control.v1.CollectionCommand.raise_bound:type_name -> tidemark.control.v1.CollectionCommand.RaiseBound
+	17, // 16: tidemark.control.v1.CollectionCommand.observe_time:type_name -> tidemark.control.v1.CollectionCommand.ObserveTime
+	18, // 17: tidemark.control.v1.CollectionCommand.create_hold:type_name -> tidemark.control.v1.CollectionCommand.CreateHold
+	19, // 18: tidemark.control.v1.CollectionCommand.renew_hold:type_name -> tidemark.control.v1.CollectionCommand.RenewHold
+	6,  // 19: tidemark.control.v1.SystemCore.nodes:type_name -> tidemark.control.v1.NodeState
+	3,  // 20: tidemark.control.v1.SystemCore.preferences:type_name -> tidemark.control.v1.LeasePreference
+	7,  // 21: tidemark.control.v1.SystemCore.collection:type_name -> tidemark.control.v1.CollectionState
+	22, // 22: tidemark.control.v1.SystemCore.restarts:type_name -> tidemark.v1.TimeRestart
+	24, // 23: tidemark.control.v1.SystemCore.backup:type_name -> tidemark.control.v1.BackupState
+	2,  // 24: tidemark.control.v1.NodeState.identity:type_name -> tidemark.control.v1.NodeIdentity
+	25, // 25: tidemark.control.v1.NodeState.liveness:type_name -> tidemark.control.v1.LivenessRecord
+	26, // 26: tidemark.control.v1.NodeState.versions:type_name -> tidemark.v1.VersionRange
+	8,  // 27: tidemark.control.v1.CollectionState.holds:type_name -> tidemark.control.v1.Hold
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_tidemark_control_v1_system_log_proto_init() }
@@ -1998,6 +2046,7 @@ func file_tidemark_control_v1_system_log_proto_init() {
 		(*Command_Collection)(nil),
 		(*Command_SetSetting_)(nil),
 		(*Command_SetFlagSettings_)(nil),
+		(*Command_RecordRestart)(nil),
 		(*Command_Backup)(nil),
 		(*Command_SetReadOnlyRegion_)(nil),
 	}

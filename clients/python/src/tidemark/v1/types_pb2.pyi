@@ -97,7 +97,7 @@ class RoundTrip(_message.Message):
     def __init__(self, first_region: _Optional[str] = ..., second_region: _Optional[str] = ..., duration: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ...) -> None: ...
 
 class Topology(_message.Message):
-    __slots__ = ("cluster_id", "node_id", "clock", "nodes", "simulated_round_trips", "excess_clock_offset", "generation", "time_of_day_floor", "age_clock", "age_floor", "is_clock_estimated", "age_expiration")
+    __slots__ = ("cluster_id", "node_id", "clock", "nodes", "simulated_round_trips", "excess_clock_offset", "generation", "time_of_day_floor", "age_clock", "age_floor", "is_clock_estimated", "age_expiration", "restarts")
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     NODE_ID_FIELD_NUMBER: _ClassVar[int]
     CLOCK_FIELD_NUMBER: _ClassVar[int]
@@ -110,6 +110,7 @@ class Topology(_message.Message):
     AGE_FLOOR_FIELD_NUMBER: _ClassVar[int]
     IS_CLOCK_ESTIMATED_FIELD_NUMBER: _ClassVar[int]
     AGE_EXPIRATION_FIELD_NUMBER: _ClassVar[int]
+    RESTARTS_FIELD_NUMBER: _ClassVar[int]
     cluster_id: str
     node_id: int
     clock: int
@@ -122,7 +123,16 @@ class Topology(_message.Message):
     age_floor: int
     is_clock_estimated: bool
     age_expiration: int
-    def __init__(self, cluster_id: _Optional[str] = ..., node_id: _Optional[int] = ..., clock: _Optional[int] = ..., nodes: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., simulated_round_trips: _Optional[_Iterable[_Union[RoundTrip, _Mapping]]] = ..., excess_clock_offset: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., generation: _Optional[int] = ..., time_of_day_floor: _Optional[int] = ..., age_clock: _Optional[int] = ..., age_floor: _Optional[int] = ..., is_clock_estimated: bool = ..., age_expiration: _Optional[int] = ...) -> None: ...
+    restarts: _containers.RepeatedCompositeFieldContainer[TimeRestart]
+    def __init__(self, cluster_id: _Optional[str] = ..., node_id: _Optional[int] = ..., clock: _Optional[int] = ..., nodes: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., simulated_round_trips: _Optional[_Iterable[_Union[RoundTrip, _Mapping]]] = ..., excess_clock_offset: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., generation: _Optional[int] = ..., time_of_day_floor: _Optional[int] = ..., age_clock: _Optional[int] = ..., age_floor: _Optional[int] = ..., is_clock_estimated: bool = ..., age_expiration: _Optional[int] = ..., restarts: _Optional[_Iterable[_Union[TimeRestart, _Mapping]]] = ...) -> None: ...
+
+class TimeRestart(_message.Message):
+    __slots__ = ("age_floor", "step_start")
+    AGE_FLOOR_FIELD_NUMBER: _ClassVar[int]
+    STEP_START_FIELD_NUMBER: _ClassVar[int]
+    age_floor: int
+    step_start: int
+    def __init__(self, age_floor: _Optional[int] = ..., step_start: _Optional[int] = ...) -> None: ...
 
 class VersionRange(_message.Message):
     __slots__ = ("min", "max")

@@ -74,6 +74,12 @@ export interface Topology {
   ageFloor: bigint;
   isClockEstimated: boolean;
   ageExpiration: bigint;
+  restarts: TimeRestart[];
+}
+
+export interface TimeRestart {
+  ageFloor: bigint;
+  stepStart: bigint;
 }
 
 export interface VersionRange {
@@ -623,6 +629,7 @@ function createBaseTopology(): Topology {
     ageFloor: 0n,
     isClockEstimated: false,
     ageExpiration: 0n,
+    restarts: [],
   };
 }
 
@@ -678,6 +685,9 @@ export const Topology: MessageFns<Topology> = {
         throw new globalThis.Error("value provided for field message.ageExpiration of type int64 too large");
       }
       writer.uint32(112).int64(message.ageExpiration);
+    }
+    for (const v of message.restarts) {
+      TimeRestart.encode(v!, writer.uint32(122).fork()).join();
     }
     return writer;
   },
@@ -789,6 +799,77 @@ export const Topology: MessageFns<Topology> = {
             }
 
             message.ageExpiration = reader.int64() as bigint;
+            continue;
+          }
+          case 15: {
+            if (tag !== 122) {
+              break;
+            }
+
+            message.restarts.push(TimeRestart.decode(reader, reader.uint32()));
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseTimeRestart(): TimeRestart {
+  return { ageFloor: 0n, stepStart: 0n };
+}
+
+export const TimeRestart: MessageFns<TimeRestart> = {
+  encode(message: TimeRestart, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.ageFloor !== 0n) {
+      if (BigInt.asIntN(64, message.ageFloor) !== message.ageFloor) {
+        throw new globalThis.Error("value provided for field message.ageFloor of type int64 too large");
+      }
+      writer.uint32(8).int64(message.ageFloor);
+    }
+    if (message.stepStart !== 0n) {
+      if (BigInt.asIntN(64, message.stepStart) !== message.stepStart) {
+        throw new globalThis.Error("value provided for field message.stepStart of type int64 too large");
+      }
+      writer.uint32(16).int64(message.stepStart);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): TimeRestart {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseTimeRestart();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.ageFloor = reader.int64() as bigint;
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.stepStart = reader.int64() as bigint;
             continue;
           }
         }

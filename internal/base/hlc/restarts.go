@@ -1,0 +1,44 @@
+package hlc
+
+import "slices"
+
+// maxRestartCount bounds the size of a view and a topology.
+const maxRestartCount = 32
+
+// Restart is what the readings after one start of the cluster time share. StepID is that of the last step with this floor.
+type Restart struct {
+	MinStalenessTimestamp Timestamp
+	StepID                StepID
+}
+
+// GetRestart returns the restart that r follows.
+func (r Reading) GetRestart() Restart { return Restart{r.MinStalenessTimestamp, r.StepID} }
+
+// Restarts lists the last restarts of a cluster generation that have committed a heartbeat, oldest first. It is immutable.
+type Restarts []Restart
+
+// GetLast returns the zero value if the list is empty.
+func (list Restarts) GetLast() Restart {
+	if len(list) == 0 {
+		return Restart{}
+	}
+	return list[len(list)-1]
+}
+
+// AppendRestart returns the list with restart, unless that is not after the last.
+func (list Restarts) AppendRestart(restart Restart) Restarts {
+	if restart.StepID <= list.GetLast().StepID {
+		return list
+	}
+	if len(list) > 0 && restart.MinStalenessTimestamp == list.GetLast().MinStalenessTimestamp {
+		list = list[:len(list)-1]
+	}
+	return append(slices.Clip(list[max(len(list)+1-maxRestartCount, 0):]), restart)
+}
+
+// IsRolledBackFrom is Reading.IsRolledBackFrom for the readings of all restarts.
+func (list Restarts) IsRolledBackFrom(mark TimeMark) bool {
+	return slices.ContainsFunc(list, func(restart Restart) bool {
+		return Reading{MinStalenessTimestamp: restart.MinStalenessTimestamp, StepID: restart.StepID}.IsRolledBackFrom(mark)
+	})
+}

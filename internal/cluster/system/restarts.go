@@ -1,0 +1,31 @@
+package system
+
+import (
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
+	controlv1 "github.com/tidemark-db/tidemark/proto/tidemark/control/v1"
+)
+
+// enqueueRestart follows a heartbeat, whose entry it shares. So the restart is recorded before any node serves in it.
+func (l *leader) enqueueRestart() {
+	restart := l.timekeeper.GetReading(0, l.Time.ReadMonotonic()).GetRestart()
+	if restart.StepID > l.state.restarts.GetLast().StepID && l.config.Versions.IsActive(clusterversion.RecordedRestarts) {
+		l.proposals.enqueueCommand(recordRestartCommand{restart}, func(error) {})
+	}
+}
+
+type recordRestartCommand struct{ restart hlc.Restart }
+
+// applyTo ignores a restart without a heartbeat. The next one would have no higher floor, and so look like a rollback.
+func (c recordRestartCommand) applyTo(s *state) error {
+	if c.restart.StepID > s.restarts.GetLast().StepID && s.getHighestExpiration() > hlc.Timestamp(c.restart.StepID) {
+		s.restarts = s.restarts.AppendRestart(c.restart)
+		s.viewVersion++
+	}
+	return nil
+}
+
+func (c recordRestartCommand) toCommandProto() *controlv1.Command {
+	return &controlv1.Command{Kind: &controlv1.Command_RecordRestart{RecordRestart: apiconvert.EncodeRestart(c.restart)}}
+}
