@@ -17,6 +17,8 @@ export class ClusterClock {
   #sampledTime = 0;
   #localTime = 0;
   #ageFloor = -1n;
+  /** The part of #sampledTime that comes from the wall clock of this client. */
+  #wallLeadMs = 0;
   /** The first sample of each node since the last one of any node that agreed with the bound. */
   readonly #laggingTimes = new Map<number, number>();
 
@@ -27,7 +29,10 @@ export class ClusterClock {
     if (!this.#sampledTime && topology.ageExpiration) {
       const { seconds = 0n, nanos = 0 } = topology.excessClockOffset ?? {};
       const wallLeadMs = Date.now() - (Number(topology.clock + seconds * 10n ** 9n) + nanos) / 1e6;
-      if (wallLeadMs > toleranceMs) [this.#sampledTime, this.#localTime, this.#ageFloor] = [sampledTime + wallLeadMs, localTime, topology.ageFloor];
+      if (wallLeadMs > toleranceMs) {
+        [this.#sampledTime, this.#localTime] = [sampledTime + wallLeadMs, localTime];
+        [this.#ageFloor, this.#wallLeadMs] = [topology.ageFloor, wallLeadMs];
+      }
     }
     if (isOutdated) return;
     const lagMs = this.#computeBound(localTime) - sampledTime;
@@ -38,7 +43,7 @@ export class ClusterClock {
     }
     this.#laggingTimes.clear();
     if (lagMs <= 0 || lagMs > toleranceMs) [this.#sampledTime, this.#localTime] = [sampledTime, localTime];
-    this.#ageFloor = topology.ageFloor;
+    [this.#ageFloor, this.#wallLeadMs] = [topology.ageFloor, 0];
   }
 
   /** Returns a failure if the read that began at startTime is older than its staleness allows. */
@@ -53,7 +58,7 @@ export class ClusterClock {
 
   /** Returns the cluster time in nanoseconds, or 0 before the first sample. */
   estimateTimestamp(localTime: number): bigint {
-    return this.#sampledTime ? BigInt(Math.round((this.#sampledTime + localTime - this.#localTime) * 1e6)) : 0n;
+    return this.#sampledTime ? BigInt(Math.round((this.#sampledTime - this.#wallLeadMs + localTime - this.#localTime) * 1e6)) : 0n;
   }
 
   #computeBound(localTime: number): number {

@@ -7,6 +7,7 @@ import { Client } from "@tidemark-db/client";
 /** The parts of the client's ClusterClock that the tests use. */
 interface ClusterClock {
   recordSample(response: object, localTime: number): void;
+  estimateTimestamp(localTime: number): bigint;
   checkReply(reply: object, stalenessMs: number, startTime: number): object | undefined;
 }
 
@@ -68,6 +69,7 @@ void test("the wall clock is the first bound, until the node has a later heartbe
     clock.recordSample({ topology, isOutdated }, elapsedSeconds * 1000);
     const failure = clock.checkReply({ get: { readTimestamp: nodeTime - 3n * 10n ** 9n } }, 3000, elapsedSeconds * 1000);
     assert.equal(Boolean(failure), isExpectedRefusal, description);
+    assert.ok(Math.abs(Number(clock.estimateTimestamp(elapsedSeconds * 1000) - nodeTime)) < 1e6, description);
   }
 });
 

@@ -87,6 +87,7 @@ def test_wall_clock_is_the_first_bound_until_the_node_has_a_later_heartbeat() ->
         clock.record_sample(directory_pb2.GetTopologyResponse(topology=topology, is_outdated=is_outdated), elapsed)
         reply = kv_pb2.Reply(get=kv_pb2.GetResponse(read_timestamp=node_time - 3 * 10**9))
         assert bool(clock.check_reply(reply, 3, elapsed)) == is_expected_refusal, description
+        assert abs(clock.estimate_timestamp(elapsed) - node_time) < 10**6, description
 
 
 def test_client_with_a_fast_wall_clock_reads(monkeypatch: pytest.MonkeyPatch) -> None:

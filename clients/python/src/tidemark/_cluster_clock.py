@@ -22,6 +22,8 @@ class ClusterClock:
     def __init__(self) -> None:
         self._sampled_time = self._local_time = 0.0
         self._age_floor = -1
+        self._wall_lead = 0.0
+        """The part of _sampled_time that comes from the wall clock of this client."""
         self._lagging_times: dict[int, float] = {}
         """The first sample of each node since the last one of any node that agreed with the bound."""
 
@@ -32,7 +34,7 @@ class ClusterClock:
             wall_lead = time.time() - topology.clock / 1e9 - topology.excess_clock_offset.ToNanoseconds() / 1e9
             if wall_lead > _TOLERANCE_SECONDS:
                 self._sampled_time, self._local_time = sampled_time + wall_lead, local_time
-                self._age_floor = topology.age_floor
+                self._age_floor, self._wall_lead = topology.age_floor, wall_lead
         if response.is_outdated or not sampled_time:
             return
         lag = self._compute_bound(local_time) - sampled_time
@@ -43,7 +45,7 @@ class ClusterClock:
         self._lagging_times.clear()
         if not 0 < lag <= _TOLERANCE_SECONDS:
             self._sampled_time, self._local_time = sampled_time, local_time
-        self._age_floor = topology.age_floor
+        self._age_floor, self._wall_lead = topology.age_floor, 0
 
     def check_call(self, call: Call, reply: kv_pb2.Reply) -> types_pb2.Error | None:
         """Applies check_reply to a read with a staleness, unless a cursor has chosen its timestamp."""
@@ -63,7 +65,8 @@ class ClusterClock:
 
     def estimate_timestamp(self, local_time: float) -> int:
         """Returns the cluster time in nanoseconds, or 0 before the first sample."""
-        return round((self._sampled_time + local_time - self._local_time) * 1e9) if self._sampled_time else 0
+        node_time = self._sampled_time - self._wall_lead
+        return round((node_time + local_time - self._local_time) * 1e9) if self._sampled_time else 0
 
     def _compute_bound(self, local_time: float) -> float:
         elapsed = local_time - self._local_time
