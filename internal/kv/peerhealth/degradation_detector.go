@@ -37,7 +37,9 @@ type DegradationDetector struct {
 	lowDiskCount int
 	// unhealthyAt is the last interval with a measurement near its limit, and recoveredAt the end of the last probation.
 	unhealthyAt, recoveredAt hlc.Instant
-	durations                []time.Duration
+	// impairedAt is when IsImpaired last became true.
+	impairedAt hlc.Instant
+	durations  []time.Duration
 }
 
 // GetDegradation returns nil while the node is healthy.
@@ -48,6 +50,9 @@ func (j *DegradationDetector) IsDegraded() bool { return j.degradation != nil }
 
 // IsImpaired reports whether the node is degraded, and not merely on probation.
 func (j *DegradationDetector) IsImpaired() bool { return j.degradation.IsOngoing() }
+
+// GetImpairedAt returns when IsImpaired last became true.
+func (j *DegradationDetector) GetImpairedAt() hlc.Instant { return j.impairedAt }
 
 // IsSuspect reports whether the node is degraded, or will be if its last measurements last.
 func (j *DegradationDetector) IsSuspect() bool { return j.isSuspect || j.IsDegraded() }
@@ -80,6 +85,9 @@ func (j *DegradationDetector) FinishInterval(peers []*Peer, now hlc.Instant) (ha
 	case found.sustained != nil && (wasImpaired || canSpareNode(peers)):
 		if !wasDegraded {
 			j.startProbation(now)
+		}
+		if !wasImpaired {
+			j.impairedAt = now
 		}
 		found.sustained.Probation = j.probation
 		j.degradation = found.sustained

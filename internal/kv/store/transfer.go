@@ -19,6 +19,10 @@ const handoverTimeout = 1200 * time.Millisecond
 // handoverRoundTrips is how many times a degraded node's delay is added to handoverTimeout.
 const handoverRoundTrips = 3
 
+// largeWriteGracePeriod is how long a node whose network has become degraded keeps the lease of a range that replicates a large write.
+// Together with the time for that verdict, it is within the 3 s in which leases start to leave.
+const largeWriteGracePeriod = 1400 * time.Millisecond
+
 // handover is a leader's attempt to pass the range to target. The leader does not serve again under its
 // lease, even if the attempt times out: a transfer that it has proposed may still commit.
 type handover struct {
@@ -163,7 +167,7 @@ func (ls *leaseManager) shedLease(r *localReplica) {
 		return
 	}
 	successor := ls.peers.chooseSuccessor(r, ls.peers.isFit)
-	if successor == nil && ls.awaitsFitFollower(r) {
+	if successor == nil && ls.awaitsFitFollower(r) || ls.awaitsLargeWrite(r) {
 		ls.scheduler.wakeAfter(r, tickInterval)
 		return
 	}
@@ -178,6 +182,18 @@ func (ls *leaseManager) shedLease(r *localReplica) {
 	} else if ls.admitTransfer(r) {
 		ls.startTransfer(r, successor.Replica, nil)
 	}
+}
+
+// awaitsLargeWrite reports whether the replication of one write of r may be the cause of the node's degradation.
+// A handover would abandon that write, and its repeat would degrade the successor in the same way.
+func (ls *leaseManager) awaitsLargeWrite(r *localReplica) bool {
+	degradation := ls.health.detector.GetDegradation()
+	if degradation == nil || degradation.Cause != peerhealth.CauseNetwork || ls.now.Sub(ls.health.detector.GetImpairedAt()) >= largeWriteGracePeriod {
+		return false
+	}
+	return slices.ContainsFunc(r.leader.proposals.GetAll(), func(p proposal) bool {
+		return slices.ContainsFunc(p.writes, func(pending pendingWrite) bool { return pending.sizeBytes > maxEntryBytes })
+	})
 }
 
 // awaitsFitFollower reports whether the term is so new that a fit voter has yet to report its applied index.

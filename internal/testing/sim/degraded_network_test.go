@@ -3,9 +3,11 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/net/faults"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
@@ -69,6 +71,50 @@ func TestSaturatedSystemLeaderHandsOver(t *testing.T) {
 		err := s.checkWritesResume()
 		oracle.Require(err == nil, "%v", err)
 		oracle.Require(s.findSystemLeader() != leader, "%v still leads the system group", leader.machine)
+	})
+}
+
+// startLargePut sends a put of key 0 with the largest value to m.
+func (s *scenario) startLargePut(m *machine) *writer {
+	write := s.makePut(0)
+	write.Value = append(write.Value, make([]byte, meta.MaxValueBytes-len(write.Value))...)
+	w := s.newWriter(0, write)
+	w.sendAttempt(m, 0, func() {})
+	return w
+}
+
+func newLargePutParameters() parameters {
+	p := newParameters(3)
+	p.node.Store.SplitBytes = 1 << 30
+	return p
+}
+
+// The delay stands for the queue that large writes cause on a real link.
+func TestLargeWriteOfADegradedLeaseholderNeedsNoRepeat(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newLargePutParameters(), func(s *scenario) {
+		s.slowDownNetwork(s.holder, slowNetwork{delay: 300 * time.Millisecond}, degradationDuration)
+		var puts []*writer
+		for ; s.holder.getStoreStatus().Degradation == nil; s.runFor(200 * time.Millisecond) {
+			oracle.Require(len(puts) < 15, "%v is not degraded after 3 s", s.holder)
+			puts = append(puts, s.startLargePut(s.holder))
+		}
+		s.requireEvent(2*time.Second, "the acknowledgement of each first attempt", func() bool {
+			return !slices.ContainsFunc(puts, func(w *writer) bool { return w.acknowledgedAt == 0 })
+		})
+		s.requireEvent(nodeFailoverDuration, "another leaseholder", func() bool { return s.getLeaseholder(0) != s.holder })
+	})
+}
+
+func TestLeaseLeavesADelayedHolderUnderLargeWrites(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newLargePutParameters(), func(s *scenario) {
+		s.slowDownNetwork(s.holder, slowNetwork{delay: 500 * time.Millisecond}, degradationDuration)
+		transferCount := s.holder.getStoreStatus().TransferCount
+		for delay := time.Duration(0); delay < 3*time.Second; delay += 400 * time.Millisecond {
+			s.scheduleEvent(delay, func() { s.startLargePut(s.holder) })
+		}
+		s.requireEvent(3*time.Second, "the start of a transfer", func() bool { return s.holder.getStoreStatus().TransferCount > transferCount })
 	})
 }
 
