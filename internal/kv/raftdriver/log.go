@@ -143,3 +143,9 @@ func (l *Log) getSlice(low, high meta.LogIndex, maxBytes uint64) ([]raftpb.Entry
 	}
 	return slices.Clone(entries), nil
 }
+
+// PrecedesTerm reports whether the entry at index has a lower term than term. It is false for an index outside the log.
+func (l *Log) PrecedesTerm(index meta.LogIndex, term meta.Term) bool {
+	entryTerm, err := l.getTerm(index)
+	return err == nil && entryTerm < term
+}

@@ -90,7 +90,7 @@ func (dg *diagnostics) findLeaderFault(r *localReplica, isLagging bool) meta.Ran
 		return meta.FaultNoLeaseholder // The followers report the same, and another fault would be added to theirs.
 	case isEstablished && !isWritable:
 		return meta.FaultUnusableLease
-	case leader.proposals.GetLength() > 0 && dg.now.Sub(leader.proposals.GetAll()[0].proposedAt) > stalledProposalAge:
+	case dg.isMajorityStalled(r):
 		return meta.FaultMajorityBehind
 	case !isRedundant && (r.waiting != nil || isEstablished && r.state.Descriptor.CountVoters() == 1):
 		return meta.FaultTooFewVoters
@@ -98,4 +98,15 @@ func (dg *diagnostics) findLeaderFault(r *localReplica, isLagging bool) meta.Ran
 		return meta.FaultVoterBehind
 	}
 	return meta.FaultNone
+}
+
+// isMajorityStalled reports whether a majority has yet to apply an entry that the leader r appended over stalledProposalAge ago.
+// That is a proposal, or the empty entry with which its term began.
+func (dg *diagnostics) isMajorityStalled(r *localReplica) bool {
+	leader := r.leader
+	if leader.proposals.GetLength() > 0 && dg.now.Sub(leader.proposals.GetAll()[0].proposedAt) > stalledProposalAge {
+		return true
+	}
+	majorityApplied := leader.followers.GetMajorityApplied(r.state.Descriptor, r.state.AppliedIndex)
+	return dg.now.Sub(leader.startedAt) > stalledProposalAge && r.group.Log.PrecedesTerm(majorityApplied, leader.term)
 }

@@ -57,11 +57,10 @@ func (s *scenario) countUnacknowledgedPuts(timeout time.Duration) int {
 	return len(slices.DeleteFunc(puts, func(w *writer) bool { return w.acknowledgedAt != 0 }))
 }
 
-// The first puts make the leases leave the stalled nodes. The second puts show which ranges are unavailable, and correct the count.
-func TestKnownIssueLeaseTransferHidesAStalledMajority(t *testing.T) {
+// The first puts make the leases leave the stalled nodes. The second puts show which ranges are unavailable.
+func TestStalledMajorityIsCountedAfterALeaseTransfer(t *testing.T) {
 	t.Parallel()
 	const putTimeout = 9 * time.Second // It exceeds the documented 5 s, and twice as much is within degradationDuration.
-	var violation error
 	runScenario(t, newManyRangeParameters(6), func(s *scenario) {
 		s.holder.stallApplies()
 		s.follower.stallApplies()
@@ -70,9 +69,6 @@ func TestKnownIssueLeaseTransferHidesAStalledMajority(t *testing.T) {
 		expectedCount := s.countUnacknowledgedPuts(putTimeout)
 		secondCount := s.getSummary().UnavailableCount
 		oracle.Require(secondCount == expectedCount, "%d ranges count as unavailable after the second puts, expected %d", secondCount, expectedCount)
-		if firstCount < expectedCount {
-			violation = fmt.Errorf("%d ranges count as unavailable %v after a put to each, expected %d", firstCount, putTimeout, expectedCount)
-		}
+		oracle.Require(firstCount > 0 && firstCount == expectedCount, "%d ranges count as unavailable %v after a put to each, expected %d", firstCount, putTimeout, expectedCount)
 	})
-	testkit.RequireKnownIssue(t, violation)
 }
