@@ -13,15 +13,18 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 
 ## Backup, restore and revert
 
+- [A canceled restore released the start hold of a newer one](canceled-restore-releases-newer-hold.md)
 - [A damaged `head` blocked every restore and backup](damaged-head-blocks-restore.md)
 - [`restore` refused the first time that its dry run had printed](dry-run-prints-rounded-time.md)
 - [A range that `recover` had emptied could not be restored](empty-range-cannot-be-restored.md)
 - [A failed `revert` released the only copy of its rows](failed-revert-releases-its-history.md)
 - [Many overlapping deletions made a backup unrestorable, and stopped `revert`](many-deletions-break-backup-and-revert.md)
+- [One node without the mount failed a backup or restore](missing-mount-fails-backup.md)
 - [`backup --every` ended for good after errors that pass](periodic-backup-ends.md)
 - [The rotation of a CA stopped `backup --every` for good](periodic-backup-keeps-old-authority.md)
 - [A proxy's 404 made `restore` call a chain damaged](proxy-404-counts-as-missing-object.md)
 - [`restore` advised a deletion before it had checked the backup](restore-advises-deletion-too-early.md)
+- [A restore took a node of 128 MiB beyond its memory](restore-exceeds-memory.md)
 - [A repeated `restore` undid deletions, or was refused](restore-loses-its-start.md)
 - [`restore` released the operator's split keys](restore-releases-requested-splits.md)
 - [A chain of many small segments could not be restored](restore-request-too-large.md)
@@ -56,8 +59,11 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [HTTP's `history_collected` lacked the oldest timestamp](http-omits-oldest-timestamp.md)
 - [An idle client's first call failed after a rolling restart](idle-client-after-restart.md)
 - [An idle gateway's write can start after its timeout](idle-gateway-write-starts-late.md)
+- [An increment with the request ID of an old put returned 0](increment-trusts-old-record.md)
+- [A small gRPC get ignored the expected cluster](inline-get-ignores-cluster-id.md)
 - [An interrupted `delete-range` blocks a node's writes for a minute](interrupted-deletion-blocks-gateway-writes.md)
 - [Large writes were uploaded to a follower first](large-write-visits-follower.md)
+- [A legal HTTP get got status 431](largest-get-exceeds-url-limit.md)
 - [A legal get of 64 MiB always failed over HTTP and in `tidemark get`](largest-get-fails.md)
 - [A future `min_timestamp` hid the first result of a request ID](min-timestamp-hides-request-id.md)
 - [Three writes whose result misled the caller](misleading-results-of-writes.md)
@@ -78,8 +84,10 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [Python and Node.js reported answered or refused writes as unknown](stream-end-makes-writes-unknown.md)
 - [Strong reads end late after a failover, and beside a slow node](strong-reads-end-late.md)
 - [After an unknown `delete_range`, Python and Node.js cannot write its interval](unknown-deletion-blocks-client-writes.md)
+- [A split that waited in the store undid a later unsplit](waiting-split-undoes-unsplit.md)
 - [A write at the end of a network stall avoids its leaseholder](write-after-stall-avoids-leaseholder.md)
 - [A gRPC write started long after its timeout](write-starts-after-timeout.md)
+- [After a network outage, a write started long after its timeout](write-starts-long-after-its-timeout.md)
 
 ## Holds and retention
 
@@ -89,6 +97,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [History was collected under a hold](held-history-collected.md)
 - [`hold release` exited with 4, and could still take effect](hold-release-hides-unknown-outcome.md)
 - [A lagging leader shortens the retention](lagging-leader-shortens-retention.md)
+- [One caller could take every hold (partly open)](one-caller-takes-every-hold.md)
 - [A pause of the system majority expired the holds of running clients](paused-majority-expires-holds.md)
 - [A released hold was stored again](released-hold-is-stored-again.md)
 - [A repeated hold counted as a renewal](repeated-hold-counts-as-renewal.md)
@@ -96,17 +105,22 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 
 ## Import, export and tools
 
+- [`import --charset` garbled a UTF-8 file](charset-garbles-utf8.md)
 - [A command at an RFC 3339 time exceeded its `--timeout`](command-exceeds-timeout.md)
+- [`decommission` exited with 4, and took effect](decommission-exits-4-and-takes-effect.md)
 - [`export` at a past time did not retry its first read](export-first-read-not-retried.md)
 - [An export across `recover` was no snapshot](export-mixes-generations.md)
 - [An export understated its age after a reboot with a slow clock](export-understates-age.md)
 - [A failed `export --timestamp` released its hold](failed-export-releases-its-hold.md)
+- [`upgrade finalize` succeeded without activating the new version](finalize-succeeds-without-activating.md)
 - [`import` reported success across `recover`](import-across-recovery.md)
 - [`import` dropped or altered rows, and exited with 0](import-drops-or-alters-rows.md)
 - [`import` dropped or altered data with exit code 0, and refused ordinary files](import-guesses-wrongly.md)
 - [`import` could not run in the shipped pods](import-in-pod.md)
+- [`split` and `transfer-lease` took effect, and exited with 2](json-command-exits-2-after-taking-effect.md)
 - [The audit allowed more than the documents](lenient-audit.md)
 - [The Node.js example could not connect with TLS](nodejs-tls-address.md)
+- [A failed `import`, `restore` or `revert` had an exit code that denies any effect](partial-import-hides-its-writes.md)
 - [A retry in `revert` gave a key the value of another](revert-retry-mixes-keys.md)
 - [The systemd unit never restarted a crashed node](systemd-unit-stays-down.md)
 - [Tests that failed on starved CPUs](tests-on-starved-cpus.md)
@@ -114,7 +128,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [`decommission ID` removed the region in `TIDEMARK_REGION`](variable-selects-removed-nodes.md)
 - [Two tests were weakened after they failed on a busy machine](weakened-client-tests.md)
 - [The YCSB driver panicked with `batch.size=10`](ycsb-batch-size.md)
-- [YCSB ran another workload with batches (partly open)](ycsb-batches.md)
+- [YCSB ran another workload with batches](ycsb-batches.md)
 
 ## Networks and relays
 
@@ -139,6 +153,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 
 ## Old disks, copies and joining
 
+- [A node removed the boot markers of nodes in other containers (partly open)](container-removes-markers-of-others.md)
 - [A copy of a single node runs alone under its old command line](copy-with-old-command-line.md)
 - [A cut-off seed delayed a join by 10 s](cut-off-seed-delays-join.md)
 - [Three nodes acknowledged writes with one copy](dead-second-node.md)
@@ -156,6 +171,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A node of another release was given an ID](join-protocol-version.md)
 - [A cluster with many long split keys did not form](large-join-reply.md)
 - [A revoked token worked for two seconds in the Go client](late-revocation.md)
+- [Losses and wrong answers that no change can prevent (open)](losses-without-a-fix.md)
 - [Writing off an old disk destroyed a majority](old-disk-write-off-loses-majority.md)
 - [Old disks formed a range's former quorum](old-disks-form-a-former-quorum.md)
 - [A third node that waited to join suggested `init`](postponed-join-suggests-init.md)
@@ -183,6 +199,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A catch-up was applied in one pass](catch-up-in-one-pass.md)
 - [Deletions of intervals stopped the store's thread](deletions-stop-store-thread.md)
 - [A flood of writes got other clients refused](flood-refuses-other-clients.md)
+- [A flood of connections reset other clients' requests](flood-resets-unread-requests.md)
 - [A large get of several ranges refused itself](get-refuses-itself.md)
 - [A follower that needed snapshots sustained an overload](lagging-follower-sustains-overload.md)
 - [Large batches get outcome_unknown instead of overloaded](large-batches-time-out.md)
@@ -205,6 +222,8 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 
 - [One absent survivor of three stops all writes after `recover`](absent-survivor-stops-writes.md)
 - [A transaction committed on reads that `recover` had discarded](commit-on-reads-that-recover-discarded.md)
+- [The simulation charged a restored deletion to a later, wider one](oracle-confuses-restored-deletions.md)
+- [The simulation blamed a second recovery for a loss that the first had reported](oracle-misses-unapplied-partial-commit.md)
 - [A range seemed to serve no read after `recover`](range-stalls-after-recover.md)
 - [`recover` of another release reverted writes](recover-across-releases.md)
 - [`recover` can silently keep half of a commit after a split by an earlier release (open)](recover-after-split-of-earlier-release.md)
@@ -219,9 +238,10 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [An interrupted `recover` and its rerun exited with 0 while writes failed](recover-rerun-skips-wait.md)
 - [`recover` shortened the retention](recover-shortens-retention.md)
 - [Recovered copies refused their next start](recovered-copies-refuse-restart.md)
+- [A repeated `recover` missed moved nodes that had committed, and accepted them as lost](repeated-recover-misses-committed-moved-nodes.md)
+- [A restore from copies commits a write that was refused (narrowed)](restore-commits-refused-write.md)
 - [The restarted survivor of two nodes could not be exported or recovered](survivor-of-two-waits.md)
 - [After `recover`, third copies filled disks that had been low for a moment (partly open)](third-copies-fill-low-disks.md)
-- [The simulation blamed a second recovery for a loss that the first had reported](oracle-misses-unapplied-partial-commit.md)
 
 ## Replication and placement
 
@@ -281,7 +301,9 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A full disk did not recover](full-disk-does-not-recover.md)
 - [A merge without space made a node refuse all deletes](full-disk-refuses-deletes.md)
 - [Deletes left a full follower without a common snapshot](full-follower-has-no-common-snapshot.md)
+- [A half-written sector stopped the node](half-written-sector.md)
 - [Deleted and shortened rows kept their space](hidden-rows-keep-their-space.md)
+- [Light writes caused reads in proportion to the data](light-writes.md)
 - [A follower with a low disk lost the right halves of missed splits](low-follower-loses-split-halves.md)
 - [The migration needed more space than documented](migration-needs-more-space.md)
 - [A snapshot reopened an obsolete table for each block](obsolete-table-reopened-per-block.md)
@@ -319,6 +341,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A staleness could exceed its documented error](staleness-exceeds-its-error.md)
 - [A clock step after a failure refuses a staleness for 3 s](staleness-refused-after-failures.md)
 - [The hold of a time step named a timestamp before the last writes](step-hold-names-wrong-timestamp.md)
+- [Gateways took a stopped cluster time for a partition](stopped-time-looks-like-a-cut.md)
 - [A restarted node answered its first read at an RFC 3339 time with later data](time-of-day-after-restart.md)
 - [A reboot on slow clocks hid the downtime](unmeasured-downtime.md)
 - [Writes took a time of day that reads refuse](write-takes-untrusted-time-of-day.md)
@@ -330,17 +353,23 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A commit grew when it was divided among its ranges (partly open)](commit-grows-by-partition.md)
 - [Commits with many reads cost nodes their epochs](commit-reads-stop-store-thread.md)
 - [A commit starts after its caller has disconnected](commit-starts-after-cancellation.md)
+- [A commit across ranges never succeeded over a slow link](commit-with-slow-upload-never-succeeds.md)
+- [Commits across ranges collapsed at capacity, and while a node was down](commits-collapse-at-capacity.md)
 - [The repeat of a committed commit is refused](committed-repeat-is-refused.md)
 - [Python and Node.js transactions mixed rows from before and after `recover`](grpc-transaction-spans-recovery.md)
 - [One failed link left transactions undecided, and votes undeleted](inquiries-lack-a-relay.md)
+- [A large commit on a slow network degrades each of its leaseholders (open)](large-commit-degrades-its-leaseholders.md)
 - [A transaction whose run took over 1.5 s starved](long-transaction-starves.md)
 - [Ranges that had merged counted toward a commit's limit](merged-ranges-count-toward-commit-limit.md)
 - [Outdated voters in a range cache failed commits for good](outdated-voters-fail-commits.md)
 - [A dead gateway's queued commits locked a key for 2 s](queued-parts-of-dead-gateway.md)
 - [A read-only `Transact` ran again until its timeout](read-only-transact-never-finished.md)
 - [The repeat of a conflict in a read interval lacked its key](repeated-conflict-lacks-key.md)
+- [A dead client's reservation blocked its keys for over a second](reservation-outlasts-its-client.md)
 - [A `Transact` that committed nothing missed acknowledged writes](transact-missed-acknowledged-writes.md)
+- [A transaction's concurrent read outlasted its deadline](transaction-read-ignores-its-deadline.md)
 - [A read-only transaction mixed rows from before and after `recover`](transaction-spans-recovery.md)
+- [An undecided commit stopped the recent reads of all keys of its ranges](undecided-commit-stops-other-keys.md)
 - [A commit's validation compared rows, and not their changes](validation-compares-rows.md)
 - [A commit's validation passed every deleted key of its intervals](validation-walks-deleted-keys.md)
 - [Each lease transfer postponed the deletion of a vote](vote-outlives-lease-transfers.md)
