@@ -10,4 +10,8 @@
 
 **Failed attempt.** Without that write, the detection depended on a seed's answer, and never fired in the simulation.
 
+**An attempt that was not kept,** for `TestKnownIssueTwoCrashesFormOneOutage`: `detectCrashLoop` counts every start during the previous epoch, so the first crash suffices.
+On three simulated nodes with five seeds, the outage of two crashes fell from 4.15 to 4.25 s to under 3 s. That of one crash of one, two or all nodes stayed under 3 s.
+But every crash would then move all of a node's leases away and back, and after a crash of all nodes each would report itself as suspect. Neither was measured with many ranges, which is what the priority of a restarted holder is for.
+
 **Test.** `TestWritesResumeWhileTheLeaseholderIsInACrashLoop` and `TestLeaseReturnsToANodeAfterItsCrashLoop`.
