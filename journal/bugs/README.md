@@ -222,11 +222,12 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 
 - [One absent survivor of three stops all writes after `recover`](absent-survivor-stops-writes.md)
 - [A transaction committed on reads that `recover` had discarded](commit-on-reads-that-recover-discarded.md)
+- [A `recover` that lost nothing reported partial transactions](lossless-recover-reports-partial-transactions.md)
 - [The simulation charged a restored deletion to a later, wider one](oracle-confuses-restored-deletions.md)
 - [The simulation blamed a second recovery for a loss that the first had reported](oracle-misses-unapplied-partial-commit.md)
 - [A range seemed to serve no read after `recover`](range-stalls-after-recover.md)
 - [`recover` of another release reverted writes](recover-across-releases.md)
-- [`recover` can silently keep half of a commit after a split by an earlier release (open)](recover-after-split-of-earlier-release.md)
+- [`recover` silently kept half of a commit after a split by an earlier release](recover-after-split-of-earlier-release.md)
 - [`recover` took nodes at their connection limit for stopped](recover-at-connection-limit.md)
 - [Writes failed for 45 s after `recover`, without a cause](recover-blocks-writes.md)
 - [`recover` deleted replicas that were one entry behind](recover-deletes-older-copies.md)
@@ -369,7 +370,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A `Transact` that committed nothing missed acknowledged writes](transact-missed-acknowledged-writes.md)
 - [A transaction's concurrent read outlasted its deadline](transaction-read-ignores-its-deadline.md)
 - [A read-only transaction mixed rows from before and after `recover`](transaction-spans-recovery.md)
-- [An undecided commit stopped the recent reads of all keys of its ranges](undecided-commit-stops-other-keys.md)
+- [An undecided commit stops the recent reads of all keys of its ranges (open)](undecided-commit-stops-other-keys.md)
 - [A commit's validation compared rows, and not their changes](validation-compares-rows.md)
 - [A commit's validation passed every deleted key of its intervals](validation-walks-deleted-keys.md)
 - [Each lease transfer postponed the deletion of a vote](vote-outlives-lease-transfers.md)
