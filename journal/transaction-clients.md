@@ -69,4 +69,4 @@ The model validates at apply and truncates in `recover`, which the store does no
 
 - **Hot keys.** With Zipf 0.99, a quarter of the commits of four keys write the hottest key, and wait for its lock. Blind writes could share a lock only if storage took a key's versions out of order.
 - **A lost majority spreads.** The attempts that start before a failure is [noticed](#overdue-answers) still hold back their other ranges.
-  A [check per key](bugs/undecided-commit-stops-other-keys.md) has since confined the wait of reads to the written keys.
+  A check of locks per key would confine the wait to the written keys.

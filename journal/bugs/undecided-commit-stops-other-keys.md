@@ -1,34 +1,20 @@
-# An undecided commit stopped the recent reads of all keys of its ranges
+# An undecided commit stops the recent reads of all keys of its ranges (open)
 
 **Found by** a model, in a [benchmark of commits](../transaction-clients.md#overdue-answers).
 
-**How it showed.** When a range lost its majority during a commit across ranges, the commit's other ranges refused 3 s reads and strong reads until that majority returned. Under many commits, that reached about half of all ranges.
+**How it shows.** When a range loses its majority during a commit across ranges, the commit's other ranges refuse 3 s reads and strong reads until that majority returns. Under many commits, that reaches about half of all ranges.
 
-**Cause.** A replica had one closed timestamp, which it kept below its oldest prepared part.
+**Cause.** A replica has one closed timestamp, which it keeps below its oldest prepared part.
 
-**Fix.** That timestamp stays. While a replica has prepared parts, its view also holds them, with the promise that they limit.
-A read above the closed timestamp is served up to that promise, if no part at or below its timestamp writes one of its keys. No format or message has changed.
-A part has its timestamp and its log entry before such a read, so a write that begins after the read still commits above it. The part's decision can then store other keys below the read's timestamp.
+**A fix that was undone.** 84fba11b served a read above that timestamp if no earlier part wrote one of its keys.
+On nine processes with 100 ranges and 50 callers, two paused nodes left 76 ranges with a majority. Without the change 37 and 40 of them refused a key outside all commits, and with it none did, in three runs.
 
-A strong read still waits for every earlier part that can commit above it, because released clients read further keys at its timestamp.
-No attempt commits at or above its expiration, so that wait now ends 5 s after the attempt's start, and depends on no clock.
+An independent tester (a model) then showed that it breaks the third promise within a range. Case: `commit-lands-below-served-read`.
+The followers of a commit's second range paused for 0.7 s, the first range answered a get of another key at T, and the commit succeeded 200 ms below T, in 10 of 10 trials.
+No returned row was wrong. But a caller may take a read at T as proof that its range has no further changes through T.
 
-Nine processes with 100 ranges, and 50 callers with commits of four random keys. Two nodes were paused, which left 76 ranges with a majority. The table counts those that refused a get of a key outside all commits, in each run:
+**Why no fix keeps both.** The first range cannot tell two cases apart while the second is silent: its part has reached a majority, and the commit may be acknowledged; or it is on one disk, and commits when the others return.
+In the first case the timestamp is final, so the range cannot move or abort the commit. If it serves a read above that timestamp, the second case commits below the read.
+So either the reads wait, or the third promise holds only per key. The outage needs a lost majority and ends with it, while the promise would have failed after any brief delay, so the wait stays.
 
-| | Without the check per key | With it |
-|---|---|---|
-| 3 s read | 40, 37 | 0, 0, 0 |
-| Strong read | 40, 37 | 0, 0, 0 |
-
-Of 150 keys of the failed commits, none that was served during the pause had another value at that timestamp afterwards.
-
-**Cost.** Each publication of a view with prepared parts allocates, and copies their list if that has changed. A part's keys are sorted once, if a read needs them. Such reads miss the batched path of point reads.
-A view holds the bounds of its span in 72 bytes instead of 80. None of this was timed.
-
-**Tests.** `TestUndecidedCommitStopsOnlyRecentReadsOfItsKeys` and `TestUndecidedCommitStopsOnlyLeaseholderReadsOfItsKeys` fail without the fix. `TestReadIsLimitedByTheOldestPartThatWritesItsKeys` covers the bounds.
-
-## What remains
-
-- Watches and the changes of an incremental backup follow the closed timestamp of the whole range (`TestKnownIssueUndecidedCommitStopsWatchesOfOtherKeys`). The feed would need a timestamp per subscription and range.
-- A strong or bounded get of several ranges chooses its timestamp by the interval from its first to its last key in each. It waits if an undecided key lies between them.
-- A bounded read stays at the range's closed timestamp while that meets its bound.
+**Test.** `TestKnownIssueLostMajorityStopsRecentReadsOfAnotherRange`.

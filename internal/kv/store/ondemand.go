@@ -1,12 +1,9 @@
 package store
 
 import (
-	"slices"
-
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
-	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
 
 // onDemandCloser makes a leaseholder's promises on demand, for the reads that the periodic ones do not cover.
@@ -105,24 +102,14 @@ func (c *closeRequest) tryClose() bool {
 	return true
 }
 
-// awaitTransactions reports whether no prepared part can write a key of the read at or below the promised timestamp. A part that was prepared
+// awaitTransactions reports whether no prepared part can commit at or below the promised timestamp. A part that was prepared
 // before a strong read may belong to an acknowledged commit above that timestamp, so the read moves up to their commits, once.
 func (c *closeRequest) awaitTransactions() bool {
 	machine := &c.replica.machine
-	if c.read.Mode == meta.ReadStrong && !c.coversCommits {
-		if slices.ContainsFunc(machine.Transactions.ListPrepared(), c.mayCommitAbove) {
-			return false
-		}
+	if c.read.Mode == meta.ReadStrong && !c.coversCommits && machine.Transactions.LimitToResolved(c.timestamp) == c.timestamp {
 		c.timestamp, c.coversCommits = max(c.timestamp, machine.GetMaxCommit()), true
 	}
-	_, closed := c.replica.view.LoadForRead(c.read, c.timestamp)
-	return c.timestamp <= closed
-}
-
-// mayCommitAbove reports whether part precedes the promised timestamp, and can commit above it.
-// An attempt commits at the timestamp of one of its parts, and none is prepared at or above the attempt's expiration.
-func (c *closeRequest) mayCommitAbove(part *replica.PreparedPart) bool {
-	return part.Timestamp <= c.timestamp && c.timestamp < part.Step.ID.Attempt.Expiration
+	return machine.LimitToReadable(c.timestamp) == c.timestamp
 }
 
 // makePromise sets timestamp and index, unless the request must wait or is refused.

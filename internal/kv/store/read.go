@@ -40,7 +40,7 @@ func (rd *reader) readRows(read *meta.Read, rows meta.RowWriter) (meta.ReadResul
 	if r == nil {
 		return meta.ReadResult{}, rd.replicas.newNoReplicaError(read.RangeID)
 	}
-	before, closed := r.view.LoadForRead(read, read.Timestamp)
+	before, closed := r.view.LoadWithClosed()
 	joined, closed, addedViews := rd.replicas.joinViews(before, closed, read)
 	result := meta.ReadResult{Timestamp: read.Timestamp}
 	if read.Mode == meta.ReadBounded {

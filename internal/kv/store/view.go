@@ -39,17 +39,13 @@ func (vp *viewPublisher) publishView(r *localReplica) {
 	}
 	r.history.Raise(r.state.LastWrite)
 	info, closed := r.state.GetInfo(), r.history.Advance(r.state.AppliedIndex)
-	var undecided *readview.Undecided
 	if r.machine.HasReadLimit() {
-		if !r.state.IsFrozen() {
-			undecided = r.view.NewUndecided(closed, r.machine.Transactions.ListPrepared())
-		}
 		closed = closedts.NewFixedWatermark(r.machine.LimitToReadable(r.state.LastWrite))
 	}
 	if old = r.view.Load(); old == nil || old.Info != info || old.Threshold != r.state.CollectionThreshold {
-		vp.replaceView(r, readview.New(r, info, r.state.CollectionThreshold, closed, undecided))
+		vp.replaceView(r, readview.New(r, info, r.state.CollectionThreshold, closed))
 		vp.watermarks.markWatermarkChanged(r)
-	} else if old.StoreClosed(closed, undecided) {
+	} else if old.Closed.Store(closed) {
 		vp.reportView(old, old)
 		vp.watermarks.markWatermarkChanged(r)
 	}
@@ -60,7 +56,7 @@ func (vp *viewPublisher) restrictView(r *localReplica, descriptor *meta.Descript
 	if old := r.view.Load(); old != nil {
 		info := old.Info
 		info.Descriptor = descriptor
-		vp.replaceView(r, readview.New(r, info, threshold, old.Closed.Load(), old.Undecided.Load()))
+		vp.replaceView(r, readview.New(r, info, threshold, old.Closed.Load()))
 	}
 }
 

@@ -16,7 +16,7 @@ func listTransactionWarnings(status *store.Status) (warnings []string) {
 		if len(stuck.AwaitedRanges) > 0 {
 			cause = fmt.Sprintf("it needs an answer from ranges %v", stuck.AwaitedRanges)
 		}
-		warnings = append(warnings, fmt.Sprintf("Some keys of range %d have waited %v for transaction %s: %s.",
+		warnings = append(warnings, fmt.Sprintf("Reads of range %d have waited %v for transaction %s: %s.",
 			stuck.RangeID, stuck.Age.Round(100*time.Millisecond), stuck.Attempt, cause))
 	}
 	if omittedCount := status.StuckTransactionCount - len(warnings); omittedCount > 0 {

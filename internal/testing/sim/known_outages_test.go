@@ -12,6 +12,34 @@ import (
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
+// One undecided commit suffices, so many commits spread the outage to most ranges.
+func TestKnownIssueLostMajorityStopsRecentReadsOfAnotherRange(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runScenario(t, newTransactionParameters(6), func(s *scenario) {
+		s.placeRange(firstKey, 0, 1, 2)
+		s.placeRange(secondKey, 3, 4, 5)
+		crashed, leaseholder := s.machines[:2], s.machines[3]
+		s.newPutTransactor(firstKey, secondKey).beginAttempt()
+		s.runFor(10 * time.Millisecond)
+		for _, m := range crashed {
+			m.crashProcess()
+		}
+		s.runFor(15 * time.Second)
+		s.writeKeys(secondKey + 1)
+		read := meta.Read{Mode: meta.ReadBounded, Timestamp: s.readClusterTime().Add(-followerReadAge), Keys: [][]byte{(secondKey + 1).GetKey()}}
+		if requestErr := leaseholder.process.serveRead(s.model.BeginRead(read), read); requestErr != nil {
+			oracle.Require(requestErr.Code == meta.CodeNotClosed, "the error is %v, expected not_closed", requestErr)
+			violation = fmt.Errorf("a range with all its replicas refuses a 3 s read of a key outside the commit: %w", requestErr)
+		}
+		for _, m := range crashed {
+			m.startProcess()
+		}
+		s.requireProgress()
+	})
+	testkit.RequireKnownIssue(t, violation)
+}
+
 // The rebooted node cannot prove that its disk is current, and the other has not been down for long enough to be left out.
 func TestKnownIssueRebootBesideAStoppedNodeStopsThreeNodes(t *testing.T) {
 	t.Parallel()

@@ -25,7 +25,7 @@ func newIndex() (x *Index[testReplica], left, right *testReplica) {
 }
 
 func publishView(x *Index[testReplica], r *testReplica) *View[testReplica] {
-	v := New(r, meta.RangeInfo{Descriptor: r.descriptor}, 0, closedts.Watermark{}, nil)
+	v := New(r, meta.RangeInfo{Descriptor: r.descriptor}, 0, closedts.Watermark{})
 	x.ReplaceView(r.descriptor.RangeID, r, &r.view, v)
 	return v
 }

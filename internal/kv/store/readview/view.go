@@ -11,11 +11,9 @@ import (
 )
 
 // View is everything that a read needs to know about a replica, in three adjacent cache lines. Storage holds every
-// version in Span from Threshold up to the closed timestamp. Only Closed and Undecided change; all else needs a new View.
+// version in Span from Threshold up to the closed timestamp. Only that timestamp changes; all else needs a new View.
 type View[R any] struct {
 	Closed closedts.SharedWatermark
-	// Undecided is nil unless prepared parts limit Closed.
-	Undecided atomic.Pointer[Undecided]
 	// isReplaced is set before the closed timestamp stops applying to Span, and before any of the view's data is deleted.
 	isReplaced atomic.Bool
 	Threshold  hlc.Timestamp
@@ -23,17 +21,17 @@ type View[R any] struct {
 	Replica    *R
 	// Span is that of Info.Descriptor. Its keys are in spanBytes if they fit.
 	Span      meta.Span
-	spanBytes [72]byte
+	spanBytes [80]byte
 }
 
 // New returns a view for Index.ReplaceView.
-func New[R any](replica *R, info meta.RangeInfo, threshold hlc.Timestamp, closed closedts.Watermark, undecided *Undecided) *View[R] {
+func New[R any](replica *R, info meta.RangeInfo, threshold hlc.Timestamp, closed closedts.Watermark) *View[R] {
 	v := &View[R]{Info: info, Threshold: threshold, Replica: replica, Span: info.Descriptor.Span}
 	if startLength := len(v.Span.Start); startLength+len(v.Span.End) <= len(v.spanBytes) {
 		keys := append(append(v.spanBytes[:0], v.Span.Start...), v.Span.End...)
 		v.Span = meta.Span{Start: keys[:startLength], End: keys[startLength:]}
 	}
-	v.StoreClosed(closed, undecided)
+	v.Closed.Store(closed)
 	return v
 }
 

@@ -6,7 +6,7 @@ var rangeMergeMutations = []Mutation{
 	newMutation("Range merges: a frozen replica follows later promises", inPackage("testing/sim", "TestFrozenRangeServesNothingAboveItsFreezeUntilTheAbort"),
 		newEdit("kv/replica/merge_state.go", "return m.State.IsFrozen() || m.Transactions.HasPrepared()", "return m.Transactions.HasPrepared()")),
 	newMutation("Range merges: a frozen range closes a timestamp on demand", inPackage("testing/sim", "TestFrozenRangeServesNothingAboveItsFreezeUntilTheAbort"),
-		newEdit("kv/store/ondemand.go", "return c.timestamp <= closed\n", "return c.timestamp <= closed || c.replica.state.IsFrozen()\n")),
+		newEdit("kv/store/ondemand.go", "machine.LimitToReadable(", "machine.Transactions.LimitToResolved(")),
 	newMutation("Range merges: a frozen range chooses the timestamp of a wide strong read", inPackage("testing/sim", "TestFrozenRangeServesNothingAboveItsFreezeUntilTheAbort"),
 		newEdit("kv/store/availability.go", "r.state.AppliedIndex && !r.state.IsFrozen()", "r.state.AppliedIndex")),
 	newMutation("Range merges: a merge commits before all replicas are frozen", inPackage("testing/sim", "TestFrozenRangeServesNothingAboveItsFreezeUntilTheAbort"),
