@@ -57,6 +57,10 @@ func TestDrainDoesNotCountANodeThatHasJustStopped(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 3, Sample: localcluster.Sample{RangeCount: 6}})
 	cli := newCLI(t, cluster.FindProcess(1).GetNode())
 	cli.waitForOutput("can be stopped", "drain", "3")
+	if output := cli.requireSuccess("drain", "2"); !strings.Contains(output, "no majority without it") {
+		t.Errorf("drain beside a drained node prints %q, expected a warning about the majority", output)
+	}
+	cli.requireSuccess("drain", "3", "--cancel")
 	cli.waitForOutput("can be stopped", "drain", "2")
 	testkit.RequireNoError(t, cluster.FindProcess(3).Kill())
 	if output := cli.requireSuccess("drain", "2"); !strings.Contains(output, "no majority without it") {

@@ -11,4 +11,7 @@ Otherwise the command says so, and its JSON has `is_needed_for_majority`. The ex
 
 Another independent tester (a model) got the approval beside a low disk, after which every put was refused. A node with space now needs a majority with space without it.
 
+A third got it for two of three nodes in a row. Each answer was true by itself, but the first had already approved a stop, and both together end every majority. Other drained nodes now count as stopped.
+`TestDrainDoesNotCountANodeThatHasJustStopped` relied on those two approvals. It now requires the warning, and cancels the first drain before its kill.
+
 **Tests.** `TestDrainApprovesAStopOnlyWithAMajority` and `TestNodeIsNeededForAMajorityWithDiskSpace`.

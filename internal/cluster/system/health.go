@@ -31,11 +31,17 @@ type Health struct {
 	liveNodes map[meta.NodeID]directory.NodeHealth
 }
 
-// CheckStop passes done true if a range or the system group may have no majority without the node and unreachableNodes.
-// It follows the calling convention of SetMembership.
+// CheckStop passes done true if a range or the system group may have no majority without the node and unreachableNodes,
+// and without the draining nodes, which may stop at any time. It follows the calling convention of SetMembership.
 func (m *Member) CheckStop(nodeID meta.NodeID, unreachableNodes []meta.NodeID, done func(isNeeded bool, err error)) {
 	m.runOnLeader(func(err error) { done(false, err) }, func(l *leader) {
-		health := l.assessHealth(unreachableNodes)
+		excludedNodes := slices.Clone(unreachableNodes)
+		for _, node := range l.state.nodes {
+			if node.membership == meta.MembershipDraining {
+				excludedNodes = append(excludedNodes, node.id)
+			}
+		}
+		health := l.assessHealth(excludedNodes)
 		hasQuorum := l.voters.hasQuorum(func(id memberID) bool {
 			return id.getNodeID() != nodeID && !slices.Contains(health.LackingSystemVoters, id.getNodeID())
 		})
