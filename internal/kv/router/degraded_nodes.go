@@ -13,6 +13,12 @@ import (
 // isDegraded reports whether the node is giving up its leases, according to some open connection.
 func (n *node) isDegraded() bool { return n.degradedReportCount.Load() > 0 }
 
+// IsDegraded reports whether the nodes consider nodeID degraded. Only Tidemark's commands use it.
+func (c *Client) IsDegraded(nodeID NodeID) bool {
+	found := c.nodes.findNode(nodeID)
+	return found != nil && found.isDegraded()
+}
+
 func (c *connection) handleDegradedNodesLocked(frame dataprotocol.Frame) error {
 	nodeIDs, err := dataprotocol.DecodeDegradedNodes(frame.Body)
 	if err == nil && c.failure == nil {

@@ -8,11 +8,6 @@ func (c *Client) SetMinHedgeDelay(delay time.Duration) { c.congestion.SetMinHedg
 // GetPendingBytes returns the memory that the client's calls have reserved.
 func (c *Client) GetPendingBytes() int { return c.memory.GetUsedBytes() }
 
-// IsDegraded reports whether calls first ask another replica for the node's leases.
-func (c *Client) IsDegraded(nodeID NodeID) bool {
-	return c.nodes.findNode(nodeID).isDegraded()
-}
-
 // CountUnsentRequests returns the length of the backlog of the first connection to the node.
 func (c *Client) CountUnsentRequests(nodeID NodeID) int {
 	conn := c.nodes.findNode(nodeID).connections[0].Load()

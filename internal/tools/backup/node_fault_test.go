@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
@@ -19,6 +20,7 @@ import (
 func runTaskBesideMissingMounts(t *testing.T, nodeCount, unmountedCount int, candidates []meta.NodeID) (callCount int, _ error) {
 	t.Helper()
 	cluster, nodeIDs := &Cluster{topology: &tidemarkv1.Topology{}, nodes: map[string]*nodeState{}}, map[*rpcclient.Client]int{}
+	cluster.isDegraded = func(meta.NodeID) bool { return false }
 	for id := 1; id <= nodeCount; id++ {
 		client := &rpcclient.Client{}
 		cluster.topology.Nodes = append(cluster.topology.Nodes, &tidemarkv1.Node{Id: uint32(id), Address: strconv.Itoa(id), IsLive: true})
@@ -54,5 +56,23 @@ func TestAnotherNodeTakesTheTaskOfOneWithoutTheMount(t *testing.T) {
 		if callCount != test.expectedCallCount || isRefusal != test.expectsRefusal || err != nil && !isRefusal {
 			t.Errorf("case %+v made %d calls, and returned %v", test, callCount, err)
 		}
+	}
+}
+
+func TestDegradedAndReadOnlyNodesGetTasksOnlyAfterTheOthersHaveFailed(t *testing.T) {
+	const degradedID, readOnlyID, healthyID = 1, 2, 3
+	cluster := &Cluster{topology: &tidemarkv1.Topology{}, nodes: map[string]*nodeState{}, isDegraded: func(id meta.NodeID) bool { return id == degradedID }}
+	for id := degradedID; id <= healthyID; id++ {
+		record := &tidemarkv1.Node{Id: uint32(id), Address: strconv.Itoa(id), IsLive: true, IsReadOnly: id == readOnlyID}
+		cluster.topology.Nodes, cluster.nodes[record.GetAddress()] = append(cluster.topology.Nodes, record), &nodeState{}
+	}
+	for _, expectedID := range []int{healthyID, readOnlyID, degradedID} {
+		expected := cluster.nodes[strconv.Itoa(expectedID)]
+		for taskIndex := range 3 {
+			if node, err := cluster.acquireNode(nil, nil); node != expected || err != nil {
+				t.Fatalf("task %d did not go to node %d; the error is %v", taskIndex, expectedID, err)
+			}
+		}
+		expected.avoidedUntil = time.Now().Add(time.Hour)
 	}
 }
