@@ -23,3 +23,8 @@ func NewDividedSpanError(rangeEnd []byte) *Error {
 	err.Key = rangeEnd
 	return err
 }
+
+// NewMergedSpanError is NewDividedSpanError after a merge has removed that range end. It has no Key, and a new nonce succeeds.
+func NewMergedSpanError() *Error {
+	return NewError(CodeConditionFailed, "a range ended within the deleted interval, and has merged since; repeat the deletion")
+}

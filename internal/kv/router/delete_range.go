@@ -160,6 +160,8 @@ func (d *rangeDeletion) recordResults(writes []Write, results []WriteResult) (fa
 			d.lastCommit = max(d.lastCommit, result.Timestamp)
 		case err.Code == meta.CodeConditionFailed && len(err.Key) > 0 && part.ContainsKey(err.Key):
 			d.remaining = append(d.remaining, meta.Span{Start: part.Start, End: err.Key}, meta.Span{Start: err.Key, End: part.End})
+		case err.Code == meta.CodeConditionFailed && len(err.Key) == 0: // See meta.NewMergedSpanError.
+			d.remaining = append(d.remaining, *part)
 		case err.Code == meta.CodeOutcomeUnknown:
 			d.lastCommit, failure = max(d.lastCommit, err.Timestamp), err
 		case failure == nil:

@@ -62,3 +62,12 @@ func TestFailureOfOnePartIsDefiniteOnlyIfNoOtherCanCommit(t *testing.T) {
 		}
 	}
 }
+
+func TestPartWhoseRangesHaveMergedIsRepeatedWhole(t *testing.T) {
+	var d rangeDeletion
+	part := meta.Span{Start: []byte("a"), End: []byte("c")}
+	failure := d.recordResults([]Write{{deletedSpan: &part}}, []WriteResult{{Err: meta.NewMergedSpanError()}})
+	if failure != nil || len(d.remaining) != 1 || !d.remaining[0].ContainsSpan(part) {
+		t.Errorf("the failure is %v and the remaining spans are %q, expected only %q", failure, d.remaining, part)
+	}
+}

@@ -168,7 +168,11 @@ func (pr *proposer) answerWrite(r *localReplica, pending *pendingWrite, latency 
 		result.Outcome = replica.OutcomeOutsideRange
 	}
 	if result.Outcome == replica.OutcomeSpanDivided && r.state.Descriptor.Span.ContainsSpan(pending.write.GetDeletedSpan()) {
-		// A later merge has moved it above the interval, so a retry succeeds.
+		// A later merge has moved it above the interval, so a retry succeeds. One with IsRetry would get the recorded result again.
+		if pending.write.IsRetry {
+			pr.results.finishWrite(pending, 0, meta.NewMergedSpanError())
+			return
+		}
 		result.Outcome = replica.OutcomeLeaseChanged
 	}
 	if result.Outcome == replica.OutcomeSumUnverified {

@@ -173,6 +173,21 @@ func TestMergeKeepsTheResultsOfRetriesAndRequestIDs(t *testing.T) {
 }
 
 // The part of the left range is prepared below the freeze, and decided only by its recovery.
+func TestRepeatOfADividedDeletionGetsAFinalResultAfterAMerge(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newMergeParameters(3), func(s *scenario) {
+		write := s.makePut(0)
+		write.IsDelete, write.Value, write.IsRangeDelete, write.EndKey = true, nil, true, (splitKey + 1).GetKey()
+		write.Expiration = s.readClusterTime().Add(time.Minute)
+		w := s.newWriter(0, write)
+		s.requireWriteError(w, meta.CodeConditionFailed)
+		s.beginMerge()
+		s.requireRangeCount(time.Second, 1)
+		s.runFor(time.Second)
+		s.requireWriteError(w, meta.CodeConditionFailed)
+	})
+}
+
 func TestMergeWaitsForAnEarlierPartOfTheLeftRange(t *testing.T) {
 	t.Parallel()
 	runScenario(t, newMergeParameters(3), func(s *scenario) {

@@ -117,7 +117,8 @@ func (c *WriteCall) CheckFinalError(requestErr *meta.Error) {
 		call.isRefused = true
 	}
 	if requestErr.Code == meta.CodeConditionFailed && c.write.IsRangeDelete {
-		Require(string(requestErr.Key) > string(c.write.Key) && meta.Span{End: c.write.EndKey}.EndsAfter(requestErr.Key),
+		hasMerged := len(requestErr.Key) == 0 && requestErr.Message == meta.NewMergedSpanError().Message
+		Require(hasMerged || string(requestErr.Key) > string(c.write.Key) && meta.Span{End: c.write.EndKey}.EndsAfter(requestErr.Key),
 			"the deletion of [%q, %q) is refused for a range that ends at %q", c.write.Key, c.write.EndKey, requestErr.Key)
 	} else if requestErr.Code == meta.CodeConditionFailed {
 		wasCurrent := slices.Contains(c.model.listVisibleTimestamps(c.key, c.startIndex), requestErr.Timestamp)
