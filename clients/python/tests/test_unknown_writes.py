@@ -10,6 +10,7 @@ import pytest
 from tidemark import AsyncClient, OutcomeUnknownError, Put, TidemarkError
 from tidemark._call import Call
 from tidemark._router import Router
+from tidemark._types import PutOptions
 from tidemark.v1 import kv_pb2
 
 WRITES: dict[str, Callable[[AsyncClient, str], Awaitable[Any]]] = {
@@ -61,6 +62,29 @@ def test_cancelled_write_cannot_change_the_next(
             with pytest.raises(TidemarkError, match="timestamp_refused"):
                 await future
             assert (await client.get(key)).timestamp == timestamp
+
+    asyncio.run(run_test())
+
+
+@pytest.mark.parametrize("has_caller_request_id", [False, True])
+def test_cancelled_write_is_refused_unless_the_caller_can_repeat_it(
+    monkeypatch: pytest.MonkeyPatch, has_caller_request_id: bool
+) -> None:
+    async def run_test() -> None:
+        async with await connect_client() as client:
+            key, calls = f"abandoned/{has_caller_request_id}", intercept_writes(monkeypatch)
+            options: PutOptions = {"request_id": "repeatable"} if has_caller_request_id else {}
+            task = asyncio.ensure_future(client.put(key, "old", **options))
+            delayed = await calls.get()
+            task.cancel()
+            await asyncio.wait([task])
+            monkeypatch.undo()
+            assert calls.qsize() == (0 if has_caller_request_id else 1)
+            for call in [*(calls.get_nowait() for _ in range(calls.qsize())), delayed]:
+                future: asyncio.Future[kv_pb2.Reply] = asyncio.Future()
+                client._router.submit_call(Call(future, call.deadline, call.key, call.request, None))
+                await asyncio.gather(future, return_exceptions=True)
+            assert (await client.get(key)).value == (b"old" if has_caller_request_id else None)
 
     asyncio.run(run_test())
 

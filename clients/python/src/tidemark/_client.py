@@ -127,14 +127,14 @@ class AsyncOperations:
         """Sets a key, and returns the commit timestamp."""
         request = kv_pb2.Call(put=encode_put(key, value, options))
         key = request.put.key
-        reply = await self._writer.run_write([key], request, request.put.options, self._get_timeout(options))
+        reply = await self._run_write([key], request, request.put.options, options)
         return self._observe_commit(reply.put.timestamp)
 
     async def delete(self, key: Data, **options: Unpack[WriteOptions]) -> int:
         """Removes a key, which may be absent, and returns the commit timestamp."""
         key = encode_key(key)
         request = kv_pb2.Call(delete=kv_pb2.DeleteRequest(key=key, options=encode_write_options(options)))
-        reply = await self._writer.run_write([key], request, request.delete.options, self._get_timeout(options))
+        reply = await self._run_write([key], request, request.delete.options, options)
         return self._observe_commit(reply.delete.timestamp)
 
     async def delete_range(self, **options: Unpack[DeleteRangeOptions]) -> int:
@@ -151,14 +151,14 @@ class AsyncOperations:
         key, delta = encode_key(key), check_integer("delta", delta, minimum=-MAX_INT64 - 1)
         increment = kv_pb2.IncrementRequest(key=key, delta=delta, options=encode_write_options(options))
         request = kv_pb2.Call(increment=increment)
-        reply = await self._writer.run_write([key], request, request.increment.options, self._get_timeout(options))
+        reply = await self._run_write([key], request, request.increment.options, options)
         return IncrementResult(reply.increment.value, self._observe_commit(reply.increment.timestamp))
 
     async def commit(self, writes: Sequence[Put | Delete], **options: Unpack[CommitOptions]) -> int:
         """Applies writes atomically, and returns their timestamp. A conflict raises ConditionFailedError."""
         request = kv_pb2.Call(commit=encode_commit(writes, dict(options)))
         keys = [write.key for write in request.commit.writes]
-        reply = await self._writer.run_write(keys, request, request.commit, self._get_timeout(options))
+        reply = await self._run_write(keys, request, request.commit, options)
         return self._observe_commit(reply.commit.timestamp)
 
     async def transact(
@@ -222,6 +222,15 @@ class AsyncOperations:
 
     def _get_timeout(self, options: WriteOptions | CommitOptions | DeleteRangeOptions) -> float:
         return check_timeout(options.get("timeout", self._router.timeout))
+
+    async def _run_write(
+        self,
+        keys: list[bytes],
+        request: kv_pb2.Call,
+        encoded: kv_pb2.WriteOptions | kv_pb2.KVCommitRequest,
+        options: WriteOptions | CommitOptions,
+    ) -> kv_pb2.Reply:
+        return await self._writer.run_write(keys, request, encoded, self._get_timeout(options), "request_id" in options)
 
     def _observe_commit(self, timestamp: int) -> int:
         self._writer.observe_commit(timestamp)

@@ -50,6 +50,11 @@ class WriteFuture(asyncio.Future[kv_pb2.Reply]):
             self.on_unknown_outcome(exception)
 
 
+def _encode_cancellation(key: bytes, request_id: str) -> kv_pb2.Call:
+    options = kv_pb2.WriteOptions(request_id=request_id, max_timestamp=_UNSATISFIABLE_MAX_TIMESTAMP)
+    return kv_pb2.Call(delete=kv_pb2.DeleteRequest(key=key, options=options))
+
+
 class Writer:
     def __init__(self, router: Router) -> None:
         self._router = router
@@ -66,6 +71,7 @@ class Writer:
         request: kv_pb2.Call,
         options: kv_pb2.WriteOptions | kv_pb2.KVCommitRequest,
         timeout_seconds: float,
+        has_caller_request_id: bool,
     ) -> kv_pb2.Reply:
         """keys lists the written keys. options must be the submessage of request."""
         deadline = time.monotonic() + timeout_seconds
@@ -81,6 +87,9 @@ class Writer:
         def add_fences(call: Call, error: OutcomeUnknownError | None) -> None:
             if error is None or call.may_be_in_flight:
                 self._add_fences(keys, call, error.timestamp if error else 0)
+            # The caller may repeat its own request ID, which a recorded refusal would prevent.
+            if error is None and call.request_id and not has_caller_request_id:
+                self._start_cancellation(call)
 
         return await self._run_call(min(keys), request, options.request_id, deadline, add_fences)
 
@@ -175,11 +184,17 @@ class Writer:
         await asyncio.gather(*(cancel_writes() for _ in range(min(len(fences_by_request), _FENCE_CONCURRENCY))))
         return max(fence.expiration for fence in fences)
 
+    def _start_cancellation(self, write: Call) -> None:
+        """Keeps the gateway from starting write. After a failure, the fence still protects the key's next write."""
+        future = WriteFuture(loop=self._router.loop)
+        future.add_done_callback(WriteFuture.exception)  # Otherwise asyncio logs the expected refusal.
+        request = _encode_cancellation(write.key, write.request_id)
+        call = Call(future, write.deadline, write.key, request, None, write.request_id)
+        self._router.loop.call_soon(self._router.submit_call, call)  # asyncio.run cancels tasks outside the loop.
+
     async def _cancel_write(self, key: bytes, request_id: str, deadline: float) -> None:
-        options = kv_pb2.WriteOptions(request_id=request_id, max_timestamp=_UNSATISFIABLE_MAX_TIMESTAMP)
-        request = kv_pb2.Call(delete=kv_pb2.DeleteRequest(key=key, options=options))
         try:
-            await self._run_call(key, request, request_id, deadline)
+            await self._run_call(key, _encode_cancellation(key, request_id), request_id, deadline)
         except TidemarkError as error:
             if not is_recorded_error(error):
                 message = f"the earlier write {request_id} of this key is not settled: {error.message}"
