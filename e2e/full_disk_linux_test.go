@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -119,4 +120,23 @@ func TestNodeStartsOnAFullDiskAndDeletesFreeIt(t *testing.T) {
 		return nil
 	})
 	clustertest.WaitUntil(t, put)
+}
+
+func TestSIGTERMEndsAStartThatWaitsForSpaceWithStatus0(t *testing.T) {
+	testkit.SkipIfShort(t)
+	t.Parallel()
+	disk := mountSmallDisk(t, 256<<20)
+	if disk == "" {
+		return
+	}
+	directory := t.TempDir()
+	testkit.RequireNoError(t, os.Symlink(disk, filepath.Join(directory, "node-1")))
+	node := clustertest.Start(t, localcluster.Config{Directory: directory, NodeCount: 1}).ListProcesses()[0]
+	testkit.RequireNoError(t, errors.Join(node.Kill(), os.RemoveAll(filepath.Join(disk, "ballast"))))
+	fillDisk(t, disk)
+	testkit.RequireNoError(t, node.Restart())
+	testkit.WaitUntil(t, clustertest.Timeout, "the node waits for space", func() bool { return strings.Contains(node.ReadLogTail(20), "the disk is full; waiting for space") })
+	if err := node.Stop(clustertest.NewContext(t)); err != nil {
+		t.Errorf("the node exited with %v; its log ends:\n%s", err, node.ReadLogTail(10))
+	}
 }

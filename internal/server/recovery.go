@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"errors"
-	"os"
 
 	"github.com/tidemark-db/tidemark/internal/base/eventloop"
 	"github.com/tidemark-db/tidemark/internal/cluster/recovery"
@@ -31,11 +30,9 @@ func (p *process) newReporter(opened *node.Node) func() *recovery.Report {
 }
 
 // isDiskFull reports whether the node may lack the space to close its storage and to rebuild it.
+// The ballast does not count, because whatever has filled the disk can take its space too.
 func (p *process) isDiskFull() bool {
 	space, err := p.directory.MeasureSpace()
-	if ballast, err := os.Stat(p.directory.GetBallastPath()); err == nil {
-		space.AvailableBytes += uint64(ballast.Size())
-	}
 	return p.disk.IsFull() || err == nil && space.AvailableBytes < minBallastBytes
 }
 
@@ -105,7 +102,14 @@ func (p *process) waitForCommit(ctx context.Context, front *frontend, stopped *n
 	front.recovery.setSuspended(suspended)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	go func() { cancel(front.discovery.WaitForRemoval(ctx, report.NodeID, report.View)) }()
+	getStagedClusterID := func() (clusterID string) {
+		_ = front.recovery.callSuspended(func(suspended *recovery.SuspendedNode) error { // It fails once the suspension has ended.
+			clusterID = suspended.GetStagedClusterID()
+			return nil
+		})
+		return clusterID
+	}
+	go func() { cancel(front.discovery.WaitForRemoval(ctx, report.NodeID, report.View, getStagedClusterID)) }()
 	if report.IsCopy {
 		go front.retireCopy(ctx, report, cancel)
 	} else {

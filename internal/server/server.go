@@ -81,7 +81,10 @@ func Run(ctx context.Context, config Config) error {
 		if err == nil || ctx.Err() != nil && errors.Is(err, ctx.Err()) {
 			return nil
 		}
-		if err := p.prepareRestart(err); err != nil {
+		if err := p.prepareRestart(err); p.isInterruptedSpaceWait(err) {
+			config.Logger.Warn("the shutdown has ended a wait for disk space", "error", err)
+			return nil
+		} else if err != nil {
 			return err
 		}
 	}

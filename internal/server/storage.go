@@ -64,10 +64,14 @@ func (p *process) openStorage(onFatalError func(error)) (*storage, error) {
 	return &opened, nil
 }
 
-// exitAfterEngineFailure exits with status 0 if the shutdown has ended a wait for space, which loses nothing.
+// isInterruptedSpaceWait reports whether err means that the shutdown has ended a wait for space, which loses nothing.
+func (p *process) isInterruptedSpaceWait(err error) bool {
+	return p.guardedFS.IsStopping() && diskspace.IsNoSpace(err)
+}
+
 func (p *process) exitAfterEngineFailure(err error) {
 	p.config.Logger.Error("exiting without closing the storage engine", "error", err)
-	if p.guardedFS.IsStopping() && diskspace.IsNoSpace(err) {
+	if p.isInterruptedSpaceWait(err) {
 		os.Exit(0)
 	}
 	os.Exit(1)

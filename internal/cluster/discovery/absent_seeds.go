@@ -77,6 +77,9 @@ func (s *Service) checkAnnouncementsLocked(coordinatorAddress string) error {
 }
 
 func (s *Service) describeAnnouncement(request *tidemarkv1.AnnounceRequest) string {
+	if slices.Contains(s.config.SeedAddresses, request.GetAddress()) {
+		return fmt.Sprintf("the --join address %s belongs to cluster %s; if that node admits no other, its /readyz says why", request.GetAddress(), request.GetClusterId())
+	}
 	return fmt.Sprintf("the node at %s belongs to cluster %s, and its --join names %s; to add that node, restart it with --join %[1]s",
 		request.GetAddress(), request.GetClusterId(), s.config.Self.Address)
 }

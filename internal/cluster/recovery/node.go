@@ -99,6 +99,9 @@ func NewSuspendedNode(report *Report, disk Disk, staged *NodePlan) *SuspendedNod
 	return n
 }
 
+// GetStagedClusterID returns the NewClusterID of the staged plan, or the empty string.
+func (n *SuspendedNode) GetStagedClusterID() string { return n.report.StagedClusterID }
+
 // reportStagedPlan includes the plan's addresses, because the nodes that have committed it announce none to an earlier generation.
 func (n *SuspendedNode) reportStagedPlan(plan *NodePlan) {
 	n.report.StagedGeneration, n.report.StagedClusterID = plan.Generation, plan.NewClusterID

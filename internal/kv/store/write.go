@@ -198,7 +198,8 @@ func (wt *writer) checkCapacity(r *localReplica, pending *pendingWrite) *meta.Er
 		return wt.health.newCapacityError(meta.NewError(meta.CodeOverloaded, "the storage of node %d is behind on compactions", wt.config.NodeID))
 	}
 	if pending.write.IsRangeDelete && !wt.flow.hasRangeTombstoneCapacity() {
-		return meta.NewError(meta.CodeOverloaded, "node %d has no memory for further deleted intervals until earlier ones pass the retention", wt.config.NodeID)
+		return meta.NewError(meta.CodeOverloaded, "node %d has no memory for further deleted intervals until earlier ones pass the retention "+
+			"and every hold, such as that of a backup; see 'tidemark hold list'", wt.config.NodeID)
 	}
 	if descriptor := r.state.Descriptor; !wt.peers.hasQuorumWithSpace(descriptor) && new(pending.convertToStamped(0)).HasPut() {
 		requestErr := meta.NewError(meta.CodeOverloaded, "node %d is low on disk space, and range %d has no quorum without it", wt.peers.findLowDisk(descriptor), r.getRangeID())

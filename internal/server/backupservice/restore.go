@@ -27,7 +27,7 @@ const (
 	directoryPageSize = 64
 )
 
-var errRestoreEnded = meta.NewError(meta.CodeInvalidArgument, "the restore was canceled, or another command has finished it")
+var errRestoreEnded = meta.NewError(meta.CodeConditionFailed, "the restore was canceled, or another command has finished it")
 
 // spanRestore is one call of RestoreRows.
 type spanRestore struct {
@@ -119,13 +119,14 @@ func planBatches(ranges []router.Range, rows []meta.Change) (batches []batch) {
 // repeatOrDivideBatch calls writeBatch until that has succeeded once for each row of b. It halves a batch that conflicts
 // although its changes were read, because clients may change another of its thousands of keys during every attempt.
 func repeatOrDivideBatch(ctx context.Context, b batch, writeBatch func(context.Context, batch) error) error {
-	var needsDivision bool
+	var needsDivision, hasRestoreEnded bool
 	canRetry := func(err error) bool {
-		return !needsDivision && !errors.Is(err, router.ErrInvalidArgument) && !errors.Is(err, router.ErrHistoryCollected)
+		return !needsDivision && !hasRestoreEnded && !errors.Is(err, router.ErrInvalidArgument) && !errors.Is(err, router.ErrHistoryCollected)
 	}
 	err := retry.RepeatAttempt(ctx, canRetry, func() error {
 		err := writeBatch(ctx, b)
-		needsDivision = b.expectsChanges && len(b.rows) > 1 && errors.Is(err, router.ErrConditionFailed)
+		hasRestoreEnded = err == error(errRestoreEnded) //nolint:errorlint // A conflict has the same code.
+		needsDivision = !hasRestoreEnded && b.expectsChanges && len(b.rows) > 1 && errors.Is(err, router.ErrConditionFailed)
 		b.expectsChanges = true
 		return err
 	})

@@ -2,6 +2,7 @@ package backupservice
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -38,4 +39,16 @@ func TestBatchThatConflictsInEveryAttemptIsDivided(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestBatchOfAnEndedRestoreFailsAtOnceWithConditionFailed(t *testing.T) {
+	var attemptCount atomic.Int32
+	whole := batch{rows: []meta.Change{{Key: []byte("a")}, {Key: []byte("b")}}, expectsChanges: true}
+	err := repeatOrDivideBatch(t.Context(), whole, func(context.Context, batch) error {
+		attemptCount.Add(1)
+		return errRestoreEnded
+	})
+	if !errors.Is(err, router.ErrConditionFailed) || attemptCount.Load() != 1 {
+		t.Errorf("the error is %v after %d attempts, expected condition_failed after one", err, attemptCount.Load())
+	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/net/commandticket"
 	"github.com/tidemark-db/tidemark/internal/server/forward"
 	"github.com/tidemark-db/tidemark/internal/storage/backupformat"
+	"github.com/tidemark-db/tidemark/internal/storage/diskspace"
 	"github.com/tidemark-db/tidemark/internal/storage/objectstore"
 	controlv1 "github.com/tidemark-db/tidemark/proto/tidemark/control/v1"
 )
@@ -88,6 +89,8 @@ func (s *Service) useArchive(ctx context.Context, source *controlv1.BackupSource
 		return err
 	case errors.Is(err, objectstore.ErrUnavailable) || ctx.Err() != nil:
 		return meta.NewError(meta.CodeUnavailable, "node %d: %v", s.config.NodeID, err)
+	case diskspace.IsNoSpace(err):
+		return meta.NewError(meta.CodeOverloaded, "node %d: %v", s.config.NodeID, err)
 	default:
 		return meta.NewError(meta.CodeInvalidArgument, "node %d: %v", s.config.NodeID, err)
 	}

@@ -83,6 +83,15 @@ func TestErrorOfACutOffEndsWithItsCause(t *testing.T) {
 	page.waitForText("#notices", "^$")
 }
 
+func TestNoticesFitAFullDiskAndAReadOnlyNode(t *testing.T) {
+	t.Parallel()
+	page, status := startBrowser(t), newSyntheticStatus()
+	status.Nodes[0].Degradation, status.Nodes[0].Warnings = &tidemarkv1.Degradation{Cause: "space"}, []string{"The disk is nearly full."}
+	status.Nodes[99].Degradation, status.Nodes[99].Node.IsReadOnly = &tidemarkv1.Degradation{Cause: "network"}, true
+	page.openPage(serveSyntheticCluster(t, func() *tidemarkv1.GetClusterStatusResponse { return status }))
+	page.waitForText("#notices", `^Node 100 in us-east is slow\. 1 of 450 nodes have warnings\. Node 1: The disk is nearly full\.$`)
+}
+
 func TestFailedAndSlowNodesAreNamedSortedAndFiltered(t *testing.T) {
 	t.Parallel()
 	page, status := startBrowser(t), newSyntheticStatus()

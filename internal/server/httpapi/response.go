@@ -23,8 +23,9 @@ const jsonContentType = "application/json"
 type errorBody struct {
 	Code    meta.Code `json:"code"`
 	Message string    `json:"message"`
-	// Key is for the condition_failed of a commit.
-	Key json.RawMessage `json:"key,omitempty"`
+	// Key is for the condition_failed of a commit. KeyBase64 replaces it if the request's encoding cannot represent the key.
+	Key       json.RawMessage `json:"key,omitempty"`
+	KeyBase64 []byte          `json:"key_base64,omitempty"`
 	// ClosedTimestamp is for not_closed, CurrentTimestamp for condition_failed, and OldestTimestamp for history_collected.
 	ClosedTimestamp  string `json:"closed_timestamp,omitempty"`
 	CurrentTimestamp string `json:"current_timestamp,omitempty"`
@@ -60,6 +61,8 @@ func encodeError(header http.Header, err error) (status int, wrapped map[string]
 		if named, hasEncoding := errors.AsType[encodedKeyError](err); hasEncoding && len(requestErr.Key) > 0 {
 			if key, isValid := named.encoding.appendString(nil, requestErr.Key); isValid {
 				body.Key = key
+			} else {
+				body.KeyBase64 = requestErr.Key
 			}
 		}
 	case meta.CodeHistoryCollected:

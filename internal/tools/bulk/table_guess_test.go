@@ -63,6 +63,7 @@ func TestOrdinaryTablesAreAccepted(t *testing.T) {
 		{"No.,Hazardous\n1,No\n", selectColumns("No.", "hazardous"), []string{"1=No"}},
 		{"ID,Country\n1,ID\n", selectColumns("ID", "country"), []string{"1=ID"}},
 		{"\"Booking\ndate\",ID\r\n2027-01-03,a\r\n", selectColumns("ID", "Booking date"), []string{"a=2027-01-03"}},
+		{"key,value\na,1\nTotal,1\n", InputOptions{}, []string{"a=1", "Total=1"}},
 		{"customer,id\nTotal,1\nAcme,2\n", selectColumns("id", "customer"), []string{"1=Total", "2=Acme"}},
 		{"id,value,encoding\nS001,QUJD,gzip\n", selectColumns("id", "value"), []string{"S001=QUJD"}},
 		{"id,timestamp\na,08:00\n", selectColumns("id", ""), []string{`a={"id":"a","timestamp":"08:00"}`}},

@@ -18,7 +18,7 @@ import {replaceTimestamps} from './format.js';
  *   node: NodeRecord, error: string, version: string, uptime?: string, is_ready: boolean, warnings: string[],
  *   replica_count: string, lease_count: string, lag_p99?: string, lagging_replicas: ReplicaStatus[], lagging_replica_count: string,
  *   disk_available_bytes: string, traffic?: Traffic, has_fault_injection: boolean,
- *   peer_count: number, live_peer_count: number, unserved_replica_count: string, degradation?: object,
+ *   peer_count: number, live_peer_count: number, unserved_replica_count: string, degradation?: {cause: string},
  * }} NodeStatus
  * @typedef {{last_timestamp: string, age?: string, max_hold?: string}} BackupStatus
  * @typedef {{key: string, range?: KeyRange, client: string, reads_per_second: number, writes_per_second: number}} TopEntry

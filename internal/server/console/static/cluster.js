@@ -62,6 +62,12 @@ function getSlowWriteSeconds(statuses) {
   return Math.min(Math.max(slowWriteFactor * median, minSlowWriteSeconds), maxSlowWriteSeconds);
 }
 
+/**
+ * A node that lacks disk space is degraded too, and has a warning that says so.
+ * @param {NodeStatus} status
+ */
+export const isDegradedBySpeed = ({degradation}) => degradation !== undefined && degradation.cause !== 'space';
+
 /** @type {(record: NodeRecord, status: NodeStatus, isSlow: boolean) => {state: string, severity: Severity}} */
 function classifyNode(record, status, isSlow) {
   if (status.error) return {state: record.is_live ? 'unreachable' : 'dead', severity: 'bad'};
@@ -91,7 +97,7 @@ export function buildCluster(reports) {
   const nodes = authority.nodes.map((listed) => {
     const record = listed.node, status = {...answers.get(record.id) ?? listed, node: record};
     const measurements = measureNodes([status], isLivenessKnown);
-    const isSlow = record.is_live && (status.degradation !== undefined || measurements.writeLatencySeconds > slowWriteSeconds);
+    const isSlow = record.is_live && (isDegradedBySpeed(status) || measurements.writeLatencySeconds > slowWriteSeconds);
     return {record, status, ...classifyNode(record, status, isSlow), isDown: status.error !== '' || !record.is_live, isSlow, measurements};
   });
   const regions = [...new Set(nodes.map(({record}) => record.region))].sort().map((name) => {

@@ -1,6 +1,6 @@
 // Says what is wrong with the cluster, starting with the cause.
 
-import {isDiskStalled} from './cluster.js';
+import {isDegradedBySpeed, isDiskStalled} from './cluster.js';
 import {createElement} from './dom.js';
 import {formatCount, formatDuration} from './format.js';
 import {createNotice} from './widgets.js';
@@ -65,6 +65,12 @@ function rankWarnings(node) {
 const hasOwnWarning = ({status}) =>
   status.warnings.length > Number(status.live_peer_count < status.peer_count) + Number(Number(status.unserved_replica_count) > 0);
 
+/** @param {ClusterNode} node */
+function describeSlowness({record, status, measurements}) {
+  if (!isDegradedBySpeed(status)) return `is slow: its write p99 is ${formatDuration(measurements.writeLatencySeconds)}`;
+  return record.is_read_only ? 'is slow' : 'is slow, so it gets no leases';
+}
+
 /** @type {(cluster: Cluster) => Child[]} */
 export function createClusterNotices(cluster) {
   const down = cluster.nodes.filter(({isDown}) => isDown), slow = cluster.nodes.filter(({isSlow}) => isSlow);
@@ -73,8 +79,7 @@ export function createClusterNotices(cluster) {
   return [
     cluster.system ? createSystemNotice(cluster.system, cluster.regions) : createLeaderNotice(cluster),
     down.length > 0 && createNotice('bad', describeNodes(down, ({state}) => `is ${state}`)),
-    slow.length > 0 && createNotice('warning', describeNodes(slow, ({status, measurements}) =>
-      (status.degradation ? 'is slow, so it gets no leases' : `is slow: its write p99 is ${formatDuration(measurements.writeLatencySeconds)}`))),
+    slow.length > 0 && createNotice('warning', describeNodes(slow, describeSlowness)),
     named !== undefined && createNotice('warning',
       `${warned.length} of ${cluster.nodes.length} nodes have warnings. Node ${named.record.id}: ${named.status.warnings.join(' ')}`),
   ];
