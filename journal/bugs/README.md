@@ -36,6 +36,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 ## Clients and requests
 
 - [A caller could keep a node from exiting, or exceed its memory](caller-stops-node.md)
+- [A canceled write blocked its key](canceled-write-blocks-its-key.md)
 - [A cancelled Python write overwrites the key's next write](cancelled-python-write-overwrites-next.md)
 - [Calls of the Go client did not end as documented](client-call-timeouts.md)
 - [The Go client trusted another cluster's answers](client-trusts-other-cluster.md)
@@ -259,7 +260,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A failover takes longer than 3.5 s](late-failover.md)
 - [Directory lookups starved a catch-up on a slow link](lookups-starve-catch-up.md)
 - [Ranges waited for a dead witness after many missed splits](many-missed-splits.md)
-- [Multi-key gets do not split a range by load (open)](multi-key-load.md)
+- [Multi-key gets did not split a range by load](multi-key-load.md)
 - [A peer on probation kept a slow node's leases in place](probation-blocks-verdict.md)
 - [A range grew far beyond `--split-size`](range-exceeds-split-size.md)
 - [A rebooted node refused `max_staleness` although a neighbor had the time](rebooted-node-asks-no-peer.md)
@@ -283,7 +284,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [The console said false things](console-says-false-things.md)
 - [Expired certificates stopped every node without a log line](expired-certificate-not-logged.md)
 - [A refused lease transfer did not name its cause](lease-transfer-hides-cause.md)
-- [`status` misses a stalled range whose lease has moved](lease-transfer-hides-stalled-majority.md)
+- [`status` missed a stalled range whose lease has moved](lease-transfer-hides-stalled-majority.md)
 - [Two misleading reports during an outage](misleading-outage-reports.md)
 - [`tidemark_engine_overloaded` stayed 0 while writes waited for merges](overload-metric.md)
 - [`status` missed an outage after the third node died during growth](pending-redundancy-is-unreported.md)
@@ -359,7 +360,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [The repeat of a committed commit is refused](committed-repeat-is-refused.md)
 - [Python and Node.js transactions mixed rows from before and after `recover`](grpc-transaction-spans-recovery.md)
 - [One failed link left transactions undecided, and votes undeleted](inquiries-lack-a-relay.md)
-- [A large commit on a slow network degrades each of its leaseholders (open)](large-commit-degrades-its-leaseholders.md)
+- [A large commit on a slow network degraded each of its leaseholders](large-commit-degrades-its-leaseholders.md)
 - [A transaction whose run took over 1.5 s starved](long-transaction-starves.md)
 - [Ranges that had merged counted toward a commit's limit](merged-ranges-count-toward-commit-limit.md)
 - [Outdated voters in a range cache failed commits for good](outdated-voters-fail-commits.md)

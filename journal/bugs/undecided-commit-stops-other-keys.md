@@ -12,6 +12,7 @@ On nine processes with 100 ranges and 50 callers, two paused nodes left 76 range
 An independent tester (a model) then showed that it breaks the third promise within a range. Case: `commit-lands-below-served-read`.
 The followers of a commit's second range paused for 0.7 s, the first range answered a get of another key at T, and the commit succeeded 200 ms below T, in 10 of 10 trials.
 No returned row was wrong. But a caller may take a read at T as proof that its range has no further changes through T.
+The same tester found that the check cost parts times keys on the store's thread: beside 1,000 undecided parts, gets of 10,000 keys ended the epochs of healthy nodes (`wide-gets-beside-undecided-commits-stall-node`).
 
 **Why no fix keeps both.** The first range cannot tell two cases apart while the second is silent: its part has reached a majority, and the commit may be acknowledged; or it is on one disk, and commits when the others return.
 In the first case the timestamp is final, so the range cannot move or abort the commit. If it serves a read above that timestamp, the second case commits below the read.
