@@ -207,6 +207,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [Large commits take a node of 128 MiB to twice --memory](large-commits-exceed-smallest-memory.md)
 - [A strong get of 16 MiB of keys was refused on an idle node](largest-strong-get-refused.md)
 - [A slow node refused part of a lone batch](lone-batch-refused.md)
+- [A long ticket header took a node to four times its memory](long-http-header-exceeds-memory.md)
 - [A follower that catches up on many splits exceeds its memory](missed-splits-exceed-memory.md)
 - [Overload is not contained (partly open)](overload-is-not-contained.md)
 - [Reads timed out instead of being refused](overloaded-reads-time-out.md)

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/json"
@@ -57,8 +58,9 @@ func newJSONHandler[Reply RangeJSON | rangesJSON | json.RawMessage](serve func(c
 		if err == nil && request.Method == http.MethodPost {
 			err = httpapi.CheckClientConnected(request)
 		}
-		if err == nil {
-			reply, err = serve(newTicketContext(request), httpRequest{request, writer, encoding})
+		ctx, ticketErr := newTicketContext(request)
+		if err = cmp.Or(err, ticketErr); err == nil {
+			reply, err = serve(ctx, httpRequest{request, writer, encoding})
 		}
 		if ticket, isRefused := commandticket.FindTicket(err); isRefused {
 			writer.Header().Set(commandticket.Header, ticket)
@@ -72,12 +74,17 @@ func newJSONHandler[Reply RangeJSON | rangesJSON | json.RawMessage](serve func(c
 }
 
 // newTicketContext returns the context of request, with the comma-separated values of its commandticket.Header.
-func newTicketContext(request *http.Request) context.Context {
+func newTicketContext(request *http.Request) (context.Context, error) {
+	const maxTicketBytes = 4 << 10 // Each comma takes many times its size once split.
 	values := request.Header.Values(commandticket.Header)
 	if len(values) == 0 {
-		return request.Context()
+		return request.Context(), nil
 	}
-	return commandticket.WithIncoming(request.Context(), strings.Split(strings.ReplaceAll(strings.Join(values, ","), " ", ""), ","))
+	tickets := strings.Join(values, ",")
+	if len(tickets) > maxTicketBytes {
+		return nil, meta.NewError(meta.CodeInvalidArgument, "header %s has %d bytes, expected at most %d", commandticket.Header, len(tickets), maxTicketBytes)
+	}
+	return commandticket.WithIncoming(request.Context(), strings.Split(strings.ReplaceAll(tickets, " ", ""), ",")), nil
 }
 
 // parseQueryEncoding returns the parameter "encoding". It refuses a query of which a part would be ignored:
