@@ -13,7 +13,7 @@ The replica takes no further Ready meanwhile. Otherwise it would acknowledge ent
 It now stays in progress, with its messages, until the change has applied. Meanwhile the log is not compacted, because Raft reads the unapplied entries before it campaigns.
 Raft's `MaxCommittedSizePerReady` was rejected: the replica would again acknowledge faster than it applies.
 
-**What remains.** A leader still applies such a Ready whole, because the change can end its role. So does a replica whose Ready also has a snapshot.
+**What remains.** A leader still applies such a Ready whole, because the change can end its role (`TestKnownIssueLeaderAppliesAReplicaChangeAndItsBacklogInOnePass`). So does a replica whose Ready also has a snapshot.
 
 **Cost.** A further pass for every 16,384 rows of one Ready.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A running node keeps a shared lock on its marker, and a locked one is not removed.
 
-**What remains.** The marker of a node that is down at that moment, or runs an earlier release, is still removed. One data path for all containers avoids that.
+**What remains.** The marker of a node that is down at that moment, or runs an earlier release, is still removed (`TestKnownIssueStartRemovesTheMarkerOfAnotherStoppedContainer`). One data path for all containers avoids that.
 
 **Test.** `TestMarkerOfAnInvisibleDirectoryRemainsWhileItIsOpen`.

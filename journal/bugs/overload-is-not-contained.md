@@ -4,6 +4,12 @@ The fault suite, the benchmarks and the audit found several cases. These have th
 [refused reads](overloaded-reads-time-out.md), [very slow nodes](slow-node-queues-until-timeout.md), [lagging followers](lagging-follower-sustains-overload.md),
 [the longest failover](cut-off-seed-delays-join.md), [stalled disks](stall-of-all-disks.md) and [stalled clients](stalled-clients-refuse-others.md).
 
+## A burst of large commits
+
+A node admits as much as its memory holds until it has measured a growing queue. If that is more than it can finish within the timeout, the rest gets `outcome_unknown`.
+Three nodes in one process, on five cores, answered 200 simultaneous commits of 10,000 keys with success or `overloaded` within 3.4 s, in four runs. With disks of 2 MB/s, 19 had an unknown outcome in one of two runs.
+A lower initial limit would refuse bursts that a faster node finishes, and was not tried. `TestKnownIssueBurstOfLargeCommitsTimesOut` shows it.
+
 ## Not reproduced
 
 | Case | Attempt |

@@ -2,11 +2,13 @@ package watch
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 func TestLaggingReplicasAreReleasedTogether(t *testing.T) {
@@ -83,4 +85,37 @@ func TestIdleSubscriptionsLeaveMemoryForTheExpirationsOfAnother(t *testing.T) {
 	if expirationCount != rowCount || storage.searchCount > maxSearchCount {
 		t.Errorf("got %d expirations in %d searches, expected %d in at most %d", expirationCount, storage.searchCount, rowCount, maxSearchCount)
 	}
+}
+
+// Each search reads the whole interval, and keeps only as many expirations as the subscription's share of the memory holds.
+func TestKnownIssueManyWatchesOfAMassExpiryRepeatTheirSearches(t *testing.T) {
+	const rowCount, subscriptionCount, maxSearchCount = 500, 200, 5
+	n := newTestNode(t, 1<<18, 1<<20)
+	storage := &countingStorage{Storage: n.versions}
+	n.feed.config.Versions = storage
+	for i := range rowCount {
+		n.applyChange(meta.Change{Kind: meta.ChangePut, Key: fmt.Appendf(nil, "a%03d", i), ExpiresAt: hlc.Timestamp(2*rowCount + i)})
+	}
+	subscriptions := make([]*Subscription, subscriptionCount)
+	for i := range subscriptions {
+		subscriptions[i] = n.feed.Subscribe([]Piece{{Span: meta.NewPrefixSpan([]byte("a")), After: n.now}})
+	}
+	n.now = 4 * rowCount
+	n.closePresent()
+	expirationCount := 0
+	for slices.ContainsFunc(subscriptions, func(s *Subscription) bool { return s.Resolved < n.now }) {
+		for _, s := range subscriptions {
+			if s.Resolved < n.now {
+				expirationCount += len(requireBatch(t, s).Changes)
+			}
+		}
+	}
+	if expirationCount != subscriptionCount*rowCount {
+		t.Fatalf("got %d expirations, expected %d", expirationCount, subscriptionCount*rowCount)
+	}
+	var violation error
+	if searchCount := storage.searchCount / subscriptionCount; searchCount > maxSearchCount {
+		violation = fmt.Errorf("each watch has searched its %d rows %d times, expected at most %d", rowCount, searchCount, maxSearchCount)
+	}
+	testkit.RequireKnownIssue(t, violation)
 }

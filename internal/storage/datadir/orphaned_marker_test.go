@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -27,4 +28,31 @@ func TestMarkerOfAnInvisibleDirectoryRemainsWhileItIsOpen(t *testing.T) {
 	}
 	requireSuccess(t, running.Close())
 	testkit.WaitUntil(t, time.Minute, "the removal of the closed marker", func() bool { return countMarkersAfterStart() == 1 })
+}
+
+// An unlocked marker of an invisible directory looks like that of a deleted one.
+func TestKnownIssueStartRemovesTheMarkerOfAnotherStoppedContainer(t *testing.T) {
+	const value = 7
+	markerDirectory, parent := filepath.Join(t.TempDir(), "markers"), t.TempDir()
+	stopped, hiddenPath := openDirectory(t, filepath.Join(parent, "data")), filepath.Join(parent, "moved")
+	file, err := stopped.OpenMarkerFile(markerDirectory, "boot")
+	requireSuccess(t, err)
+	file.WriteSlot(StoreLogSlot, value)
+	requireSuccess(t, file.Close())
+	other := openDirectory(t, t.TempDir())
+	// A child process of another test can inherit the lock until its exec.
+	testkit.SearchForKnownIssue(t, func() error {
+		requireSuccess(t, os.Rename(stopped.path, hiddenPath))
+		file, err := other.OpenMarkerFile(markerDirectory, "boot")
+		requireSuccess(t, err)
+		requireSuccess(t, file.Close(), os.Rename(hiddenPath, stopped.path))
+		file, err = stopped.OpenMarkerFile(markerDirectory, "boot")
+		requireSuccess(t, err)
+		restored := file.ReadSlot(StoreLogSlot)
+		requireSuccess(t, file.Close())
+		if restored != value {
+			return fmt.Errorf("the marker is %d after a restart without a reboot, expected %d", restored, value)
+		}
+		return nil
+	})
 }

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 func TestCatchUpIsAppliedInSeveralPasses(t *testing.T) {
@@ -47,4 +49,45 @@ func checkCatchUpPasses(t *testing.T, nodeCount int, afterWrites func(*scenario)
 			return index >= lastIndex
 		})
 	})
+}
+
+// The followers' acknowledgements arrive together, so that one Ready of the leader commits all entries.
+func TestKnownIssueLeaderAppliesAReplicaChangeAndItsBacklogInOnePass(t *testing.T) {
+	t.Parallel()
+	const writeCount, maxCountPerPass = 200, 20
+	measureLargestPass := func(hasReplicaChange bool) (maxCount int) {
+		p := newManualMoveParameters()
+		p.node.Store.MaxWritesPerPass = 1
+		runScenario(t, p, func(s *scenario) {
+			s.requirePut(s.holder)
+			for _, m := range []*machine{s.follower, s.otherFollower} {
+				s.holdOneWay(m, s.holder, raftChannel, 500*time.Millisecond)
+			}
+			index := s.holder.getReplicaStatus(0).AppliedIndex
+			var last *writer
+			for range writeCount {
+				last = s.newNamedWriter(0, 0)
+				last.sendAttempt(s.holder, 0, func() {})
+				s.runFor(time.Millisecond)
+			}
+			if hasReplicaChange {
+				s.startReplicaMove()
+			}
+			s.requireEvent(progressTimeout, "the writes", func() bool {
+				previous := index
+				index = s.holder.getReplicaStatus(0).AppliedIndex
+				maxCount = max(maxCount, int(index-previous))
+				return last.acknowledgedAt != 0
+			})
+		})
+		return maxCount
+	}
+	if entryCount := measureLargestPass(false); entryCount > maxCountPerPass {
+		t.Fatalf("one pass has applied %d entries without a replica change, expected at most %d", entryCount, maxCountPerPass)
+	}
+	var violation error
+	if entryCount := measureLargestPass(true); entryCount > maxCountPerPass {
+		violation = fmt.Errorf("one pass has applied %d entries, expected at most %d", entryCount, maxCountPerPass)
+	}
+	testkit.RequireKnownIssue(t, violation)
 }
