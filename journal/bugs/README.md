@@ -29,6 +29,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [`restore` released the operator's split keys](restore-releases-requested-splits.md)
 - [A chain of many small segments could not be restored](restore-request-too-large.md)
 - [`restore` and `watch --until` took a time of day that reads refuse](restore-takes-untrusted-time-of-day.md)
+- [`revert | head` died in the middle of its writes](revert-dies-of-sigpipe-after-writing.md)
 - [`revert` never finished with large rows or on a slow link](revert-of-large-rows.md)
 - [`revert` did not list a later-written key that equalled its earlier state](revert-omits-later-written-key.md)
 - [A restore's start hold emptied a later restore, and `--cancel` did not stop one](start-hold-misleads-restore.md)

@@ -167,6 +167,7 @@ func (r *importRun) previewInput() error {
 }
 
 func (r *importRun) writeInput(cluster *client.Client, plan *bulk.Plan) error {
+	ignoreOutputSignals() // A hangup during the check must end the process, because it may cut the input short.
 	result, err := bulk.Import(r.command.Context(), cluster, r.openRows("Writing"), plan, r.options)
 	if r.mayHaveWritten = result.MayHaveWritten; err != nil {
 		return newIncompleteImportError(err, result)

@@ -150,6 +150,7 @@ func formatExactTimestamp(timestamp hlc.Timestamp) string {
 
 func (r *restoreRun) restoreRows(cluster *backup.Cluster, options backup.RestoreOptions) (err error) {
 	startedAt := time.Now()
+	ignoreOutputSignals()
 	result, err := cluster.RunRestore(r.command.Context(), options)
 	defer func() { err = markPartialWrite(err, result.MayHaveWritten) }()
 	if err != nil {

@@ -77,6 +77,7 @@ func (r *revertRun) revertPrefix(cluster *backup.Cluster, prefix []byte) (err er
 		}
 		fmt.Fprintf(r.command.OutOrStdout(), "%s: %s\n", description, r.output.encoding.formatText(key))
 	}
+	ignoreOutputSignals()
 	result, err := cluster.RunRevert(r.command.Context(), backup.RevertOptions{
 		Prefix: prefix, From: r.from.timestamp, To: r.to.timestamp, IsDryRun: r.isDryRun,
 		ReportSkipped:   func(key []byte) { reportKey(&skippedKeys, "Written later, and skipped", key) },
