@@ -54,7 +54,7 @@ func checkSlowSnapshots(t *testing.T, cluster *fakecluster.Cluster, valueBytes i
 			if len(batch.Changes) > 0 {
 				<-ctx.Done()
 			}
-			return nil
+			return ctx.Err() // A finished snapshot would go on to the feed, which the fake cluster lacks.
 		})
 	}
 	var receivedCount atomic.Int64
