@@ -33,7 +33,7 @@ func (c *Cluster) visitChanges(ctx context.Context, span meta.Span, after, throu
 					return nil, err
 				}
 			}
-			if err := c.callNode(ctx, ranges[0].Replicas, func(node *rpcclient.Client) error {
+			if err := c.callNode(ctx, ranges[0].Replicas, func(ctx context.Context, node *rpcclient.Client) error {
 				response, err = node.Backup.ReadChanges(ctx, request)
 				return err
 			}); err != nil {

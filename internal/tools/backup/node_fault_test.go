@@ -1,14 +1,18 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/retry"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
 	"github.com/tidemark-db/tidemark/internal/server/backupservice"
 	"github.com/tidemark-db/tidemark/internal/tools/rpcclient"
@@ -27,7 +31,7 @@ func runTaskBesideMissingMounts(t *testing.T, nodeCount, unmountedCount int, can
 		cluster.nodes[strconv.Itoa(id)], nodeIDs[client] = &nodeState{client: client}, id
 	}
 	source := &controlv1.BackupSource{ChainId: "chain", Location: &controlv1.BackupLocation{Directory: filepath.Join(t.TempDir(), "mount")}}
-	err := cluster.callNode(t.Context(), candidates, func(node *rpcclient.Client) (err error) {
+	err := cluster.callNode(t.Context(), candidates, func(_ context.Context, node *rpcclient.Client) (err error) {
 		if callCount++; nodeIDs[node] <= unmountedCount {
 			service := backupservice.New(backupservice.Config{NodeID: meta.NodeID(nodeIDs[node])})
 			_, err = service.VerifySegments(t.Context(), &controlv1.VerifySegmentsRequest{Source: source})
@@ -74,5 +78,30 @@ func TestDegradedAndReadOnlyNodesGetTasksOnlyAfterTheOthersHaveFailed(t *testing
 			}
 		}
 		expected.avoidedUntil = time.Now().Add(time.Hour)
+	}
+}
+
+func TestTaskLeavesANodeThatBecomesDegraded(t *testing.T) {
+	for nodeCount, expectedDuration := range map[int]time.Duration{1: time.Hour + degradationCheckInterval, 2: degradationCheckInterval} {
+		synctest.Test(t, func(t *testing.T) {
+			var isFirstDegraded atomic.Bool
+			cluster := &Cluster{topology: &tidemarkv1.Topology{}, nodes: map[string]*nodeState{}}
+			cluster.isDegraded = func(id meta.NodeID) bool { return id == 1 && isFirstDegraded.Load() }
+			for id := 1; id <= nodeCount; id++ {
+				cluster.topology.Nodes = append(cluster.topology.Nodes, &tidemarkv1.Node{Id: uint32(id), Address: strconv.Itoa(id), IsLive: true})
+				cluster.nodes[strconv.Itoa(id)] = &nodeState{client: &rpcclient.Client{}}
+			}
+			startTime := time.Now()
+			err := cluster.runTask(t.Context(), func(ctx context.Context, node *rpcclient.Client) error {
+				if node != cluster.nodes["1"].client {
+					return nil
+				}
+				isFirstDegraded.Store(true)
+				return retry.SleepFor(ctx, time.Hour)
+			})
+			if elapsed := time.Since(startTime); err != nil || elapsed != expectedDuration {
+				t.Errorf("with %d nodes, the task returned %v after %v, expected success after %v", nodeCount, err, elapsed, expectedDuration)
+			}
+		})
 	}
 }

@@ -116,7 +116,7 @@ func planPartTasks(cursors []*controlv1.BackupCursor, ranges []router.Range, max
 
 func (p *partCollector) runTask(ctx context.Context, task *partTask) (err error) {
 	for err == nil && len(task.cursors) > 0 {
-		err = p.cluster.callNode(ctx, task.replicas, func(node *rpcclient.Client) error { return p.writePart(ctx, node, task) })
+		err = p.cluster.callNode(ctx, task.replicas, func(ctx context.Context, node *rpcclient.Client) error { return p.writePart(ctx, node, task) })
 	}
 	if !IsTransient(err) {
 		return err

@@ -249,7 +249,7 @@ func (r *restoreRun) checkBackup(ctx context.Context) error {
 		return err
 	}
 	return r.runStage(ctx, "Checking", len(r.cluster.GetTopology().GetNodes()), 1, func(ctx context.Context, _ int) error {
-		return r.cluster.runTask(ctx, func(node *rpcclient.Client) error {
+		return r.cluster.runTask(ctx, func(ctx context.Context, node *rpcclient.Client) error {
 			_, err := node.Backup.VerifySegments(ctx, &controlv1.VerifySegmentsRequest{Source: r.source})
 			return err
 		})
@@ -301,7 +301,7 @@ func (r *restoreRun) verifySegments(ctx context.Context) error {
 		calls = slices.AppendSeq(calls, slices.Chunk(task.segments[task.inheritedCount:], maxCallSegments))
 	}
 	err := r.runStage(ctx, "Verifying", len(calls), tasksPerNode, func(ctx context.Context, index int) error {
-		return r.cluster.runTask(ctx, func(node *rpcclient.Client) error {
+		return r.cluster.runTask(ctx, func(ctx context.Context, node *rpcclient.Client) error {
 			_, err := node.Backup.VerifySegments(ctx, &controlv1.VerifySegmentsRequest{Source: r.source, Segments: omitSpans(calls[index])})
 			return err
 		})
@@ -356,7 +356,7 @@ func (r *restoreRun) restoreSpan(ctx context.Context, task restoreTask) (resumeK
 	}
 	request.Segments = omitSpans(request.GetSegments())
 	var response *controlv1.RestoreRowsResponse
-	err := r.cluster.runTask(ctx, func(node *rpcclient.Client) (err error) {
+	err := r.cluster.runTask(ctx, func(ctx context.Context, node *rpcclient.Client) (err error) {
 		response, err = node.Backup.RestoreRows(ctx, request)
 		return err
 	})

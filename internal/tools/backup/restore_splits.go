@@ -45,7 +45,7 @@ func (r *restoreRun) splitRanges(ctx context.Context) error {
 			if startsRange || key == nil {
 				return nil
 			}
-			return r.cluster.runTask(ctx, func(node *rpcclient.Client) error {
+			return r.cluster.runTask(ctx, func(ctx context.Context, node *rpcclient.Client) error {
 				_, err := node.Split(ctx, &tidemarkv1.SplitRequest{Key: key})
 				return err
 			})
@@ -82,7 +82,7 @@ func (r *restoreRun) unsplitListedRanges(ctx context.Context) error {
 
 func (r *restoreRun) releaseSplitKeys(ctx context.Context, keys [][]byte) error {
 	return r.runStage(ctx, "Finishing", len(keys), splitsPerNode, func(ctx context.Context, index int) error {
-		return r.cluster.runTask(ctx, func(node *rpcclient.Client) error {
+		return r.cluster.runTask(ctx, func(ctx context.Context, node *rpcclient.Client) error {
 			_, err := node.Unsplit(ctx, &tidemarkv1.UnsplitRequest{Key: keys[index]})
 			return err
 		})
