@@ -29,6 +29,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [`restore` released the operator's split keys](restore-releases-requested-splits.md)
 - [A chain of many small segments could not be restored](restore-request-too-large.md)
 - [`restore` and `watch --until` took a time of day that reads refuse](restore-takes-untrusted-time-of-day.md)
+- [`restore`, `revert` and `backup` gave work to a slow node](restore-uses-slow-node.md)
 - [`revert | head` died in the middle of its writes](revert-dies-of-sigpipe-after-writing.md)
 - [`revert` never finished with large rows or on a slow link](revert-of-large-rows.md)
 - [`revert` did not list a later-written key that equalled its earlier state](revert-omits-later-written-key.md)
@@ -37,6 +38,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 ## Clients and requests
 
 - [A caller could keep a node from exiting, or exceed its memory](caller-stops-node.md)
+- [A canceled Python write could start until its timeout](canceled-python-write-starts-later.md)
 - [A canceled write blocked its key](canceled-write-blocks-its-key.md)
 - [A cancelled Python write overwrites the key's next write](cancelled-python-write-overwrites-next.md)
 - [Calls of the Go client did not end as documented](client-call-timeouts.md)
@@ -51,6 +53,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [`delete-range` from just after a longest key skipped its first range](delete-range-after-longest-key.md)
 - [`delete-range` was not atomic within a merged range](delete-range-divided-merged-range.md)
 - [`delete_range` timed out with `timestamp_refused`](deletion-timed-out-as-timestamp-refused.md)
+- [A deletion of an interval was repeated until its timeout after a merge](divided-deletion-repeats-after-merge.md)
 - [An empty or zero value was taken for an absent one](empty-value-taken-for-absent.md)
 - [Expired and canceled writes were still sent](ended-writes-were-sent.md)
 - [A write's expiration was refused as the next write's `min_timestamp`](expiration-refused-as-min-timestamp.md)
@@ -121,6 +124,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [`import` could not run in the shipped pods](import-in-pod.md)
 - [`split` and `transfer-lease` took effect, and exited with 2](json-command-exits-2-after-taking-effect.md)
 - [The audit allowed more than the documents](lenient-audit.md)
+- [Misleading reports of nodes and commands](misleading-reports-of-tools.md)
 - [The Node.js example could not connect with TLS](nodejs-tls-address.md)
 - [A failed `import`, `restore` or `revert` had an exit code that denies any effect](partial-import-hides-its-writes.md)
 - [A retry in `revert` gave a key the value of another](revert-retry-mixes-keys.md)
