@@ -96,7 +96,7 @@ func (s *survivors) hasElectedLog(r *store.ReplicaInventory) bool {
 	return isElected && !s.isLogContradicted(r)
 }
 
-// hasUnreplicatedEntries reports whether, in a restore, the copies of all other voters lack the end of r's log, and one has the rest.
+// hasUnreplicatedEntries reports whether, in a restore, the copies of all other voters lack the end of r's log, and one that can be elected has the rest.
 // That end was not acknowledged before the copies were taken, and the original cluster may have refused its writes since.
 func (s *survivors) hasUnreplicatedEntries(r *store.ReplicaInventory) bool {
 	descriptor, hasPrefix := r.Applied.Info.Descriptor, false
@@ -112,7 +112,8 @@ func (s *survivors) hasUnreplicatedEntries(r *store.ReplicaInventory) bool {
 		if index < 0 || compareLogs(replicas[index].LastEntry, r.LastEntry) >= 0 {
 			return false
 		}
-		hasPrefix = hasPrefix || replicas[index].LastEntry.Term == r.LastEntry.Term
+		otherEntry := replicas[index].LastEntry
+		hasPrefix = hasPrefix || otherEntry.Term == r.LastEntry.Term && s.canWinElection(descriptor, otherEntry)
 	}
 	return hasPrefix
 }

@@ -10,23 +10,25 @@ import (
 )
 
 func TestRestoreCommitsEveryEntryThatAMajorityMayHave(t *testing.T) {
-	descriptor := &meta.Descriptor{RangeID: 1, Version: 1}
-	for id := range 3 {
-		descriptor.Replicas = append(descriptor.Replicas, meta.Replica{NodeID: meta.NodeID(id + 1), ID: meta.ReplicaID(id + 1), Role: meta.RoleVoter})
-	}
-	info := meta.RangeInfo{Descriptor: descriptor}
 	for _, c := range []struct {
 		name          string
+		voterCount    int
 		isCopy        bool
 		lastEntries   []replica.EntryID
 		expectedIndex meta.LogIndex
 	}{
-		{"an entry on one of three copies", true, []replica.EntryID{{Index: 30, Term: 5}, {Index: 29, Term: 5}, {Index: 25, Term: 5}}, 29},
-		{"an entry on two copies", true, []replica.EntryID{{Index: 30, Term: 5}, {Index: 30, Term: 5}, {Index: 25, Term: 5}}, 30},
-		{"a missing copy", true, []replica.EntryID{{Index: 30, Term: 5}, {Index: 29, Term: 5}}, 30},
-		{"no known prefix", true, []replica.EntryID{{Index: 30, Term: 6}, {Index: 29, Term: 5}, {Index: 25, Term: 5}}, 30},
-		{"original disks", false, []replica.EntryID{{Index: 30, Term: 5}, {Index: 29, Term: 5}, {Index: 25, Term: 5}}, 30},
+		{"an entry on one of three copies", 3, true, []replica.EntryID{{Index: 30, Term: 5}, {Index: 29, Term: 5}, {Index: 25, Term: 5}}, 29},
+		{"an entry on two copies", 3, true, []replica.EntryID{{Index: 30, Term: 5}, {Index: 30, Term: 5}, {Index: 25, Term: 5}}, 30},
+		{"a missing copy", 3, true, []replica.EntryID{{Index: 30, Term: 5}, {Index: 29, Term: 5}}, 30},
+		{"no known prefix", 3, true, []replica.EntryID{{Index: 30, Term: 6}, {Index: 29, Term: 5}, {Index: 25, Term: 5}}, 30},
+		{"two voters", 2, true, []replica.EntryID{{Index: 30, Term: 5}, {Index: 29, Term: 5}}, 30},
+		{"original disks", 3, false, []replica.EntryID{{Index: 30, Term: 5}, {Index: 29, Term: 5}, {Index: 25, Term: 5}}, 30},
 	} {
+		descriptor := &meta.Descriptor{RangeID: 1, Version: 1}
+		for id := range c.voterCount {
+			descriptor.Replicas = append(descriptor.Replicas, meta.Replica{NodeID: meta.NodeID(id + 1), ID: meta.ReplicaID(id + 1), Role: meta.RoleVoter})
+		}
+		info := meta.RangeInfo{Descriptor: descriptor}
 		var reports []*Report
 		for i, lastEntry := range c.lastEntries {
 			report := &Report{}
