@@ -19,5 +19,6 @@ On two cores, the first two changes alone failed 3 of 6 runs, and the first thre
 `TestRepeatedWritesHavePriorityAtAnOverloadedNode` fails without that. The three loads of large writes, on two cores, had unknown outcomes in 1 of 4 runs before, and in none of 7 after.
 
 **What remains.** With three nodes and the load on two cores, another client's read can still fail while 200 gRPC callers upload their batches, as in 1 of those 7 runs.
+In nine later runs of the whole scenario on two cores, no such read failed, but the 50 Go clients had unknown outcomes in two, which ran at the same time. That was not traced.
 
 **Tests.** `TestRefusedLargeWritesBackOff`, `TestLargeWriteOfABatchIsNotResentTooLateForTheQueueOfItsNode`, `TestThrottledLargeWriteDoesNotGoToANewLeaseholderAfterItsDeadline`, `TestLargeWriteAwaitsTheRefusalOfAnOverloadedNodeThatHasLostItsLease`, `TestLargeWriteThatASlowLeaseholderKeepsRefusingIsOverloaded`.

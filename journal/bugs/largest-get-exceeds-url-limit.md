@@ -10,3 +10,4 @@ Its part beyond 16 MiB is charged four times. With a single charge, one denied p
 **Cost.** A small node answers `overloaded`. On real processes, 16 MiB of keys succeeded with `--memory 256MiB` as text, 512 MiB in base64, 2 GiB fully percent-encoded, and 3 GiB with both.
 
 **Test.** `TestLargestGetFitsInTheURL`.
+The scenario `client-limits` sends one key of 17 MiB, and now requires status 400 for it instead of 431.

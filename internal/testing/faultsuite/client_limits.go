@@ -199,7 +199,8 @@ func (s *session) runOversizedURLs(ctx context.Context, target *process) {
 		_, _ = io.ReadFull(connection, statusLine)
 		record(string(statusLine))
 	})
-	s.expectOutcomes(outcomes, "HTTP/1.1 431", "HTTP/1.1 429")
+	// The URL is within the limit of a header, and its key exceeds meta.MaxKeyBytes.
+	s.expectOutcomes(outcomes, "HTTP/1.1 400", "HTTP/1.1 429")
 }
 
 func (s *session) runOversizedBatch(ctx context.Context, target *process) {
