@@ -41,23 +41,39 @@ func (n *testNode) restartAtClusterVersion(version clusterversion.Version) {
 	waitUntilReady(n)
 }
 
-// Before clusterversion.RecordedAbsentSums, the record of a put or delete equals that of an earlier release's increment to 0.
-func TestIncrementWithTheRequestIDOfAnOldPutReturnsNoSum(t *testing.T) {
+// startNodeWithOldRecords returns a node that records a put or delete exactly as an earlier release records an increment to 0.
+func startNodeWithOldRecords(t *testing.T) *testNode {
+	t.Helper()
 	t.Parallel()
 	testkit.SkipIfShort(t)
 	n := newTestNode(t, func(config *Config) { config.Retention = time.Hour }).startNode()
 	testkit.RequireNoError(t, n.requestInit(1))
 	waitUntilReady(n)
 	n.restartAtClusterVersion(clusterversion.RecordedAbsentSums - 1)
+	return n
+}
+
+// collectHistoryThrough lowers the retention, and waits until key is unreadable at timestamp.
+func collectHistoryThrough(n *testNode, key []byte, timestamp client.Timestamp) {
+	database := n.dialClient()
+	requireValue(n.getAdmin().SetSetting(newContext(n.t), &tidemarkv1.SetSettingRequest{Name: "retention", Value: minRetention.String()}))
+	testkit.WaitUntil(n.t, testTimeout, "the timestamp is collected", func() bool {
+		_, err := database.Get(n.t.Context(), key, client.ReadOptions{Timestamp: timestamp})
+		return errors.Is(err, client.ErrHistoryCollected)
+	})
+}
+
+func TestIncrementWithTheRequestIDOfAnOldPutReturnsNoSum(t *testing.T) {
+	n := startNodeWithOldRecords(t)
 	database, key := n.dialClient(), []byte("counter")
 	increment := requireValue(database.Increment(newContext(t), key, 0, client.WriteOptions{RequestID: "increment"}))
 	requireValue(database.Delete(newContext(t), key, client.WriteOptions{RequestID: "delete"}))
-	timestamp := requireValue(database.Put(newContext(t), key, []byte("5"), client.WriteOptions{RequestID: "put"}))
+	requireValue(database.Put(newContext(t), key, []byte("5"), client.WriteOptions{RequestID: "put"}))
 	testkit.WaitUntil(t, testTimeout, "the latest version is active", func() bool {
 		response, err := n.getAdmin().FinalizeUpgrade(t.Context(), &tidemarkv1.FinalizeUpgradeRequest{})
 		return err == nil && clusterversion.Version(response.GetActiveVersion()) == clusterversion.Latest
 	})
-	n.putValue("counter", "6")
+	replacedAt := requireValue(database.Put(newContext(t), key, []byte("6"), client.WriteOptions{}))
 	expectRepeats := func(expectedErr error) {
 		t.Helper()
 		for _, requestID := range []string{"put", "delete"} {
@@ -75,10 +91,32 @@ func TestIncrementWithTheRequestIDOfAnOldPutReturnsNoSum(t *testing.T) {
 		}
 	}
 	expectRepeats(client.ErrConditionFailed)
-	requireValue(n.getAdmin().SetSetting(newContext(t), &tidemarkv1.SetSettingRequest{Name: "retention", Value: minRetention.String()}))
-	testkit.WaitUntil(t, testTimeout, "the put's timestamp is collected", func() bool {
-		_, err := database.Get(t.Context(), key, client.ReadOptions{Timestamp: timestamp})
-		return errors.Is(err, client.ErrHistoryCollected)
-	})
+	collectHistoryThrough(n, key, replacedAt)
 	expectRepeats(client.ErrOutcomeUnknown)
+}
+
+func TestCurrentVersionVerifiesAnOldRecordAfterTheRetention(t *testing.T) {
+	n := startNodeWithOldRecords(t)
+	database, options := n.dialClient(), client.WriteOptions{RequestID: "order"}
+	requireValue(database.Put(newContext(t), []byte("five"), []byte("5"), options))
+	expected := client.IncrementResult{Timestamp: requireValue(database.Put(newContext(t), []byte("zero"), []byte("0"), options))}
+	collectHistoryThrough(n, []byte("zero"), expected.Timestamp)
+	if result, err := database.Increment(newContext(t), []byte("zero"), -5, options); err != nil || result != expected {
+		t.Errorf("the repeat of an increment to 0 returned %+v and error %v, expected %+v", result, err, expected)
+	}
+	if result, err := database.Increment(newContext(t), []byte("five"), -5, options); !errors.Is(err, client.ErrConditionFailed) {
+		t.Errorf("an increment with the request ID of a put returned %+v and error %v, expected condition_failed", result, err)
+	}
+}
+
+func TestKnownIssueOldIncrementToZeroLosesItsResult(t *testing.T) {
+	n := startNodeWithOldRecords(t)
+	database, key, options := n.dialClient(), []byte("stock"), client.WriteOptions{RequestID: "order"}
+	expected := client.IncrementResult{Timestamp: requireValue(database.Put(newContext(t), key, []byte("0"), options))}
+	collectHistoryThrough(n, key, requireValue(database.Put(newContext(t), key, []byte("6"), client.WriteOptions{})))
+	result, err := database.Increment(newContext(t), key, -5, options)
+	if !errors.Is(err, client.ErrOutcomeUnknown) && (err != nil || result != expected) {
+		t.Fatalf("the repeat returned %+v and error %v, expected %+v or outcome_unknown", result, err, expected)
+	}
+	testkit.RequireKnownIssue(t, err)
 }

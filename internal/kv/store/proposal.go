@@ -146,7 +146,10 @@ func (pr *proposer) verifyZeroSum(r *localReplica, key []byte, timestamp hlc.Tim
 	switch {
 	case !r.state.Descriptor.Span.ContainsKey(key):
 		return replica.OutcomeOutsideRange
-	case timestamp < r.state.CollectionThreshold || pr.storage.data.Get([][]byte{key}, timestamp, &counter) != nil:
+	case pr.storage.data.Get([][]byte{key}, max(timestamp, r.state.CollectionThreshold), &counter) != nil:
+		return replica.OutcomeSumUnverified
+	case counter.Timestamp != timestamp && timestamp < r.state.CollectionThreshold:
+		// The version was replaced, or has expired, at or below the threshold.
 		return replica.OutcomeSumUnverified
 	case counter.Timestamp == timestamp && !counter.IsInvalid && counter.Value == 0:
 		return replica.OutcomeCommitted
