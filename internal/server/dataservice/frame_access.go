@@ -16,6 +16,8 @@ type frameAccess struct {
 	chargedCount int
 	// isProbe is true for a scan without rows, which returns only a timestamp.
 	isProbe bool
+	// isRenewal is true for a part that only extends a reservation, in the range of keys[0]. It reads and writes no key.
+	isRenewal bool
 }
 
 // accessDecoders add the keys of each kind of request to access. A caller with limits is denied every other kind.
@@ -79,6 +81,12 @@ func (c *connection) checkLimits(frame dataprotocol.Frame) *meta.Error {
 // chargeAccess takes the bounds of a range from the store, so that a client cannot declare a request to be part of a longer interval.
 // A part may end beyond its range, as it does after a split, because it causes no work in any other range.
 func (c *connection) chargeAccess(access *frameAccess) *meta.Error {
+	if access.isRenewal {
+		if info, isLocal := c.service.FindRange(access.keys[0]); isLocal {
+			return c.caller.ChargeRange(info.Descriptor.RangeID)
+		}
+		return c.caller.ChargeRate(1)
+	}
 	if len(access.spans) > 0 {
 		span := access.spans[0]
 		info, isLocal := c.service.FindRange(span.Start)
@@ -125,5 +133,6 @@ func decodeStepAccess(_ *connection, body []byte, access *frameAccess) error {
 		access.keys = append(access.keys, participant.Anchor)
 	}
 	access.spans, access.chargedCount = request.Part.ReadSpans, request.Part.CountItems()
+	access.isRenewal = access.chargedCount > 0 && meta.IsRenewal(&request.Header, int(request.ConflictCount))
 	return err
 }

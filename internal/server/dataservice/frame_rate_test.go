@@ -78,3 +78,22 @@ func TestPartWithBoundsFromBeforeASplitIsChargedAsItsRange(t *testing.T) {
 		}
 	})
 }
+
+func TestOneKeyOfTheRatePaysForARenewalInEachRange(t *testing.T) {
+	const rate, rangeCount = 5, 100
+	synctest.Test(t, func(t *testing.T) {
+		c, admittedCount := newLimitedConnection(t, security.Limits{Rate: rate}), 0
+		for index := range 4 * rate * rangeCount {
+			key := []byte{byte(1 + index%rangeCount)}
+			request := meta.StepRequest{Header: meta.Write{Key: key, MaxTimestamp: meta.RenewalMaxTimestamp}}
+			request.Kind, request.ConflictCount = meta.StepCommit, meta.MinReservingConflicts
+			request.Part.Writes, request.Part.ReadKeys = []meta.Mutation{{Key: key}}, [][]byte{key}
+			if c.checkLimits(dataprotocol.ParseFrame(dataprotocol.AppendStep(nil, 1, meta.RangeID(key[0]), &request))) == nil {
+				admittedCount++
+			}
+		}
+		if admittedCount != rate*rangeCount {
+			t.Errorf("%d renewals were admitted, expected %d", admittedCount, rate*rangeCount)
+		}
+	})
+}

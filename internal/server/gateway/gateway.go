@@ -37,6 +37,8 @@ type access struct {
 	intervals []router.Interval
 	// readCount and writeCount are the numbers of requests that the call stands for.
 	readCount, writeCount int
+	// isRenewal is true for a commit that only extends a reservation. It reads and writes no key, and counts as one.
+	isRenewal bool
 }
 
 // admitCall runs describe only if the caller needs inspection.
@@ -58,7 +60,11 @@ func admitCall(ctx context.Context, describe func() access) error {
 			return requestErr
 		}
 	}
-	if requestErr := caller.ChargeRate(len(declared.keys) + len(declared.intervals)); requestErr != nil {
+	chargedCount := len(declared.keys) + len(declared.intervals)
+	if declared.isRenewal {
+		chargedCount = 1
+	}
+	if requestErr := caller.ChargeRate(chargedCount); requestErr != nil {
 		return requestErr
 	}
 	caller.RecordLoad(declared.readCount, declared.writeCount)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
 )
 
@@ -60,7 +61,8 @@ func (g *Gateway) Commit(ctx context.Context, request router.CommitRequest) (rou
 		for _, check := range request.Checks {
 			keys = append(keys, check.Key)
 		}
-		return access{keys: keys, intervals: request.ReadIntervals, writeCount: 1}
+		isRenewal := request.RequestID == "" && meta.IsRenewal(&meta.Write{MaxTimestamp: request.MaxTimestamp}, request.ConflictCount)
+		return access{keys: keys, intervals: request.ReadIntervals, writeCount: 1, isRenewal: isRenewal}
 	})
 	if err != nil {
 		return 0, err
