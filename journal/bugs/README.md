@@ -355,6 +355,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [Writes took a time of day that reads refuse](write-takes-untrusted-time-of-day.md)
 - [A write was acknowledged ahead of the cluster time](writes-ahead-of-time.md)
 - [One wrong clock at a time moved the cluster time, and a read at the time of day then omitted writes](wrong-clock-at-restart.md)
+- [Clocks that were far ahead for over a day make ranges reject new UUIDv7s (open)](wrong-clocks-reject-new-uuids.md)
 
 ## Transactions
 
