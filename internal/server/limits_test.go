@@ -220,7 +220,9 @@ func checkOversizedInput(n limitedNode) {
 	largestGet := formatGet("/v1/get?timeout=3m" + strings.Repeat("&key="+strings.Repeat("k", 1600), meta.MaxRequestKeys))
 	expectPrefix(t, n.dialHTTP().sendRequest(largestGet), "200 ")
 	oversizedGet := formatGet("/v1/get?key=" + strings.Repeat("k", 17<<20))
-	expectPrefix(t, n.dialHTTP().sendRequest(oversizedGet), "431 ")
+	expectPrefix(t, n.dialHTTP().sendRequest(oversizedGet), "400 ")
+	// This node's memory for requests ends below the limit of a header.
+	expectPrefix(t, n.dialHTTP().sendRequest(formatGet("/v1/get?key="+strings.Repeat("k", 66<<20))), overloadedResponse)
 	// These 2 MB take over ten times as much once they are parsed.
 	var fields strings.Builder
 	for index := range 250_000 {
