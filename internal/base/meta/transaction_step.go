@@ -200,6 +200,8 @@ type StepRequest struct {
 	Step
 	// SenderActiveAt, unless nil, holds the hlc.Instant of the latest step on the request's connection. It is local to a node.
 	SenderActiveAt *atomic.Int64
+	// IsSenderDisconnected, unless nil, becomes true when the request's connection ends. It is local to a node.
+	IsSenderDisconnected *atomic.Bool
 }
 
 // AppendTo appends the request's encoding to buffer.

@@ -33,12 +33,17 @@ func (ps *partSchedule) addPart(part scheduledPart) {
 	})
 }
 
-// submitDueParts ends each pass, and returns when the next part is due.
+// submitDueParts ends each pass, and returns when the next part is due. It refuses the part of a disconnected sender,
+// because a recovery would commit its attempt long after that sender's death.
 func (ps *partSchedule) submitDueParts() hlc.Instant {
 	for ; len(ps.parts) > 0; ps.parts[0], ps.parts = (scheduledPart{}), ps.parts[1:] {
 		part := ps.parts[0]
 		if part.startAt > ps.now {
 			return part.startAt
+		}
+		if isDisconnected := part.request.IsSenderDisconnected; isDisconnected != nil && isDisconnected.Load() {
+			part.done(meta.Vote{}, meta.NewError(meta.CodeUnavailable, "the connection ended before the start of attempt %s", part.request.ID.Attempt))
+			continue
 		}
 		ps.writer.submitStep(part.rangeID, part.request, part.done)
 	}

@@ -56,6 +56,8 @@ type connection struct {
 
 	// lastStepAt is the meta.StepRequest.SenderActiveAt of the connection's steps.
 	lastStepAt atomic.Int64
+	// isDisconnected is their meta.StepRequest.IsSenderDisconnected.
+	isDisconnected atomic.Bool
 
 	// writeMutex keeps frames whole.
 	writeMutex sync.Mutex
@@ -149,6 +151,7 @@ func (c *connection) appendPong(buffer []byte) []byte {
 func (c *connection) serveRequests() {
 	defer c.inline.resetBuffer()
 	defer c.flushDeferred()
+	defer c.isDisconnected.Store(true)
 	for {
 		bufferBytes := c.client.GetBufferBytes()
 		c.inline.freeBytes = bufferBytes

@@ -35,6 +35,7 @@ func (c *connection) startStep(frame dataprotocol.Frame) {
 	step.startedAt = c.service.config.Time.ReadMonotonic()
 	c.lastStepAt.Store(int64(step.startedAt))
 	step.request.Header.IsBelowFairShare, step.request.SenderActiveAt = c.memory.IsBelowFairShare(), &c.lastStepAt
+	step.request.IsSenderDisconnected = &c.isDisconnected
 	c.service.config.Store.ExecuteStep(rangeID, &step.request, step.completeRequest)
 }
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -82,6 +83,27 @@ func TestCommitWithSlowUploadsSucceedsAndDelaysNoFollowerRead(t *testing.T) {
 				err := s.follower.process.checkFollowerReads()
 				oracle.Require(err == nil, "follower read during attempt %d: %v", client.attemptCount, err)
 			}
+		})
+	}
+}
+
+func TestScheduledAttemptDoesNotStartAfterADisconnection(t *testing.T) {
+	t.Parallel()
+	const uploadDuration = 3 * time.Second
+	for _, isDisconnected := range []bool{false, true} {
+		runScenario(t, newTransactionParameters(3), func(s *scenario) {
+			client, startDelay := s.startSlowUpload(uploadDuration), time.Duration(0)
+			getUploadDelay := client.getDelay
+			client.isSenderDisconnected, client.getDelay = new(atomic.Bool), func(request *meta.StepRequest) (time.Duration, bool) {
+				startDelay = max(startDelay, request.GetStartDelay(s.readClusterTime()))
+				return getUploadDelay(request)
+			}
+			oracle.Require(s.waitUntil(time.Minute, func() bool { return startDelay > 4*uploadDuration }), "the start delay is %v, expected one beyond the upload", startDelay)
+			s.runFor(3*uploadDuration + time.Second)
+			client.isStopped = true
+			client.isSenderDisconnected.Store(isDisconnected)
+			s.runFor(startDelay + meta.MaxAttemptLifetime)
+			oracle.Require(client.call.HasCommitTimestamp() != isDisconnected, "HasCommitTimestamp and isDisconnected are both %v", isDisconnected)
 		})
 	}
 }

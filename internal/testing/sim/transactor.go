@@ -36,8 +36,9 @@ type transactor struct {
 	getDelay func(*meta.StepRequest) (time.Duration, bool)
 	// extraTimeout is added to the timeout of each request.
 	extraTimeout time.Duration
-	// senderActiveAt is that of meta.StepRequest.
-	senderActiveAt *atomic.Int64
+	// senderActiveAt and isSenderDisconnected are those of meta.StepRequest.
+	senderActiveAt       *atomic.Int64
+	isSenderDisconnected *atomic.Bool
 	// isFaulty enables wrong routes, outdated ranges, early timeouts, repeated requests and crashes.
 	isFaulty bool
 	// onResult, if not nil, follows the end of the call.
@@ -238,7 +239,7 @@ func (t *transactor) sendRequest(request *meta.StepRequest, isResend bool) {
 func (t *transactor) deliverRequest(p *process, request *meta.StepRequest, done func(meta.Vote, *meta.Error)) {
 	s, received := t.simulation, meta.DecodeStepRequest(wire.NewDecoder(request.AppendTo(nil)))
 	oracle.Require(received.Validate() == nil, "the coordinator sends an invalid request: %v", received.Validate())
-	received.SenderActiveAt = t.senderActiveAt
+	received.SenderActiveAt, received.IsSenderDisconnected = t.senderActiveAt, t.isSenderDisconnected
 	delay, isDelivered := t.getDelay(request)
 	if !isDelivered {
 		return
