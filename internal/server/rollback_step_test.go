@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/backupstate"
 	"github.com/tidemark-db/tidemark/internal/storage/objectstore"
@@ -72,6 +73,50 @@ func TestCursorExposesARollbackAfterASecondReboot(t *testing.T) {
 	for _, cursor := range []string{keptCursor, earlierCursor} {
 		n.expectHTTP("/v1/scan?cursor="+cursor, "", http.StatusOK, "delivered")
 	}
+}
+
+func TestCursorExposesARollbackToBeforeFinalizeAfterASecondReboot(t *testing.T) {
+	testkit.SkipIfShort(t)
+	t.Parallel()
+	n := newTestNode(t, func(config *Config) { config.Retention = time.Hour }).startNode()
+	testkit.RequireNoError(t, n.requestInit(1))
+	waitUntilReady(n)
+	n.restartAtClusterVersion(clusterversion.RecordedRestarts - 1)
+	finalizeUpgrade := func() {
+		testkit.WaitUntil(t, testTimeout, "the latest version is active", func() bool {
+			response, err := n.getAdmin().FinalizeUpgrade(t.Context(), &tidemarkv1.FinalizeUpgradeRequest{})
+			return err == nil && clusterversion.Version(response.GetActiveVersion()) == clusterversion.Latest
+		})
+	}
+	keptCursor := n.readScanCursor()
+	snapshots := takeSnapshots(n)
+	finalizeUpgrade()
+	database := n.dialClient()
+	fetchExpiration := func() int64 { return requireValue(database.FetchTopology(newContext(t))).GetAgeExpiration() }
+	for range 3 { // The first may precede the finalization, the second records the restart, and the third returns it.
+		expiration := fetchExpiration()
+		testkit.WaitUntil(t, testTimeout, "a heartbeat is answered", func() bool { return fetchExpiration() > expiration })
+	}
+	lostCursor := n.readScanCursor()
+	stopNodes(n)
+	n.config.DataDirectory = snapshots[0]
+	rebootStoppedNodes(n)
+	stopNodes(n)
+	rebootStoppedNodes(n)
+	expectRollback := func() {
+		t.Helper()
+		presentCursor := n.readScanCursor()
+		n.expectHTTP("/v1/scan?cursor="+lostCursor, "", http.StatusGone, rollbackMessage)
+		request := client.ScanRequest{Cursor: requireValue(url.QueryUnescape(lostCursor))}
+		_, err := n.dialClient().ScanPage(newContext(t), request, client.ReadOptions{})
+		expectCode(t, err, meta.CodeHistoryCollected, rollbackMessage)
+		for _, cursor := range []string{keptCursor, presentCursor} {
+			n.expectHTTP("/v1/scan?cursor="+cursor, "", http.StatusOK, "delivered")
+		}
+	}
+	expectRollback()
+	finalizeUpgrade()
+	expectRollback()
 }
 
 // The client is idle between the rollback and the second reboot, so it gets no pong in between.

@@ -36,8 +36,26 @@ func (list Restarts) AppendRestart(restart Restart) Restarts {
 	return append(slices.Clip(list[max(len(list)+1-maxRestartCount, 0):]), restart)
 }
 
+// AppendReading adds the restart of a node's reading to the list of its view, which must have been loaded after the reading.
+// The view lacks that restart until the node's second heartbeat in it, and before the cluster version that records restarts.
+func (list Restarts) AppendReading(reading Reading) Restarts {
+	if !reading.HasSample() {
+		return list
+	}
+	return list.AppendRestart(reading.GetRestart())
+}
+
+// CoversMark reports whether the list begins at or before the restart of mark.
+func (list Restarts) CoversMark(mark TimeMark) bool {
+	return len(list) > 0 && list[0].MinStalenessTimestamp <= mark.MinStalenessTimestamp
+}
+
 // IsRolledBackFrom is Reading.IsRolledBackFrom for the readings of all restarts.
+// It also exposes a rollback to before the first record, because only a full list drops its first restart.
 func (list Restarts) IsRolledBackFrom(mark TimeMark) bool {
+	if mark.IsRecorded && 0 < len(list) && len(list) < maxRestartCount && !list.CoversMark(mark) {
+		return true
+	}
 	return slices.ContainsFunc(list, func(restart Restart) bool {
 		return Reading{MinStalenessTimestamp: restart.MinStalenessTimestamp, StepID: restart.StepID}.IsRolledBackFrom(mark)
 	})

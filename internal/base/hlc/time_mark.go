@@ -8,14 +8,18 @@ const maxFloorOffset = 1 << 16
 func ChooseFloorOffset(now Instant) Timestamp { return 1 + Timestamp(uint64(now)%(maxFloorOffset-1)) }
 
 // TimeMark is the part of a Reading that lets a later one expose a rollback of the system group's disks. The zero value exposes none.
-type TimeMark struct{ MinStalenessTimestamp, Expiration Timestamp }
+type TimeMark struct {
+	MinStalenessTimestamp, Expiration Timestamp
+	// IsRecorded is true if the system group had recorded the restart of the reading, or an earlier one.
+	IsRecorded bool
+}
 
 // GetTimeMark returns the mark of r, which is zero unless r is synchronized.
 func (r Reading) GetTimeMark() TimeMark {
 	if !r.IsSynchronized() {
 		return TimeMark{}
 	}
-	return TimeMark{r.MinStalenessTimestamp, r.Expiration}
+	return TimeMark{MinStalenessTimestamp: r.MinStalenessTimestamp, Expiration: r.Expiration}
 }
 
 // IsRolledBackFrom reports whether the system group has restarted without the heartbeat of mark, which is of the same cluster generation.

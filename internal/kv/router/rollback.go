@@ -27,6 +27,7 @@ func (c *Client) advanceTimeMark(mark *hlc.TimeMark) *Error {
 	}
 	if present := reading.GetTimeMark(); present.Expiration > mark.Expiration &&
 		c.gateway != nil && c.gateway.Versions != nil && c.gateway.Versions.IsActive(clusterversion.CursorTimeMarks) {
+		present.IsRecorded = c.gateway.GetRestarts != nil && c.gateway.GetRestarts().CoversMark(present)
 		*mark = present
 	}
 	return nil
@@ -35,7 +36,8 @@ func (c *Client) advanceTimeMark(mark *hlc.TimeMark) *Error {
 // getRestarts returns the newest list that the client has.
 func (c *Client) getRestarts() hlc.Restarts {
 	if c.gateway != nil && c.gateway.GetRestarts != nil {
-		return c.gateway.GetRestarts()
+		reading := c.gateway.Clock.GetReading(c.time.ReadMonotonic())
+		return c.gateway.GetRestarts().AppendReading(reading)
 	}
 	c.rollback.mutex.Lock()
 	defer c.rollback.mutex.Unlock()
@@ -50,14 +52,16 @@ func appendTimeMark(buffer []byte, mark hlc.TimeMark) []byte {
 	if mark == (hlc.TimeMark{}) {
 		return buffer
 	}
-	return wire.AppendInt(wire.AppendInt(buffer, mark.MinStalenessTimestamp), mark.Expiration)
+	return wire.AppendBool(wire.AppendInt(wire.AppendInt(buffer, mark.MinStalenessTimestamp), mark.Expiration), mark.IsRecorded)
 }
 
 func decodeTimeMark(decoder *wire.Decoder) hlc.TimeMark {
 	if !decoder.HasMore() {
 		return hlc.TimeMark{}
 	}
-	return hlc.TimeMark{MinStalenessTimestamp: wire.ReadInt[Timestamp](decoder), Expiration: wire.ReadInt[Timestamp](decoder)}
+	mark := hlc.TimeMark{MinStalenessTimestamp: wire.ReadInt[Timestamp](decoder), Expiration: wire.ReadInt[Timestamp](decoder)}
+	mark.IsRecorded = decoder.HasMore() && decoder.ReadBool()
+	return mark
 }
 
 // rollbackDetector holds the latest mark that a client has seen in a pong.

@@ -39,12 +39,7 @@ func (s *Service) GetTopology(context.Context, *tidemarkv1.GetTopologyRequest) (
 	if topology.AgeFloor = int64(reading.MinStalenessTimestamp); reading.IsTrusted() {
 		topology.AgeClock, topology.AgeExpiration = int64(reading.Time), int64(reading.Expiration)
 	}
-	// The view can lack the present restart until the node's second heartbeat in it.
-	restarts := s.config.Node.GetView().Restarts
-	if reading.HasSample() {
-		restarts = restarts.AppendRestart(reading.GetRestart())
-	}
-	topology.Restarts = apiconvert.EncodeRestarts(restarts)
+	topology.Restarts = apiconvert.EncodeRestarts(s.config.Node.GetView().Restarts.AppendReading(reading))
 	if offset := s.config.GetExcessClockOffset(); offset != 0 {
 		topology.ExcessClockOffset = durationpb.New(offset)
 	}
