@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"net/http"
 	"os/exec"
 	"strings"
 	"testing"
@@ -47,10 +48,26 @@ func TestNewClientNeedsAConfirmedTimeFromANodeThatIsBehindIt(t *testing.T) {
 
 	stopNodes(nodes[1:]...)
 	expectReads(1000 * time.Hour) // Its tolerance exceeds the hour.
+	expectReads(time.Hour + staleness)
 	if err := readWithClient(staleness, time.Second); !errors.Is(err, client.ErrUnavailable) {
 		t.Errorf("without a majority, the client's get returns %v, expected unavailable", err)
 	}
 	if output, err := readWithCommand(staleness, time.Second); err == nil || strings.Contains(output, "delivered") {
 		t.Errorf("without a majority, the command prints %q, expected an error", output)
+	}
+}
+
+func TestSlowWallClockOfANodeStopsNoBoundedReadOfANewClient(t *testing.T) {
+	testkit.SkipIfShort(t)
+	binary, nodes := clustertest.BuildBinary(t), startCluster(t, 3)
+	n := nodes[0]
+	n.putValue("a", "delivered")
+	n.waitForHTTP("/v1/get?key=a&max_staleness=10m&route=local", "", "delivered")
+	stopNodes(nodes[1:]...)
+	n.expectHTTP("/v1/faults", `{"clock_offset": "-1h"}`, http.StatusOK, "")
+	requireValue(n.dialClient().Get(newContext(t), []byte("a"), client.ReadOptions{MaxStaleness: 10 * time.Minute}))
+	output, err := exec.CommandContext(t.Context(), binary, "get", "a", "--max-staleness", "10m", "--host", n.config.ListenAddress).CombinedOutput()
+	if err != nil || !strings.Contains(string(output), "delivered") {
+		t.Errorf("the command prints %q and returns %v, expected the value", output, err)
 	}
 }

@@ -15,9 +15,14 @@ Sending the bound as `session_timestamp` was only argued. A resumed leaseholder 
 **New clients and commands** have no time from before the pause, but a wall clock. If that is over a second ahead of the first node's, they treat the difference as a pause, until a node's liveness reaches 4 s beyond that node's time. Only a heartbeat from after the pause gives that. A topology now has this expiration.
 Sending the wall clock as `min_timestamp` was only argued: a client whose clock is ahead would then never read.
 
-**Cost.** One comparison per read with a staleness, and one more round trip for a command with one. After a pause of all machines that no clock shows, such reads wait for about 2 s. So do the first ones of a client whose wall clock is ahead, and in a cut-off region they fail.
+**A regression and a gap of that fix**, both found by an independent tester (a model):
 
-**What remains.** Plain HTTP and gRPC, `export --max-staleness`, which must work without a majority, and a new client whose own wall clock is behind, as on the paused machine. Behind a load balancer, a client can also compare its clock with another node than the one that answers.
+- `one-slow-wall-clock-stops-reads-of-new-clients`: the comparison used only the node's wall clock, so one slow wall clock delayed reads, and stopped them in a cut-off region. A pause stops the cluster time too, so the nearer of the two now counts. The smaller lead was rejected: it misses every pause while the cluster time is ahead of the wall clocks. A bounded read now subtracts the difference from its bound instead of waiting, if 4 s remain.
+- `new-go-client-accepts-answer-from-before-hidden-pause`: a Go client compared its clock only with the node that answered `Dial`, and then took the first pong of any node. The lag of that pong behind the dialed node now counts as a pause too. Trusting the topology as the first sample was rejected, because its round trip includes the handshakes.
+
+**Cost.** One comparison per read with a staleness, and one more round trip for a command with one. After a pause of all machines that no clock shows, such reads wait for about 2 s. So do the first ones of a client whose wall clock is ahead, and in a cut-off region they fail unless their bound covers the difference.
+
+**What remains.** Plain HTTP and gRPC, `export --max-staleness`, which must work without a majority, and a new client whose own wall clock is behind, as on the paused machine. A pause also goes unnoticed if one of the two clocks of its node was ahead by about its length. Behind a load balancer, a client can also compare its clock with another node than the one that answers.
 Confirming each read with a peer would end the reads of a cut-off region. `TestKnownIssuePauseThatNoClockShowsHidesWrites` shows the node's side.
 
-**Tests.** `test_cluster_clock.py`, `cluster_clock.test.ts` and `TestNewClientNeedsAConfirmedTimeFromANodeThatIsBehindIt`.
+**Tests.** `test_cluster_clock.py`, `cluster_clock.test.ts`, `TestPossiblePauseIsTheLeadOverTheNearerClock`, `TestSlowWallClockOfANodeStopsNoBoundedReadOfANewClient`, `TestClientRefusesAFirstPongFromBeforeAPause` and `TestNewClientNeedsAConfirmedTimeFromANodeThatIsBehindIt`.

@@ -28,7 +28,10 @@ export class ClusterClock {
     const sampledTime = Number(topology.ageClock) / 1e6;
     if (!this.#sampledTime && topology.ageExpiration) {
       const { seconds = 0n, nanos = 0 } = topology.excessClockOffset ?? {};
-      const wallLeadMs = Date.now() - (Number(topology.clock + seconds * 10n ** 9n) + nanos) / 1e6;
+      // A pause adds to the lead over both the node's cluster time and its wall clock. The nearer one counts.
+      const clusterLeadMs = Date.now() - Number(topology.clock) / 1e6;
+      const nodeLeadMs = clusterLeadMs - Number(seconds) * 1000 - nanos / 1e6;
+      const wallLeadMs = Math.abs(nodeLeadMs) < Math.abs(clusterLeadMs) ? nodeLeadMs : clusterLeadMs;
       if (wallLeadMs > toleranceMs) {
         [this.#sampledTime, this.#localTime] = [sampledTime + wallLeadMs, localTime];
         [this.#ageFloor, this.#wallLeadMs] = [topology.ageFloor, wallLeadMs];

@@ -73,6 +73,19 @@ void test("the wall clock is the first bound, until the node has a later heartbe
   }
 });
 
+void test("the nearer clock of a node counts", async (t) => {
+  const clockClass = (await connectClient(t)).clock.constructor as new () => ClusterClock;
+  for (const [clusterOffset, wallOffset, isExpectedRefusal] of [[0n, -10n, false], [-10n, 0n, false], [-10n, -20n, true], [3590n, -10n, true]] as const) {
+    const clock = new clockClass();
+    const nodeTime = BigInt(Date.now()) * 10n ** 6n + clusterOffset * 10n ** 9n;
+    const excessClockOffset = { seconds: wallOffset - clusterOffset, nanos: 0 };
+    const topology = { nodeId: 1, clock: nodeTime, ageClock: nodeTime, ageFloor: 0n, ageExpiration: nodeTime + 3n * 10n ** 9n, excessClockOffset };
+    clock.recordSample({ topology, isOutdated: false }, 0);
+    const failure = clock.checkReply({ get: { readTimestamp: nodeTime - 3n * 10n ** 9n } }, 3000, 0);
+    assert.equal(Boolean(failure), isExpectedRefusal, `offsets of ${clusterOffset} s and ${wallOffset} s`);
+  }
+});
+
 void test("a client with a fast wall clock reads", async (t) => {
   const readWallClock = Date.now.bind(Date);
   t.mock.method(Date, "now", () => readWallClock() + 60_000);

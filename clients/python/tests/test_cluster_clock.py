@@ -90,6 +90,19 @@ def test_wall_clock_is_the_first_bound_until_the_node_has_a_later_heartbeat() ->
         assert abs(clock.estimate_timestamp(elapsed) - node_time) < 10**6, description
 
 
+@pytest.mark.parametrize(
+    ("cluster_offset", "wall_offset", "is_expected_refusal"),
+    [(0, -10, False), (-10, 0, False), (-10, -20, True), (3590, -10, True)],
+)
+def test_nearer_clock_of_a_node_counts(cluster_offset: int, wall_offset: int, is_expected_refusal: bool) -> None:
+    clock, node_time = ClusterClock(), time.time_ns() + cluster_offset * 10**9
+    topology = types_pb2.Topology(clock=node_time, age_clock=node_time, age_expiration=node_time + 3 * 10**9)
+    topology.excess_clock_offset.FromSeconds(wall_offset - cluster_offset)
+    clock.record_sample(directory_pb2.GetTopologyResponse(topology=topology), 0)
+    reply = kv_pb2.Reply(get=kv_pb2.GetResponse(read_timestamp=node_time - 3 * 10**9))
+    assert bool(clock.check_reply(reply, 3, 0)) == is_expected_refusal
+
+
 def test_client_with_a_fast_wall_clock_reads(monkeypatch: pytest.MonkeyPatch) -> None:
     read_wall_clock = time.time
     monkeypatch.setattr(time, "time", lambda: read_wall_clock() + 60)

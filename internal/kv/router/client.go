@@ -14,7 +14,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/rangecache"
 	"github.com/tidemark-db/tidemark/internal/kv/routepolicy"
-	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 )
 
 // Defaults of Config.
@@ -85,11 +84,10 @@ type Client struct {
 	lifetime    context.Context
 	endLifetime context.CancelCauseFunc
 	rollback    rollbackDetector
-	// possiblePause is set by Dial.
-	possiblePause apiconvert.PossiblePause
-	readCalls     sync.Pool
-	getBatches    sync.Pool
-	writeCalls    sync.Pool
+	pauses      pauseDetector
+	readCalls   sync.Pool
+	getBatches  sync.Pool
+	writeCalls  sync.Pool
 }
 
 // Dial learns the cluster's nodes from the first of config.Addresses that answers.
@@ -133,7 +131,7 @@ func DialWithDialer(ctx context.Context, config Config, dialer Dialer) (*Client,
 		c.Close()
 		return nil, addContextError(ctx, err)
 	}
-	c.possiblePause = apiconvert.FindPossiblePause(c.GetTopology(), wall)
+	c.pauses.recordFirstTopology(c.GetTopology(), wall, c.time.ReadMonotonic())
 	return c, nil
 }
 

@@ -60,6 +60,8 @@ func (c *Client) getReadingWithLag(now hlc.Instant) (reading hlc.Reading, maxLag
 type stalenessMeasurement struct {
 	staleness time.Duration
 	isBound   bool
+	// reduction is what a bound omits of staleness to cover a possible pause.
+	reduction time.Duration
 	// floor is the lowest timestamp, whatever the clock says.
 	floor Timestamp
 	// present is what the cluster time was taken to be at startedAt.
@@ -84,9 +86,12 @@ func (m *stalenessMeasurement) measureTimestamp(client *Client) Timestamp {
 		m.startedAt = client.time.ReadMonotonic()
 		reading, maxLag = client.getReadingWithLag(m.startedAt)
 	}
+	if m.isBound {
+		m.reduction = client.pauses.getPause().GetBoundReduction(m.staleness, reading.Expiration)
+	}
 	excessLag, canMeasure := m.measureExcessLag(client, reading, maxLag)
 	m.present, m.needsSample = reading.Time, !canMeasure || m.measureWait(reading) > 0
-	if m.timestamp = max(m.present.Add(excessLag-m.staleness), m.floor, 1); m.isBound {
+	if m.timestamp = max(m.present.Add(excessLag+m.reduction-m.staleness), m.floor, 1); m.isBound {
 		m.timestamp = max(m.timestamp, reading.MinStalenessTimestamp)
 	}
 	return m.timestamp
@@ -96,7 +101,7 @@ func (m *stalenessMeasurement) measureTimestamp(client *Client) Timestamp {
 func (m *stalenessMeasurement) measureExcessLag(client *Client, reading hlc.Reading, maxLag time.Duration) (excessLag time.Duration, canMeasure bool) {
 	// The drift after the expiration uses up part of the tolerance.
 	excessLag = max(maxLag-hlc.GetMaxClockError(m.staleness-max(reading.Time.Sub(reading.Expiration), 0)), 0)
-	if !reading.CanMeasure(m.staleness) || client.possiblePause.CanExceedTolerance(m.staleness, reading.Expiration) ||
+	if !reading.CanMeasure(m.staleness-m.reduction) || client.pauses.getPause().CanExceedTolerance(m.staleness, m.reduction, reading.Expiration) ||
 		client.gateway != nil && excessLag > maxGatewayAdvance {
 		return 0, false
 	}

@@ -117,6 +117,9 @@ func (n *node) recordPong(pong dataprotocol.Pong, sentAt, now hlc.Instant) {
 	}
 	n.roundTrip.Store(int64(roundTrip))
 	n.client.detectRollback(pong.Reading)
+	if !n.client.clock.GetReading(now).IsSynchronized() {
+		n.client.pauses.recordFirstPong(pong.Reading, sentAt)
+	}
 	n.client.clock.Synchronize(hlc.Sample{Reading: pong.Reading, SentAt: sentAt}, now)
 }
 

@@ -10,7 +10,10 @@ import (
 // pauseConfirmation is the liveness TTL plus the error of two clocks. An expiration that is this far above a node's time was granted later.
 const pauseConfirmation = 4 * time.Second
 
-// PossiblePause is the lead of a new client's wall clock over a node's. Either clock is wrong, or a pause has stopped both clocks
+// minShortenedBound exceeds the usual lag of a follower, which must still be able to answer.
+const minShortenedBound = 4 * time.Second
+
+// PossiblePause is the lead of a new client's time over a node's. Either clock is wrong, or a pause has stopped both clocks
 // of the node, which then measures a staleness from the start of that pause. The zero value is no lead.
 type PossiblePause struct {
 	duration time.Duration
@@ -23,11 +26,33 @@ func FindPossiblePause(topology *tidemarkv1.Topology, wall hlc.Timestamp) Possib
 	if topology.GetAgeExpiration() == 0 {
 		return PossiblePause{}
 	}
-	nodeWall := hlc.Timestamp(topology.GetClock()).Add(topology.GetExcessClockOffset().AsDuration())
-	return PossiblePause{duration: wall.Sub(nodeWall), minExpiration: hlc.Timestamp(topology.GetAgeClock()).Add(pauseConfirmation)}
+	// A pause adds to the lead over both the node's cluster time and its wall clock. If they disagree, the nearer one counts.
+	lead := wall.Sub(hlc.Timestamp(topology.GetClock()))
+	if wallLead := lead - topology.GetExcessClockOffset().AsDuration(); wallLead.Abs() < lead.Abs() {
+		lead = wallLead
+	}
+	return PossiblePause{}.AddLag(max(lead, 0), hlc.Timestamp(topology.GetAgeClock()))
+}
+
+// AddLag returns the pause with the lag of a node whose cluster time was nodeTime.
+func (p PossiblePause) AddLag(lag time.Duration, nodeTime hlc.Timestamp) PossiblePause {
+	if !p.CanExceedTolerance(0, 0, 0) {
+		p = PossiblePause{} // It needs no confirmation.
+	}
+	return PossiblePause{duration: p.duration + lag, minExpiration: max(p.minExpiration, nodeTime.Add(pauseConfirmation))}
+}
+
+// GetBoundReduction returns by how much a shorter maxStaleness covers the pause, on a clock with expiration.
+// It is zero if the pause is within the tolerance, or too long for that.
+func (p PossiblePause) GetBoundReduction(maxStaleness time.Duration, expiration hlc.Timestamp) time.Duration {
+	if !p.CanExceedTolerance(maxStaleness, 0, expiration) || maxStaleness-p.duration < minShortenedBound {
+		return 0
+	}
+	return p.duration
 }
 
 // CanExceedTolerance reports whether the pause can make staleness miss its documented error, on a clock with expiration.
-func (p PossiblePause) CanExceedTolerance(staleness time.Duration, expiration hlc.Timestamp) bool {
-	return expiration < p.minExpiration && p.duration > hlc.MaxSampleError+hlc.GetMaxClockError(staleness)
+// reduction is an earlier result of GetBoundReduction that the read has applied, or zero.
+func (p PossiblePause) CanExceedTolerance(staleness, reduction time.Duration, expiration hlc.Timestamp) bool {
+	return expiration < p.minExpiration && p.duration-reduction > hlc.MaxSampleError+hlc.GetMaxClockError(staleness)
 }

@@ -15,18 +15,22 @@ import (
 const confirmationPollInterval = 100 * time.Millisecond
 
 // waitForConfirmedClock returns once no apiconvert.PossiblePause of node affects a read with staleness.
-func waitForConfirmedClock(ctx context.Context, node *rpcclient.Client, staleness time.Duration) error {
+// If isBound, the read must subtract reduction from staleness.
+func waitForConfirmedClock(ctx context.Context, node *rpcclient.Client, staleness time.Duration, isBound bool) (reduction time.Duration, err error) {
 	wall := hlc.Timestamp(time.Now().UnixNano())
 	response, err := node.Directory.GetTopology(ctx, &tidemarkv1.GetTopologyRequest{})
 	pause := apiconvert.FindPossiblePause(response.GetTopology(), wall)
-	for err == nil && pause.CanExceedTolerance(staleness, hlc.Timestamp(response.GetTopology().GetAgeExpiration())) {
+	if isBound {
+		reduction = pause.GetBoundReduction(staleness, hlc.Timestamp(response.GetTopology().GetAgeExpiration()))
+	}
+	for err == nil && pause.CanExceedTolerance(staleness, reduction, hlc.Timestamp(response.GetTopology().GetAgeExpiration())) {
 		if retry.SleepFor(ctx, confirmationPollInterval) == nil {
 			response, err = node.Directory.GetTopology(ctx, &tidemarkv1.GetTopologyRequest{})
 		}
 		if ctx.Err() != nil {
-			return meta.NewError(meta.CodeUnavailable, "staleness %s cannot be measured: the node's wall clock is behind this machine's, as after a pause, "+
-				"and the system group has not confirmed its time; correct the wrong clock, or use --min-timestamp", staleness)
+			return 0, meta.NewError(meta.CodeUnavailable, "staleness %s cannot be measured: the node's time is behind this machine's, as after a pause, "+
+				"and the system group has not confirmed its time; correct the wrong clock, or use a longer --max-staleness or --min-timestamp", staleness)
 		}
 	}
-	return err
+	return reduction, err
 }

@@ -57,10 +57,13 @@ func (f *readFlags) buildOptions(ctx context.Context, command *cobra.Command, no
 	if err := f.checkTimeFlags(ctx, node); err != nil {
 		return nil, err
 	}
-	if staleness := max(f.staleness, f.maxStaleness); staleness > 0 {
-		if err := waitForConfirmedClock(ctx, node, staleness); err != nil {
+	maxStaleness := f.maxStaleness
+	if staleness := max(f.staleness, maxStaleness); staleness > 0 {
+		reduction, err := waitForConfirmedClock(ctx, node, staleness, maxStaleness > 0)
+		if err != nil {
 			return nil, err
 		}
+		maxStaleness -= reduction
 	}
 	options := &tidemarkv1.ReadOptions{Route: tidemarkv1.Route(tidemarkv1.Route_value["ROUTE_"+strings.ToUpper(string(f.route))])}
 	options.TrustLease = f.trustsLease
@@ -68,7 +71,7 @@ func (f *readFlags) buildOptions(ctx context.Context, command *cobra.Command, no
 	case command.Flags().Changed("staleness"):
 		options.Time = &tidemarkv1.ReadOptions_Staleness{Staleness: durationpb.New(f.staleness)}
 	case command.Flags().Changed("max-staleness"):
-		options.Time = &tidemarkv1.ReadOptions_MaxStaleness{MaxStaleness: durationpb.New(f.maxStaleness)}
+		options.Time = &tidemarkv1.ReadOptions_MaxStaleness{MaxStaleness: durationpb.New(maxStaleness)}
 	case f.timestamp.isSet:
 		options.Time = &tidemarkv1.ReadOptions_Timestamp{Timestamp: int64(f.timestamp.timestamp)}
 	case f.minTimestamp.isSet:

@@ -31,7 +31,9 @@ class ClusterClock:
         """Lowers the bound only if the cluster time itself has lost time, as in a downtime of all system voters."""
         topology, sampled_time = response.topology, response.topology.age_clock / 1e9
         if not self._sampled_time and topology.age_expiration:
-            wall_lead = time.time() - topology.clock / 1e9 - topology.excess_clock_offset.ToNanoseconds() / 1e9
+            # A pause adds to the lead over both the node's cluster time and its wall clock. The nearer one counts.
+            lead = time.time() - topology.clock / 1e9
+            wall_lead = min(lead, lead - topology.excess_clock_offset.ToNanoseconds() / 1e9, key=abs)
             if wall_lead > _TOLERANCE_SECONDS:
                 self._sampled_time, self._local_time = sampled_time + wall_lead, local_time
                 self._age_floor, self._wall_lead = topology.age_floor, wall_lead

@@ -1,0 +1,47 @@
+package apiconvert
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+func TestPossiblePauseIsTheLeadOverTheNearerClock(t *testing.T) {
+	const wall, pause = hlc.Timestamp(1e18), 10 * time.Second
+	for _, test := range []struct {
+		description                         string
+		clusterOffset, wallOffset, expected time.Duration
+	}{
+		{"a slow wall clock", 0, -pause, 0},
+		{"a cluster time that has yet to step", -pause, 0, 0},
+		{"a pause", -pause, -pause, pause},
+		{"a pause and a slow wall clock", -pause, -time.Hour, pause},
+		{"a pause while the cluster time is ahead", time.Hour, -pause, pause},
+	} {
+		nodeTime := wall.Add(test.clusterOffset)
+		expiration := nodeTime.Add(3 * time.Second)
+		found := FindPossiblePause(&tidemarkv1.Topology{
+			Clock: int64(nodeTime), AgeClock: int64(nodeTime), AgeExpiration: int64(expiration),
+			ExcessClockOffset: durationpb.New(test.wallOffset - test.clusterOffset),
+		}, wall)
+		if actual := found.GetBoundReduction(time.Minute, expiration); actual != test.expected {
+			t.Errorf("%s: the reduction is %s, expected %s", test.description, actual, test.expected)
+		}
+		if found.GetBoundReduction(pause+time.Second, expiration) != 0 || found.GetBoundReduction(time.Minute, expiration.Add(time.Second)) != 0 {
+			t.Errorf("%s: a short bound or a confirmed clock has a reduction, expected none", test.description)
+		}
+	}
+}
+
+func TestDialedNodeConfirmsTheLagOfAnother(t *testing.T) {
+	const wall, lag = hlc.Timestamp(1e18), 10 * time.Second
+	expiration := wall.Add(3 * time.Second)
+	pause := FindPossiblePause(&tidemarkv1.Topology{Clock: int64(wall), AgeClock: int64(wall), AgeExpiration: int64(expiration)}, wall).AddLag(lag, wall.Add(-lag))
+	if !pause.CanExceedTolerance(time.Second, 0, expiration.Add(-lag)) || pause.CanExceedTolerance(time.Second, 0, expiration) {
+		t.Errorf("the pause is %+v, expected it to end at the dialed node's expiration %s", pause, expiration)
+	}
+}
