@@ -75,34 +75,65 @@ func TestCursorExposesARollbackAfterASecondReboot(t *testing.T) {
 	}
 }
 
-func TestCursorExposesARollbackToBeforeFinalizeAfterASecondReboot(t *testing.T) {
+func (n *testNode) waitForFinalization() {
+	testkit.WaitUntil(n.t, testTimeout, "the latest version is active", func() bool {
+		response, err := n.getAdmin().FinalizeUpgrade(newContext(n.t), &tidemarkv1.FinalizeUpgradeRequest{})
+		return err == nil && clusterversion.Version(response.GetActiveVersion()) == clusterversion.Latest
+	})
+}
+
+func (n *testNode) waitForHeartbeats(count int) {
+	database := n.dialClient()
+	fetchExpiration := func() int64 { return requireValue(database.FetchTopology(newContext(n.t))).GetAgeExpiration() }
+	for range count {
+		expiration := fetchExpiration()
+		testkit.WaitUntil(n.t, testTimeout, "a heartbeat is answered", func() bool { return fetchExpiration() > expiration })
+	}
+}
+
+// rollBackToBeforeFinalize calls observe after a finalization. The node then reboots twice on a snapshot from before that, which has keptCursor.
+func rollBackToBeforeFinalize(t *testing.T, observe func(*testNode)) (n *testNode, keptCursor string) {
+	t.Helper()
 	testkit.SkipIfShort(t)
 	t.Parallel()
-	n := newTestNode(t, func(config *Config) { config.Retention = time.Hour }).startNode()
+	n = newTestNode(t, func(config *Config) { config.Retention = time.Hour }).startNode()
 	testkit.RequireNoError(t, n.requestInit(1))
 	waitUntilReady(n)
 	n.restartAtClusterVersion(clusterversion.RecordedRestarts - 1)
-	finalizeUpgrade := func() {
-		testkit.WaitUntil(t, testTimeout, "the latest version is active", func() bool {
-			response, err := n.getAdmin().FinalizeUpgrade(t.Context(), &tidemarkv1.FinalizeUpgradeRequest{})
-			return err == nil && clusterversion.Version(response.GetActiveVersion()) == clusterversion.Latest
-		})
-	}
-	keptCursor := n.readScanCursor()
+	keptCursor = n.readScanCursor()
 	snapshots := takeSnapshots(n)
-	finalizeUpgrade()
-	database := n.dialClient()
-	fetchExpiration := func() int64 { return requireValue(database.FetchTopology(newContext(t))).GetAgeExpiration() }
-	for range 3 { // The first may precede the finalization, the second records the restart, and the third returns it.
-		expiration := fetchExpiration()
-		testkit.WaitUntil(t, testTimeout, "a heartbeat is answered", func() bool { return fetchExpiration() > expiration })
-	}
-	lostCursor := n.readScanCursor()
+	n.waitForFinalization()
+	n.waitForHeartbeats(3) // The first may precede the finalization, the second records the restart, and the third returns it.
+	observe(n)
 	stopNodes(n)
 	n.config.DataDirectory = snapshots[0]
 	rebootStoppedNodes(n)
 	stopNodes(n)
 	rebootStoppedNodes(n)
+	return n, keptCursor
+}
+
+func TestKnownIssueSecondRebootHidesARollbackToBeforeFinalizeFromAGoClient(t *testing.T) {
+	var database *client.Client
+	n, _ := rollBackToBeforeFinalize(t, func(n *testNode) {
+		database = n.dialClient()
+		requireValue(database.Put(newContext(t), []byte("c"), []byte("delivered"), client.WriteOptions{}))
+	})
+	var err, violation error
+	for range 3 {
+		_, err = database.Get(newContext(t), []byte("c"), client.ReadOptions{})
+		n.waitForHeartbeats(1)
+	}
+	if !errors.Is(err, client.ErrHistoryCollected) {
+		testkit.RequireNoError(t, err)
+		violation = errors.New("the client still reads after the loss of its write, expected history_collected")
+	}
+	testkit.RequireKnownIssue(t, violation)
+}
+
+func TestCursorExposesARollbackToBeforeFinalizeAfterASecondReboot(t *testing.T) {
+	var lostCursor string
+	n, keptCursor := rollBackToBeforeFinalize(t, func(n *testNode) { lostCursor = n.readScanCursor() })
 	expectRollback := func() {
 		t.Helper()
 		presentCursor := n.readScanCursor()
@@ -115,7 +146,7 @@ func TestCursorExposesARollbackToBeforeFinalizeAfterASecondReboot(t *testing.T) 
 		}
 	}
 	expectRollback()
-	finalizeUpgrade()
+	n.waitForFinalization()
 	expectRollback()
 }
 

@@ -21,6 +21,6 @@ The active version alone was rejected as proof: a repeated `finalize` hides the 
 **Cost.** One byte in a cursor. One command per restart, and up to 700 bytes in each update of a view and each topology. A Go client fetches one topology after each restart, and a backup run one more.
 
 **What remains.** The 32nd later restart drops a rollback from the list. Cursors rarely last that long, because they need the history of their timestamp.
-A mark from the two heartbeats after `finalize` has no record yet. Neither have the marks of Go clients and backup chains, because a pong or topology does not tell a recorded restart from the present one.
+A mark from the two heartbeats after `finalize` has no record yet. Neither have the marks of Go clients and backup chains, because a pong or topology does not tell a recorded restart from the present one. `TestKnownIssueSecondRebootHidesARollbackToBeforeFinalizeFromAGoClient` shows that. A field in the pong would fix it; that has not been tried.
 
 **Tests.** `TestCursorExposesARollbackAfterAClockStep`, `TestCursorExposesARollbackAfterASecondReboot`, `TestCursorExposesARollbackToBeforeFinalizeAfterASecondReboot`, `TestRestartsExposeARollbackToBeforeTheFirstRecord`, `TestGoClientStopsAfterARollbackAndASecondReboot`, `TestHoldOfAFailedBackupHidesNoRollback` and `TestRestartsExposeARollbackUntilTheListIsFull`.
