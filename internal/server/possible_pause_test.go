@@ -2,14 +2,18 @@ package server
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"net"
 	"net/http"
 	"os/exec"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/kv/router"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 	"github.com/tidemark-db/tidemark/internal/tools/localcluster/clustertest"
 )
@@ -69,5 +73,27 @@ func TestSlowWallClockOfANodeStopsNoBoundedReadOfANewClient(t *testing.T) {
 	output, err := exec.CommandContext(t.Context(), binary, "get", "a", "--max-staleness", "10m", "--host", n.config.ListenAddress).CombinedOutput()
 	if err != nil || !strings.Contains(string(output), "delivered") {
 		t.Errorf("the command prints %q and returns %v, expected the value", output, err)
+	}
+}
+
+func TestWaitOfDialHidesNoPause(t *testing.T) {
+	testkit.SkipIfShort(t)
+	t.Parallel()
+	const pause, connectionDelay = 1800 * time.Millisecond, time.Second
+	n := startNodes(t, 1, func(config *Config) { config.ClockOffset = -pause })[0]
+	testkit.RequireNoError(t, n.requestInit(1))
+	waitUntilReady(n)
+	n.putValue("a", "delivered")
+	waitOnce := sync.OnceFunc(func() { time.Sleep(connectionDelay) })
+	database := requireValue(router.DialWithDialer(newContext(t), router.Config{Addresses: []string{n.config.ListenAddress}, Timeout: testTimeout},
+		func(ctx context.Context, address string, _ *tls.Config, _ string) (net.Conn, error) {
+			waitOnce()
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}))
+	defer database.Close()
+	minExpiration := database.GetTopology().GetAgeClock() + int64(4*time.Second)
+	requireValue(database.Get(newContext(t), []byte("a"), router.ReadOptions{MaxStaleness: time.Second}))
+	if expiration := requireValue(database.FetchTopology(newContext(t))).GetAgeExpiration(); expiration < minExpiration {
+		t.Errorf("the read has ended at expiration %d, expected a later heartbeat with at least %d", expiration, minExpiration)
 	}
 }

@@ -122,7 +122,6 @@ func DialWithDialer(ctx context.Context, config Config, dialer Dialer) (*Client,
 	c.dialAddress = c.dials.wrapDialer(dialer)
 	callCtx, cancel := c.applyTimeout(ctx)
 	defer cancel()
-	wall := c.time.ReadWall()
 	err := c.resolveSeeds(callCtx)
 	if err == nil {
 		err = c.directory.joinCluster(callCtx)
@@ -131,7 +130,7 @@ func DialWithDialer(ctx context.Context, config Config, dialer Dialer) (*Client,
 		c.Close()
 		return nil, addContextError(ctx, err)
 	}
-	c.pauses.recordFirstTopology(c.GetTopology(), wall, c.time.ReadMonotonic())
+	c.pauses.recordFirstTopology(c.GetTopology(), c.time.ReadWall(), c.time.ReadMonotonic())
 	return c, nil
 }
 

@@ -25,7 +25,7 @@ func (d *pauseDetector) getPause() apiconvert.PossiblePause {
 	return apiconvert.PossiblePause{}
 }
 
-// recordFirstTopology takes the client's wall clock from before its request for topology.
+// recordFirstTopology takes the client's wall clock from after the arrival of topology.
 func (d *pauseDetector) recordFirstTopology(topology *tidemarkv1.Topology, wall Timestamp, now hlc.Instant) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -21,7 +21,7 @@ type PossiblePause struct {
 	minExpiration hlc.Timestamp
 }
 
-// FindPossiblePause takes the client's wall clock from before its request for topology.
+// FindPossiblePause takes the client's wall clock from after the arrival of topology. An earlier one would subtract the wait for it from the pause.
 func FindPossiblePause(topology *tidemarkv1.Topology, wall hlc.Timestamp) PossiblePause {
 	if topology.GetAgeExpiration() == 0 {
 		return PossiblePause{}

@@ -17,9 +17,8 @@ const confirmationPollInterval = 100 * time.Millisecond
 // waitForConfirmedClock returns once no apiconvert.PossiblePause of node affects a read with staleness.
 // If isBound, the read must subtract reduction from staleness.
 func waitForConfirmedClock(ctx context.Context, node *rpcclient.Client, staleness time.Duration, isBound bool) (reduction time.Duration, err error) {
-	wall := hlc.Timestamp(time.Now().UnixNano())
 	response, err := node.Directory.GetTopology(ctx, &tidemarkv1.GetTopologyRequest{})
-	pause := apiconvert.FindPossiblePause(response.GetTopology(), wall)
+	pause := apiconvert.FindPossiblePause(response.GetTopology(), hlc.Timestamp(time.Now().UnixNano()))
 	if isBound {
 		reduction = pause.GetBoundReduction(staleness, hlc.Timestamp(response.GetTopology().GetAgeExpiration()))
 	}
