@@ -80,6 +80,7 @@ func (n *testNode) waitForFinalization() {
 		response, err := n.getAdmin().FinalizeUpgrade(newContext(n.t), &tidemarkv1.FinalizeUpgradeRequest{})
 		return err == nil && clusterversion.Version(response.GetActiveVersion()) == clusterversion.Latest
 	})
+	n.waitForHeartbeats(3) // The first may precede the finalization, the second records the restart, and the third returns it.
 }
 
 func (n *testNode) waitForHeartbeats(count int) {
@@ -91,7 +92,7 @@ func (n *testNode) waitForHeartbeats(count int) {
 	}
 }
 
-// rollBackToBeforeFinalize calls observe after a finalization. The node then reboots twice on a snapshot from before that, which has keptCursor.
+// rollBackToBeforeFinalize calls observe after a snapshot at the previous cluster version, which has keptCursor. The node then reboots twice on it.
 func rollBackToBeforeFinalize(t *testing.T, observe func(*testNode)) (n *testNode, keptCursor string) {
 	t.Helper()
 	testkit.SkipIfShort(t)
@@ -102,8 +103,6 @@ func rollBackToBeforeFinalize(t *testing.T, observe func(*testNode)) (n *testNod
 	n.restartAtClusterVersion(clusterversion.RecordedRestarts - 1)
 	keptCursor = n.readScanCursor()
 	snapshots := takeSnapshots(n)
-	n.waitForFinalization()
-	n.waitForHeartbeats(3) // The first may precede the finalization, the second records the restart, and the third returns it.
 	observe(n)
 	stopNodes(n)
 	n.config.DataDirectory = snapshots[0]
@@ -113,7 +112,20 @@ func rollBackToBeforeFinalize(t *testing.T, observe func(*testNode)) (n *testNod
 	return n, keptCursor
 }
 
-func TestKnownIssueSecondRebootHidesARollbackToBeforeFinalizeFromAGoClient(t *testing.T) {
+func TestGoClientStopsAfterARollbackToBeforeFinalizeAndASecondReboot(t *testing.T) {
+	var database *client.Client
+	rollBackToBeforeFinalize(t, func(n *testNode) {
+		database = n.dialClient()
+		n.waitForFinalization()
+		requireValue(database.Put(newContext(t), []byte("c"), []byte("delivered"), client.WriteOptions{}))
+	})
+	testkit.WaitUntil(t, testTimeout, "the client stops", func() bool {
+		_, err := database.Get(newContext(t), []byte("c"), client.ReadOptions{})
+		return errors.Is(err, client.ErrHistoryCollected)
+	})
+}
+
+func TestKnownIssueSecondRebootHidesARollbackFromAGoClientWithoutFinalize(t *testing.T) {
 	var database *client.Client
 	n, _ := rollBackToBeforeFinalize(t, func(n *testNode) {
 		database = n.dialClient()
@@ -133,7 +145,10 @@ func TestKnownIssueSecondRebootHidesARollbackToBeforeFinalizeFromAGoClient(t *te
 
 func TestCursorExposesARollbackToBeforeFinalizeAfterASecondReboot(t *testing.T) {
 	var lostCursor string
-	n, keptCursor := rollBackToBeforeFinalize(t, func(n *testNode) { lostCursor = n.readScanCursor() })
+	n, keptCursor := rollBackToBeforeFinalize(t, func(n *testNode) {
+		n.waitForFinalization()
+		lostCursor = n.readScanCursor()
+	})
 	expectRollback := func() {
 		t.Helper()
 		presentCursor := n.readScanCursor()

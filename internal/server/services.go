@@ -51,11 +51,12 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 		DescribeVersionMismatch: r.monitor.describeVersionMismatch,
 	})
 	p.limiter.setCacheLoan(p.memory.newCacheLoan(r.node.Store.GetData().GetCache()))
+	getRestarts := func() hlc.Restarts { return r.node.GetView().Restarts }
 	r.data = dataservice.New(dataservice.Config{
 		ClusterID: clusterID, NodeID: r.id, Time: r.node.Clock,
 		Store:      &sampledStore{r.monitor.traffic.wrapStore(p.limiter.wrapStore(r.node.Store)), p.keyLoad},
 		Registerer: r.monitor.traffic.registry, WriteLatency: r.monitor.traffic.writeLatency, MaxPendingBytes: p.memory.clientBytes,
-		IsCold: r.monitor.isColdOrJustStarted,
+		IsCold: r.monitor.isColdOrJustStarted, GetRestarts: getRestarts,
 	})
 	r.node.Store.ObserveDegradedNodes(r.data.SetDegradedNodes)
 	p.registerPool(front.registry, "data", r.data.GetMemory())
@@ -65,7 +66,7 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 		Region:               p.config.Region,
 		Time:                 p.time,
 		Clock:                r.node.Clock,
-		GetRestarts:          func() hlc.Restarts { return r.node.GetView().Restarts },
+		GetRestarts:          getRestarts,
 		Versions:             p.versions,
 		GetExcessClockOffset: getExcessClockOffset,
 		EarlierCommitsEnd:    p.earlierCommitsEnd,

@@ -15,12 +15,12 @@ A Go client fetches the list whenever it sees another floor.
 **The same list fixes backups.** A chain accepted any of its holds from after the previous run as the record of the last one. So the hold of a failed attempt, on a snapshot, hid the loss of the run that followed. A manifest now has a mark too.
 
 **A regression of that fix.** It removed the first sample, and a snapshot from before `finalize` has no list. So one step hid such a rollback again. An independent tester (a model) found that; the case is `rollback-to-before-finalize-is-hidden-from-cursors`.
-A cursor's mark now says whether its node had a recorded restart. A list that is not full and begins after such a mark has lost that record. Without any record, the node's present restart stands for the list.
+The mark of a cursor or a pong now says whether its node had a recorded restart. A list that is not full and begins after such a mark has lost that record. Without any record, the node's present restart stands for the list.
 The active version alone was rejected as proof: a repeated `finalize` hides the rollback, and a node that has missed a restart can issue a mark that looks lost.
 
-**Cost.** One byte in a cursor. One command per restart, and up to 700 bytes in each update of a view and each topology. A Go client fetches one topology after each restart, and a backup run one more.
+**Cost.** One byte in a cursor and in a pong. One command per restart, and up to 700 bytes in each update of a view and each topology. A Go client fetches one topology after each restart, and a backup run one more.
 
 **What remains.** The 32nd later restart drops a rollback from the list. Cursors rarely last that long, because they need the history of their timestamp.
-A mark from the two heartbeats after `finalize` has no record yet. Neither have the marks of Go clients and backup chains, because a pong or topology does not tell a recorded restart from the present one. `TestKnownIssueSecondRebootHidesARollbackToBeforeFinalizeFromAGoClient` shows that. A field in the pong would fix it; that has not been tried.
+A mark from before `finalize`, or from the two heartbeats after it, has no record, because the previous release cannot store one. `TestKnownIssueSecondRebootHidesARollbackFromAGoClientWithoutFinalize` shows that. A manifest's mark does not say whether it had one, so a rollback to before `finalize` and a later restart leave a chain only the check of its holds.
 
-**Tests.** `TestCursorExposesARollbackAfterAClockStep`, `TestCursorExposesARollbackAfterASecondReboot`, `TestCursorExposesARollbackToBeforeFinalizeAfterASecondReboot`, `TestRestartsExposeARollbackToBeforeTheFirstRecord`, `TestGoClientStopsAfterARollbackAndASecondReboot`, `TestHoldOfAFailedBackupHidesNoRollback` and `TestRestartsExposeARollbackUntilTheListIsFull`.
+**Tests.** `TestCursorExposesARollbackAfterAClockStep`, `TestCursorExposesARollbackAfterASecondReboot`, `TestCursorExposesARollbackToBeforeFinalizeAfterASecondReboot`, `TestGoClientStopsAfterARollbackToBeforeFinalizeAndASecondReboot`, `TestRestartsExposeARollbackToBeforeTheFirstRecord`, `TestGoClientStopsAfterARollbackAndASecondReboot`, `TestHoldOfAFailedBackupHidesNoRollback` and `TestRestartsExposeARollbackUntilTheListIsFull`.

@@ -37,7 +37,7 @@ const (
 	ShortAnchors Version = 8
 	// CursorTimeMarks lets a node end the cursors of scans and watches with an hlc.TimeMark.
 	CursorTimeMarks Version = 8
-	// RecordedRestarts lets the system group record the restarts of the cluster time.
+	// RecordedRestarts lets the system group record the restarts of the cluster time, and a pong report that.
 	RecordedRestarts Version = 8
 	// LastingStepHolds lets the hold of a step of the cluster time last for the rows that outlive the step.
 	LastingStepHolds Version = 8

@@ -116,7 +116,7 @@ func (n *node) recordPong(pong dataprotocol.Pong, sentAt, now hlc.Instant) {
 		roundTrip = shortest
 	}
 	n.roundTrip.Store(int64(roundTrip))
-	n.client.detectRollback(pong.Reading)
+	n.client.detectRollback(pong.Reading, pong.IsRecorded)
 	if !n.client.clock.GetReading(now).IsSynchronized() {
 		n.client.pauses.recordFirstPong(pong.Reading, sentAt)
 	}

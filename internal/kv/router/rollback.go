@@ -77,20 +77,21 @@ type rollbackDetector struct {
 }
 
 // detectRollback takes the reading of a pong. A gateway needs no check, because the disk of its node exposes the rollback.
-func (c *Client) detectRollback(reading hlc.Reading) {
+func (c *Client) detectRollback(reading hlc.Reading, isRecorded bool) {
 	if c.gateway != nil {
 		return
 	}
 	d := &c.rollback
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	switch mark := reading.GetTimeMark(); {
+	mark := reading.GetTimeMark()
+	switch mark.IsRecorded = isRecorded; {
 	case d.isConfirming:
 	case reading.IsRolledBackFrom(d.mark),
 		d.mark.Expiration != 0 && mark.Expiration > d.mark.Expiration && mark.MinStalenessTimestamp != d.mark.MinStalenessTimestamp:
 		// A restart that the client has missed can be a rollback too.
 		d.isConfirming = true
-		go c.confirmRollback(reading)
+		go c.confirmRollback(reading, mark)
 	case mark.Expiration > d.mark.Expiration:
 		d.mark, d.generation = mark, c.GetTopology().GetGeneration()
 	}
@@ -98,7 +99,7 @@ func (c *Client) detectRollback(reading hlc.Reading) {
 
 // confirmRollback stops the client after a rollback, unless a recovery has reported the loss.
 // After an error, or an answer from before the restart of reading, the next pong repeats it.
-func (c *Client) confirmRollback(reading hlc.Reading) {
+func (c *Client) confirmRollback(reading hlc.Reading, mark hlc.TimeMark) {
 	topology, err := c.FetchTopology(c.lifetime)
 	d := &c.rollback
 	d.mutex.Lock()
@@ -109,7 +110,7 @@ func (c *Client) confirmRollback(reading hlc.Reading) {
 	case isSameGeneration && (reading.IsRolledBackFrom(d.mark) || restarts.IsRolledBackFrom(d.mark)):
 		c.endLifetime(newRollbackError("this client may have used them, and has stopped; dial again to accept the loss"))
 	case !isSameGeneration || hlc.Timestamp(topology.GetAgeFloor()) >= reading.MinStalenessTimestamp:
-		d.mark, d.generation, d.restarts = reading.GetTimeMark(), topology.GetGeneration(), restarts
+		d.mark, d.generation, d.restarts = mark, topology.GetGeneration(), restarts
 	}
 }
 

@@ -11,7 +11,10 @@ func TestGoldenFormats(t *testing.T) {
 	const callID = 9
 	f := golden.Open(t)
 	golden.AddFormat(f, "hello", func(h *Hello) []byte { return h.AppendTo(nil) })
-	golden.AddFormat(f, "pong", func(p *Pong) []byte { return AppendPong(nil, *p) })
+	golden.AddFormat(f, "pong", func(p *Pong) []byte {
+		return AppendPong(nil, Pong{Reading: p.Reading, IsCold: p.IsCold, Version: p.Version})
+	})
+	golden.AddFormat(f, "recorded pong", func(p *Pong) []byte { return AppendPong(nil, *p) })
 	golden.AddFormat(f, "read", func(r *ReadRequest) []byte { return r.AppendTo(nil, callID) })
 	golden.AddFormat(f, "rows", func(result *meta.ReadResult) []byte {
 		rows := AppendRow(AppendRow(BeginRows(nil, callID), []byte("a"), []byte("v"), 5, 0), []byte("b"), nil, 6, 7)

@@ -17,18 +17,24 @@ type Pong struct {
 	IsCold bool
 	// Version is the highest one that both ends of the connection support. Neither sends anything newer.
 	Version clusterversion.Version
+	// IsRecorded is as in the hlc.TimeMark of Reading. It is encoded only if true, which needs a Version of clusterversion.RecordedRestarts.
+	IsRecorded bool
 }
 
 // AppendPong appends a KindPong frame.
 func AppendPong(buffer []byte, pong Pong) []byte {
 	frame := meta.AppendReading(beginFrame(buffer, KindPong, 0), pong.Reading)
-	return endFrame(wire.AppendInt(wire.AppendBool(frame, pong.IsCold), pong.Version), len(buffer))
+	if frame = wire.AppendInt(wire.AppendBool(frame, pong.IsCold), pong.Version); pong.IsRecorded {
+		frame = wire.AppendBool(frame, true)
+	}
+	return endFrame(frame, len(buffer))
 }
 
 // DecodePong decodes the body of a KindPong frame.
 func DecodePong(body []byte) (Pong, error) {
 	decoder := wire.NewDecoder(body)
 	pong := Pong{Reading: meta.DecodeReading(decoder), IsCold: decoder.ReadBool(), Version: wire.ReadInt[clusterversion.Version](decoder)}
+	pong.IsRecorded = decoder.HasMore() && decoder.ReadBool()
 	return pong, decoder.Finish()
 }
 

@@ -144,7 +144,11 @@ func (c *connection) renewAuthorization() (requestErr *meta.Error) {
 func (c *connection) appendPong(buffer []byte) []byte {
 	clock, isCold := c.service.config.Time, c.service.config.IsCold
 	reading := hlc.GetForwardedReading(clock, clock.ReadMonotonic())
-	return dataprotocol.AppendPong(buffer, dataprotocol.Pong{Reading: reading, IsCold: isCold != nil && isCold(), Version: c.version})
+	pong := dataprotocol.Pong{Reading: reading, IsCold: isCold != nil && isCold(), Version: c.version}
+	if getRestarts := c.service.config.GetRestarts; getRestarts != nil && c.version >= clusterversion.RecordedRestarts {
+		pong.IsRecorded = getRestarts().CoversMark(reading.GetTimeMark())
+	}
+	return dataprotocol.AppendPong(buffer, pong)
 }
 
 // serveRequests alternates between one read of the stream and one write, until either fails.

@@ -45,6 +45,8 @@ type Config struct {
 	Time      hlc.ClusterSource
 	// IsCold is as in dataprotocol.Pong. It may be nil.
 	IsCold func() bool
+	// GetRestarts, unless nil, returns the restarts in the node's view.
+	GetRestarts func() hlc.Restarts
 	// Registerer receives the counters of reads and of transaction steps. It may be nil.
 	Registerer prometheus.Registerer
 	// WriteLatency observes the seconds that each committed write has spent in the store. It may be nil.
