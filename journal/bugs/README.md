@@ -337,6 +337,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [Most clocks far ahead expire rows early (partly open)](most-clocks-ahead-expire-rows.md)
 - [A system leader that was elected after a pause stepped the time within its own notice](new-leader-breaks-notice.md)
 - [One wrong clock and a crash set a staleness floor for all nodes](one-clock-sets-staleness-floor.md)
+- [The simulation forgot a sample of the time that was still in the network](oracle-forgets-overtaken-sample.md)
 - [An overtaken report confirmed the lagging time of a resumed leader](overtaken-report-breaks-notice.md)
 - [A read at a past time of day ignored that the cluster time had been wrong](past-time-of-day.md)
 - [A pause of all machines hid the last writes before it](pause-of-all-machines.md)

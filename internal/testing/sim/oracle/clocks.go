@@ -69,6 +69,8 @@ type ClockChecker struct {
 	// confirmed is the last sample that has renewed the clock's expiration, and pending has later ones in the order of sending.
 	confirmed sentSample
 	pending   []sentSample
+	// superseded has the earlier samples. A clock that may lag still takes one that arrives late.
+	superseded []sentSample
 }
 
 type sentSample struct {
@@ -92,7 +94,7 @@ func (m *ClockModel) NewProcessChecker(name string, getStoppedDuration func() ti
 // CopyForRestart returns the checker of a later process that continues the clock's present state.
 func (c *ClockChecker) CopyForRestart() *ClockChecker {
 	copied := *c
-	copied.pending, copied.skewedUntil = nil, 0
+	copied.pending, copied.superseded, copied.skewedUntil = nil, nil, 0
 	return &copied
 }
 
@@ -187,10 +189,18 @@ func (c *ClockChecker) ObserveStep(before, after hlc.Reading, now hlc.Instant, o
 		return
 	}
 	// Of several answers to one heartbeat, the first has the longest delay.
-	if index := slices.IndexFunc(c.pending, func(sample sentSample) bool { return sample.Expiration == after.Expiration }); index >= 0 {
+	isTaken := func(sample sentSample) bool { return sample.Expiration == after.Expiration }
+	if index := slices.IndexFunc(c.pending, isTaken); index >= 0 {
 		c.checkLead(before.Time, after.Time, now)
 		c.recordConfirmation(c.pending[index], now)
-		c.pending = slices.DeleteFunc(c.pending, func(sample sentSample) bool { return sample.Expiration < after.Expiration })
+		c.pending = slices.DeleteFunc(c.pending, func(sample sentSample) bool {
+			if sample.Expiration < after.Expiration {
+				c.superseded = append(c.superseded, sample)
+			}
+			return sample.Expiration < after.Expiration
+		})
+	} else if index := slices.IndexFunc(c.superseded, isTaken); index >= 0 && before.MayLag {
+		c.recordConfirmation(c.superseded[index], now)
 	}
 }
 
