@@ -266,7 +266,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A failover takes longer than 3.5 s](late-failover.md)
 - [Directory lookups starved a catch-up on a slow link](lookups-starve-catch-up.md)
 - [Ranges waited for a dead witness after many missed splits](many-missed-splits.md)
-- [Multi-key gets did not split a range by load](multi-key-load.md)
+- [Multi-key gets do not split a range by load (open)](multi-key-load.md)
 - [A peer on probation kept a slow node's leases in place](probation-blocks-verdict.md)
 - [A range grew far beyond `--split-size`](range-exceeds-split-size.md)
 - [A rebooted node refused `max_staleness` although a neighbor had the time](rebooted-node-asks-no-peer.md)

@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -98,19 +97,6 @@ func (s *Store) GetLoad() meta.NodeLoad {
 func (lm *loadMeter) sampleLoad(r *localReplica, key []byte, units uint32) {
 	if r.loadUnits.Add(units)%unitsPerSample < units {
 		lm.postSample(r, key)
-	}
-}
-
-// sampleRead counts a scan as one read, and a get as one per key. It is safe for concurrent use.
-func (lm *loadMeter) sampleRead(r *localReplica, read *meta.Read) {
-	if read.IsScan || len(read.Keys) < 2 {
-		lm.sampleLoad(r, getFirstKey(read), readLoadUnits)
-		return
-	}
-	// A pseudorandom key keeps gets of equal length from being sampled at the same index.
-	for keys := range slices.Chunk(read.Keys, unitsPerSample) {
-		sampleIndex := uint64(r.loadUnits.Load() / unitsPerSample)
-		lm.sampleLoad(r, keys[rand.NewPCG(sampleIndex, 0).Uint64()%uint64(len(keys))], uint32(len(keys))*readLoadUnits)
 	}
 }
 

@@ -85,7 +85,7 @@ func (rd *reader) readRows(read *meta.Read, rows meta.RowWriter) (meta.ReadResul
 	if slices.ContainsFunc(addedViews, (*readView).IsReplaced) {
 		return meta.ReadResult{}, rd.replicas.newMismatchError(before.Info)
 	}
-	rd.load.sampleRead(r, read)
+	rd.load.sampleLoad(r, getFirstKey(read), readLoadUnits)
 	result = rd.newReadResult(before, result.Timestamp)
 	result.ResumeKey, result.Count = resumeKey, rowCount
 	result.IsFromOtherRange = read.RangeID != 0 && read.RangeID != before.Info.Descriptor.RangeID

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 // Each split halves the estimate of the first range's size, although it takes none of its rows.
@@ -153,7 +155,7 @@ type discardingRowWriter struct{}
 
 func (discardingRowWriter) WriteRow(_, _ []byte, _, _ hlc.Timestamp) {}
 
-func TestMultiKeyGetsSplitARange(t *testing.T) {
+func TestKnownIssueMultiKeyGetsSplitNoRange(t *testing.T) {
 	t.Parallel()
 	const stepCount, getsPerStep, keysPerGet = 60, 300, 8
 	p := newParameters(3)
@@ -170,7 +172,11 @@ func TestMultiKeyGetsSplitARange(t *testing.T) {
 			}
 			s.runFor(100 * time.Millisecond)
 		}
-		oracle.Require(len(s.listRanges()) > 1, "the range has not split")
+		var violation error
+		if len(s.listRanges()) == 1 {
+			violation = errors.New("the range has not split")
+		}
+		testkit.RequireKnownIssue(t, violation)
 	})
 }
 
