@@ -128,6 +128,7 @@ func (c *commitCall) runAttempts(parts []transaction.Part) (Timestamp, *Error) {
 		attempt.sendSteps(requests)
 		if !c.client.waitForCall(c.ctx, attempt.finished) {
 			// The attempt sends no further part, but goes on, so that its locks are released as soon as it has all votes.
+			attempt.cancelScheduledStart()
 			c.canceledAttempt = attempt
 			return 0, newUnknownOutcomeError(errCanceled, c.lifetime.expiration)
 		}

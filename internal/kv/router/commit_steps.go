@@ -70,6 +70,14 @@ func (a *commitAttempt) sendSteps(requests []*meta.StepRequest) {
 	}
 }
 
+// cancelScheduledStart aborts the attempt if its parts still wait for their start.
+func (a *commitAttempt) cancelScheduledStart() {
+	a.mutex.Lock()
+	requests := a.coordinator.CancelScheduledAttempt()
+	a.mutex.Unlock()
+	a.sendSteps(requests)
+}
+
 // handleAnswer takes the vote of step, or else its error.
 func (a *commitAttempt) handleAnswer(step *stepCall, vote *meta.Vote, err *Error) {
 	if step.request.Kind == meta.StepDecide {

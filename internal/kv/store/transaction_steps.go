@@ -31,7 +31,11 @@ type pendingStep struct {
 func (s *Store) ExecuteStep(rangeID meta.RangeID, request *meta.StepRequest, done func(meta.Vote, *meta.Error)) {
 	present := hlc.ReadTime(s.deps.Time)
 	startDelay := min(request.GetStartDelay(present), meta.MaxStartDelay)
-	if requestErr := request.ID.Attempt.CheckLifetime(present.Add(startDelay)); requestErr != nil {
+	latestStart := present.Add(startDelay)
+	if !request.HasPart() {
+		latestStart = present.Add(meta.MaxStartDelay) // A query or a decision may abort an attempt before its start.
+	}
+	if requestErr := request.ID.Attempt.CheckLifetime(latestStart); requestErr != nil {
 		requestErr.Timestamp = present
 		done(meta.Vote{}, requestErr)
 		return

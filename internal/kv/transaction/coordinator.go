@@ -259,6 +259,18 @@ func (c *Coordinator) Abandon(cause *meta.Error) {
 	c.status, c.err = StatusDone, cause
 }
 
+// CancelScheduledAttempt returns a query of each part if the current attempt has a start delay, and otherwise nil.
+// The first query that precedes the start aborts the attempt, which could else commit long after its caller's cancellation.
+func (c *Coordinator) CancelScheduledAttempt() (requests []*meta.StepRequest) {
+	if c.status != StatusWaiting || c.requests[0].GetStartDelay(c.startedAt) == 0 {
+		return nil
+	}
+	for index := range c.requests {
+		requests = append(requests, c.newResolution(meta.StepQuery, index))
+	}
+	return requests
+}
+
 func (c *Coordinator) listDecisions() (requests []*meta.StepRequest) {
 	for index, isUnprepared := range c.isUnprepared {
 		if !isUnprepared {
