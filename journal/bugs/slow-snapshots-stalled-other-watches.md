@@ -10,9 +10,17 @@ A refusal counts as a waiter, so paused consumers are still disconnected. The lo
 
 **Cost.** While that half is full, snapshots send pages of about 32 kB, and discard every other read.
 
-**Slow consumers of changes** still shared one queue with fast ones. In virtual time, 10 batches waited 320 s behind 32 consumers that took 10 s for each of theirs. It was not run on real processes.
-A stream that has held its last batch for a second now uses the half of the snapshots, until it releases one sooner. That halves the memory of slow consumers.
+**Slow consumers of changes** still shared one queue with fast ones. In virtual time, 10 batches waited 320 s behind 32 consumers that took 10 s for each of theirs. A stream that has held a batch for a second now uses the half of the snapshots. That halves the memory of slow consumers.
 
-**Remaining limit.** A slow consumer's first large batch can delay the others. A snapshot of rows above 32 kB can wait for a slow consumer.
+**The first attempt failed** on real processes, as an independent tester (a model) found. Case: `slow-watches-delay-fast-watch`. It took a stream for fast again after one short hold.
+But a slow consumer drains its socket buffers while it waits, so its next batch fits there at once. Beside 50 consumers of 200 kB/s, a fast one had 68 of 200 changes after 85 s.
 
-**Tests.** `TestSlowSnapshotsDelayNoOtherWatch`, `TestFastConsumerDoesNotWaitBehindSlowOnes`, `TestChangesDoNotWaitBehindSnapshotPages`, `TestRefusedPagesDisconnectAStalledConsumer`.
+A short hold now starts a probe: the stream sends as a fast one, and keeps its part of the snapshots' half until it holds a batch for a second, has sent 16, or is idle.
+So a slow consumer fills its buffers within its turn, and few probes run at a time. In the case, the fast consumer is up to 9 s late in the first 15 s, and then about 0.5 s.
+The slow ones receive 13 to 14 MB each, instead of 14. A consumer that was slow for 20 s was up to 31 s late, and then caught up.
+On a node without a replica, probes still delayed the fast consumer by up to 6 s, because each charged its subscription's window of 8 MiB to the whole pool. That window now uses the half too.
+Never clearing the flag also passes the case, but penalizes a consumer for good.
+
+**Remaining limit.** A slow consumer's first large batch can delay the others. A consumer that was slow waits for one turn among the slow ones. One that takes just under a second for each batch counts as fast. A snapshot of rows above 32 kB can wait for a slow consumer.
+
+**Tests.** `TestSlowSnapshotsDelayNoOtherWatch`, `TestFastConsumerDoesNotWaitBehindSlowOnes`, `TestSocketBuffersMakeNoSlowConsumerFast`, `TestProbeReleasesTheMemoryOfSnapshots`, `TestWindowOfAProbeTakesNoMemoryOfFastStreams`, `TestChangesDoNotWaitBehindSnapshotPages`, `TestRefusedPagesDisconnectAStalledConsumer`.

@@ -3,7 +3,6 @@ package budget
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -16,8 +15,6 @@ const (
 	// The timeout counts sweeps, so a pause of the node itself disconnects no consumer.
 	streamSweepInterval = 500 * time.Millisecond
 	stalledSweepCount   = 4
-	// A stream is slow from a reservation that it has held for slowHoldDuration until one that it releases sooner.
-	slowHoldDuration = time.Second
 )
 
 // StreamPool bounds the messages that a node holds for the consumers of its streams. It is safe for concurrent use.
@@ -62,7 +59,7 @@ type Consumer struct {
 type Stream struct {
 	pool     *StreamPool
 	consumer Consumer
-	isSlow   atomic.Bool
+	speed    streamSpeed
 
 	mutex           sync.Mutex
 	isSending       bool
@@ -73,7 +70,7 @@ type Stream struct {
 
 // NewStream returns a stream that holds nothing.
 func (p *StreamPool) NewStream(consumer Consumer) *Stream {
-	return &Stream{pool: p, consumer: consumer}
+	return &Stream{pool: p, consumer: consumer, speed: streamSpeed{snapshotMemory: p.snapshotMemory}}
 }
 
 // CountEncodedBytes returns the size of data in a message of the stream.
@@ -154,7 +151,7 @@ type StreamReservation struct {
 	stream     *Stream
 	heldBytes  int64
 	isSnapshot bool
-	// isSlow is that of stream at acquiredAt, when heldBytes rose above zero.
+	// isSlow is that of stream when the reservation asked for its first bytes, which it got at acquiredAt. A page is always slow.
 	isSlow     bool
 	acquiredAt time.Time
 }
@@ -167,6 +164,12 @@ func (s *Stream) NewSnapshotReservation() *StreamReservation {
 	return &StreamReservation{stream: s, isSnapshot: true}
 }
 
+// NewWindowReservation returns an empty reservation for the flow control window that fills behind a blocked batch.
+// A probe keeps no memory for it, so it is charged like a page unless the stream is known to be fast.
+func (s *Stream) NewWindowReservation() *StreamReservation {
+	return &StreamReservation{stream: s, isSnapshot: s != nil && s.speed.isSlowOrProbing()}
+}
+
 // CountUnreservedItems returns how many of the itemCount items in a message of byteCount need no reservation, at their mean size.
 func CountUnreservedItems(itemCount, byteCount int) int {
 	return itemCount * maxUnreservedStreamBytes / byteCount
@@ -174,7 +177,7 @@ func CountUnreservedItems(itemCount, byteCount int) int {
 
 // getSnapshotBytes returns the part of snapshotMemory that the reservation has while it holds byteCount bytes.
 func (r *StreamReservation) getSnapshotBytes(byteCount int64) int64 {
-	if !r.isSnapshot && !r.isSlow {
+	if !r.isSlow {
 		return 0
 	}
 	return min(byteCount, r.stream.pool.limitBytes/2)
@@ -188,6 +191,16 @@ func (r *StreamReservation) getMissingBytes(byteCount int) int64 {
 	return max(min(int64(byteCount), r.stream.pool.limitBytes)-r.heldBytes, 0)
 }
 
+func (r *StreamReservation) beginMessage() {
+	r.isSlow = r.isSnapshot || r.stream.speed.beginBatch()
+}
+
+func (r *StreamReservation) cancelMessageIfEmpty() {
+	if r.heldBytes == 0 {
+		r.stream.speed.cancelBatch(r.isSlow)
+	}
+}
+
 // TryReserve makes the reservation hold at least byteCount bytes, or returns false. The caller then discards its message, and calls WaitForBytes.
 func (r *StreamReservation) TryReserve(byteCount int) bool {
 	missingBytes := r.getMissingBytes(byteCount)
@@ -195,7 +208,9 @@ func (r *StreamReservation) TryReserve(byteCount int) bool {
 		return true
 	}
 	if r.heldBytes == 0 {
-		r.isSlow, r.acquiredAt = r.stream.isSlow.Load(), time.Now()
+		r.beginMessage()
+		r.acquiredAt = time.Now()
+		defer r.cancelMessageIfEmpty()
 	}
 	pool, snapshotBytes := r.stream.pool, r.getSnapshotBytes(r.heldBytes+missingBytes)-r.getSnapshotBytes(r.heldBytes)
 	if snapshotBytes > 0 && !pool.snapshotMemory.TryAcquire(snapshotBytes) {
@@ -221,7 +236,8 @@ func (r *StreamReservation) WaitForBytes(ctx context.Context, byteCount int) err
 		return nil
 	}
 	pool := r.stream.pool
-	r.isSlow = r.stream.isSlow.Load()
+	r.beginMessage()
+	defer r.cancelMessageIfEmpty()
 	pool.addUsers(r.stream, 1, 1)
 	if err := pool.acquireBytes(ctx, missingBytes, r.getSnapshotBytes(missingBytes)); err != nil {
 		pool.addUsers(r.stream, -1, -1)
@@ -251,11 +267,12 @@ func (r *StreamReservation) ReleaseBytes() {
 	if r.heldBytes > 0 {
 		r.stream.pool.addUsers(r.stream, -1, 0)
 		r.stream.pool.memory.Release(r.heldBytes)
-		r.stream.pool.snapshotMemory.Release(r.getSnapshotBytes(r.heldBytes))
-		r.heldBytes = 0
-		if !r.isSnapshot { // A page is much larger than a batch.
-			r.stream.isSlow.Store(time.Since(r.acquiredAt) >= slowHoldDuration)
+		if snapshotBytes := r.getSnapshotBytes(r.heldBytes); r.isSnapshot { // A page is much larger than a batch.
+			r.stream.pool.snapshotMemory.Release(snapshotBytes)
+		} else {
+			r.stream.speed.finishBatch(r.isSlow, snapshotBytes, time.Since(r.acquiredAt))
 		}
+		r.heldBytes = 0
 	}
 }
 

@@ -67,7 +67,7 @@ func (c *Client) subscribeToNode(
 func reserveWindowIfBlocked(ctx context.Context, windowBytes int) (release func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	timer := time.AfterFunc(watchKeepaliveInterval, func() {
-		memory := budget.GetStream(ctx).NewReservation()
+		memory := budget.GetStream(ctx).NewWindowReservation()
 		defer memory.ReleaseBytes()
 		if memory.WaitForBytes(ctx, windowBytes) == nil {
 			<-ctx.Done()

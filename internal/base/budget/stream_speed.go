@@ -1,0 +1,98 @@
+package budget
+
+import (
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// slowHoldDuration is how long a batch must be held to make its stream slow.
+	slowHoldDuration = time.Second
+	// probeBatchCount full batches exceed the socket buffers and the flow control window of a consumer.
+	probeBatchCount = 16
+)
+
+// streamSpeed classifies a stream as slow or fast. It is safe for concurrent use.
+//
+// One short hold does not show that a slow stream has become fast: its consumer has drained the socket buffers while it waited.
+// Such a hold starts a probe, in which the stream sends as a fast one but keeps its part of snapshotMemory, which bounds the concurrent probes.
+// A probe ends with a slow hold, after probeBatchCount batches, or once the stream is idle.
+type streamSpeed struct {
+	snapshotMemory *semaphore.Weighted
+
+	mutex  sync.Mutex
+	isSlow bool
+	// fastBatchCount counts the batches that hold memory or wait for it as those of a fast stream.
+	// A slow batch must not extend a probe, because it can wait for probeBytes.
+	fastBatchCount int
+	// probeBytes is the part of snapshotMemory that the probe keeps, or zero without a probe.
+	probeBytes          int64
+	remainingBatchCount int
+	idleTimer           *time.Timer
+}
+
+func (s *streamSpeed) isSlowOrProbing() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isSlow || s.probeBytes > 0
+}
+
+// beginBatch returns whether the batch must be charged to snapshotMemory. Each call needs one of cancelBatch or finishBatch.
+func (s *streamSpeed) beginBatch() (isSlow bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isSlow {
+		s.fastBatchCount++
+	}
+	return s.isSlow
+}
+
+// cancelBatch ends a batch that has got no memory. isSlow is the result of its beginBatch.
+func (s *streamSpeed) cancelBatch(isSlow bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !isSlow {
+		s.fastBatchCount--
+	}
+}
+
+// finishBatch ends a batch, and releases its snapshotBytes, at once or at the end of the probe that it starts.
+func (s *streamSpeed) finishBatch(isSlow bool, snapshotBytes int64, holdDuration time.Duration) {
+	s.cancelBatch(isSlow)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case holdDuration >= slowHoldDuration:
+		s.isSlow = true
+		s.endProbeLocked()
+	case isSlow && s.isSlow:
+		s.isSlow, s.probeBytes, s.remainingBatchCount = false, snapshotBytes, probeBatchCount
+		s.idleTimer = time.AfterFunc(slowHoldDuration, s.endProbeIfIdle)
+		return
+	case s.probeBytes > 0:
+		if s.remainingBatchCount--; s.remainingBatchCount == 0 {
+			s.endProbeLocked()
+		}
+	}
+	s.snapshotMemory.Release(snapshotBytes)
+}
+
+func (s *streamSpeed) endProbeIfIdle() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.fastBatchCount == 0 {
+		s.endProbeLocked()
+	} else if s.probeBytes > 0 {
+		s.idleTimer.Reset(slowHoldDuration)
+	}
+}
+
+func (s *streamSpeed) endProbeLocked() {
+	if s.probeBytes > 0 {
+		s.idleTimer.Stop()
+		s.snapshotMemory.Release(s.probeBytes)
+		s.probeBytes = 0
+	}
+}

@@ -1,0 +1,130 @@
+package budget
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const speedTestBatchBytes = 1 << 20
+
+// sendBatch holds a batch for the result of getHoldDuration, unless ctx ends while it waits for memory.
+func sendBatch(ctx context.Context, batch *StreamReservation, getHoldDuration func() time.Duration) {
+	if batch.TryReserve(speedTestBatchBytes) || batch.WaitForBytes(ctx, speedTestBatchBytes) == nil {
+		time.Sleep(getHoldDuration())
+		batch.ReleaseBytes()
+	}
+}
+
+// measureBatches returns the duration of batchCount batches, each of which is held for holdDuration.
+func measureBatches(ctx context.Context, batch *StreamReservation, batchCount int, holdDuration time.Duration) time.Duration {
+	startedAt := time.Now()
+	for range batchCount {
+		sendBatch(ctx, batch, func() time.Duration { return holdDuration })
+	}
+	return time.Since(startedAt)
+}
+
+func TestSocketBuffersMakeNoSlowConsumerFast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slowCount, bufferedBatchCount, readDuration = 50, 4, 5 * time.Second
+		pool := NewStreamPool(8 * speedTestBatchBytes)
+		ctx, cancel := context.WithCancel(t.Context())
+		var consumers sync.WaitGroup
+		defer consumers.Wait()
+		defer cancel()
+		for range slowCount {
+			consumers.Go(func() {
+				var drainedAt time.Time
+				writeToSocket := func() time.Duration {
+					backlogDuration := max(time.Until(drainedAt), 0) + readDuration
+					drainedAt = time.Now().Add(backlogDuration)
+					return max(backlogDuration-bufferedBatchCount*readDuration, time.Millisecond)
+				}
+				for batch := pool.NewStream(Consumer{}).NewReservation(); ctx.Err() == nil; {
+					sendBatch(ctx, batch, writeToSocket)
+				}
+			})
+		}
+		const roundDuration = slowCount * readDuration
+		time.Sleep(10 * roundDuration)
+		batch := pool.NewStream(Consumer{}).NewReservation()
+		requireNoWait := func(description string) {
+			var waitDuration time.Duration
+			for range 1000 {
+				waitDuration += measureBatches(ctx, batch, 1, 0)
+				time.Sleep(400 * time.Millisecond)
+			}
+			if waitDuration > 0 {
+				t.Fatalf("1000 batches of %s have waited for %v", description, waitDuration)
+			}
+		}
+		requireNoWait("a fast consumer")
+		measureBatches(ctx, batch, 1, readDuration)
+		if duration := measureBatches(ctx, batch, 1, 0); duration > roundDuration {
+			t.Errorf("the batch after a slow one has waited for %v, expected at most %v", duration, roundDuration)
+		}
+		requireNoWait("a consumer that was slow once")
+	})
+}
+
+func TestWindowOfAProbeTakesNoMemoryOfFastStreams(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stream := NewStreamPool(4 * speedTestBatchBytes).NewStream(Consumer{})
+		for _, step := range []struct {
+			state        string
+			holdDuration time.Duration
+			isReserved   bool
+		}{{"fast", 0, true}, {"slow", slowHoldDuration, false}, {"probing", 0, false}} {
+			measureBatches(t.Context(), stream.NewReservation(), 1, step.holdDuration)
+			page, window := stream.NewSnapshotReservation(), stream.NewWindowReservation()
+			page.TryReserve(speedTestBatchBytes)
+			if isReserved := window.TryReserve(2 * speedTestBatchBytes); isReserved != step.isReserved {
+				t.Errorf("TryReserve of the window of a %s stream has returned %v, expected %v", step.state, isReserved, step.isReserved)
+			}
+			page.ReleaseBytes()
+			window.ReleaseBytes()
+		}
+	})
+}
+
+func TestProbeReleasesTheMemoryOfSnapshots(t *testing.T) {
+	const holdDuration = slowHoldDuration * 9 / 10
+	for name, finishProbe := range map[string]func(context.Context, *StreamReservation){
+		"slow batch": func(ctx context.Context, batch *StreamReservation) { measureBatches(ctx, batch, 1, slowHoldDuration) },
+		"busy stream": func(ctx context.Context, batch *StreamReservation) {
+			measureBatches(ctx, batch, probeBatchCount, holdDuration)
+		},
+		"idle stream": func(ctx context.Context, batch *StreamReservation) {
+			measureBatches(ctx, batch, 2, holdDuration)
+			time.Sleep(slowHoldDuration)
+		},
+		"refused batch": func(ctx context.Context, batch *StreamReservation) {
+			other := batch.stream.pool.NewStream(Consumer{}).NewReservation()
+			other.TryReserve(2 * speedTestBatchBytes)
+			defer other.ReleaseBytes()
+			ctx, cancel := context.WithTimeout(ctx, holdDuration)
+			defer cancel()
+			sendBatch(ctx, batch, nil)
+			time.Sleep(slowHoldDuration)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				pool := NewStreamPool(2 * speedTestBatchBytes)
+				batch, page := pool.NewStream(Consumer{}).NewReservation(), pool.NewStream(Consumer{}).NewSnapshotReservation()
+				measureBatches(t.Context(), batch, 1, slowHoldDuration)
+				measureBatches(t.Context(), batch, 1, 0)
+				if page.TryReserve(speedTestBatchBytes) {
+					t.Fatal("a page has got the memory of a probe")
+				}
+				finishProbe(t.Context(), batch)
+				if !page.TryReserve(speedTestBatchBytes) {
+					t.Fatal("a page was refused after the end of the probe")
+				}
+			})
+		})
+	}
+}
