@@ -12,7 +12,7 @@ No message changes. A node of 27f54bb7 prepares the part at once or refuses it, 
 
 **A regression,** found by an independent tester (a model). Case: `dead-clients-commit-starts-after-disconnection`. The parts of a killed client started 5 s after its disconnection, and a recovery committed them over a later put.
 A leaseholder now refuses a waiting part whose connection has ended when it is due, which aborts the attempt. A live coordinator takes the lost connection for an unknown outcome, as before, and tries again.
-The protocol has no message that cancels a step, so a canceled commit with an open connection still goes on, and gets `outcome_unknown`. Tests: `TestScheduledAttemptDoesNotStartAfterADisconnection`, `TestKnownIssueCancellationDoesNotStopAScheduledAttempt`.
+Test: `TestScheduledAttemptDoesNotStartAfterADisconnection`. A cancellation with an open connection needed [another fix](gateways-commit-starts-after-disconnection.md).
 
 **What remains.** That minute bounds one upload. Without a `request_id`, it also bounds all attempts from the first that expires, because the result of a nonce is kept no longer.
 
