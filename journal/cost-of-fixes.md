@@ -101,3 +101,18 @@ Commits were compared with 1eee2e87, in the same way, with up to 2% of CPU steal
 | The same per increment | 36; 36; 38 | 36; 35; 43 |
 
 The median commit costs 13% more, and so many more fail at that rate. The ranges overlap. [Most of those failures](bugs/commits-collapse-at-capacity.md) have been fixed since; the cost was not traced.
+
+## From 4eacda4d to 46b57812
+
+These commits add the send timestamp of writes, the priority of repeats, the suspicion of a pause by new clients, and a base level of 16 MiB. The candidate also counted each key of a get, which was undone.
+The method is that of the last section's first command, again without CPU steal, failed requests or wrong answers.
+
+| Measure, in the order of the runs | 4eacda4d | 46b57812 |
+|---|---|---|
+| Reads per CPU-second | 241,176; 272,014; 249,998 | 244,867; 240,457; 238,808 |
+| Read p99, ms | 10.05; 4.28; 5.36 | 4.78; 4.52; 4.59 |
+| Write p99, ms | 234; 229; 231 | 231; 229; 230 |
+| Bytes written to the disk per byte of data | 3.60; 5.19; 4.09 | 5.35; 5.53; 4.34 |
+
+The median CPU cost per read is 4% higher, and the median of the disk writes 31%. Both ranges overlap, and neither was traced. The smaller base level is the likely cause of the second.
+The load uses only the Go client, so it does not measure the send timestamp.
