@@ -25,3 +25,5 @@ The failed attempts were not traced. In both the handover still begins, so the f
 **What remains.** The node still counts as degraded, and hands over its other leases. A write whose replication outlasts the verdict by more than 1.4 s is abandoned as before; by calculation, that is 4 MB below about 4 MB/s.
 
 **Tests.** `TestLargeWriteOfADegradedLeaseholderNeedsNoRepeat` and `TestLeaseLeavesADelayedHolderUnderLargeWrites`.
+
+**Since measured** by an independent tester (a model), at 5 MB/s: 4 MB take 3.3 s, and 6 MB 5.0 s. 8 MB got `outcome_unknown` after 30 s in 6 of 6 runs, as at 27f54bb7. `TestKnownIssueLargestCommitDegradesEachOfItsLeaseholders` shows that.
