@@ -22,6 +22,7 @@ type WriteAttempt struct {
 // BeginAttempt registers an attempt that the process receives now.
 func (c *ProcessChecker) BeginAttempt(call *WriteCall) *WriteAttempt {
 	attempt := &WriteAttempt{checker: c, call: call}
+	call.attemptCount++
 	attempt.updateDescriptor()
 	c.attempts = append(c.attempts, attempt)
 	return attempt

@@ -18,6 +18,8 @@ type WriteCall struct {
 	write meta.Write
 	// startIndex is the key's current version when the call began.
 	startIndex int
+	// attemptCount is the number of its attempts that nodes have received.
+	attemptCount int
 	// committedAt is zero until the write commits.
 	committedAt hlc.Timestamp
 	isRefused   bool
@@ -117,7 +119,7 @@ func (c *WriteCall) CheckFinalError(requestErr *meta.Error) {
 		call.isRefused = true
 	}
 	if requestErr.Code == meta.CodeConditionFailed && c.write.IsRangeDelete {
-		hasMerged := len(requestErr.Key) == 0 && requestErr.Message == meta.NewMergedSpanError().Message
+		hasMerged := c.attemptCount > 1 && len(requestErr.Key) == 0 && requestErr.Message == meta.NewMergedSpanError().Message
 		Require(hasMerged || string(requestErr.Key) > string(c.write.Key) && meta.Span{End: c.write.EndKey}.EndsAfter(requestErr.Key),
 			"the deletion of [%q, %q) is refused for a range that ends at %q", c.write.Key, c.write.EndKey, requestErr.Key)
 	} else if requestErr.Code == meta.CodeConditionFailed {
