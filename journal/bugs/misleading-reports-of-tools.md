@@ -19,3 +19,6 @@
   A replay of the chain kept no earlier row after any of the 381, and reported 89 of 100 once their records were removed. Restores at the timestamps of 15 of the 114 had no row in their intervals.
 - **`recover` added the ballast's size, which is 0, to the free space.** The term is gone, since whatever has filled the disk can take that space too.
 - **`import` stores the key `Total` of a plain `key,value` table.** That is intended, because `total` is a natural name for a counter. The manual lacked the exception.
+
+**A gap in the fix of `drain`,** found by another independent tester (a model). Case: `drain-ignores-drained-decommissioning-node`. A drain leaves a decommissioning node in that state, so two drains both approved a stop.
+Such a node now counts as stopped too, so `drain` also warns while another node is only being decommissioned. `TestStopCheckCountsADecommissioningNodeAsStopped`.

@@ -32,12 +32,12 @@ type Health struct {
 }
 
 // CheckStop passes done true if a range or the system group may have no majority without the node and unreachableNodes,
-// and without the draining nodes, which may stop at any time. It follows the calling convention of SetMembership.
+// and without the draining and decommissioning nodes, which may stop at any time. It follows the calling convention of SetMembership.
 func (m *Member) CheckStop(nodeID meta.NodeID, unreachableNodes []meta.NodeID, done func(isNeeded bool, err error)) {
 	m.runOnLeader(func(err error) { done(false, err) }, func(l *leader) {
 		excludedNodes := slices.Clone(unreachableNodes)
 		for _, node := range l.state.nodes {
-			if node.membership == meta.MembershipDraining {
+			if node.membership == meta.MembershipDraining || node.membership == meta.MembershipDecommissioning {
 				excludedNodes = append(excludedNodes, node.id)
 			}
 		}
