@@ -366,6 +366,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A commit across ranges never succeeded over a slow link](commit-with-slow-upload-never-succeeds.md)
 - [Commits across ranges collapsed at capacity, and while a node was down](commits-collapse-at-capacity.md)
 - [The repeat of a committed commit is refused](committed-repeat-is-refused.md)
+- [A canceled commit started seconds later](gateways-commit-starts-after-disconnection.md)
 - [Python and Node.js transactions mixed rows from before and after `recover`](grpc-transaction-spans-recovery.md)
 - [One failed link left transactions undecided, and votes undeleted](inquiries-lack-a-relay.md)
 - [A large commit on a slow network degraded each of its leaseholders](large-commit-degrades-its-leaseholders.md)
@@ -387,6 +388,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 ## Watches
 
 - [Two legal requests broke HTTP watches](http-watch-head-and-binary-bound.md)
+- [The simulation expected a watch to pass the cluster time](simulation-expects-watch-ahead-of-time.md)
 - [A few slow snapshot consumers stopped every busy watch of the node](slow-snapshots-stalled-other-watches.md)
 - [An interrupted `watch` left output that looked complete](watch-command-after-interruption.md)
 - [One stalled disk held a watch back by minutes](watch-crawled-behind-lagging-ranges.md)
