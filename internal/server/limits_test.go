@@ -220,7 +220,7 @@ func checkOversizedInput(n limitedNode) {
 	largestGet := formatGet("/v1/get?timeout=3m" + strings.Repeat("&key="+strings.Repeat("k", 1600), meta.MaxRequestKeys))
 	expectPrefix(t, n.dialHTTP().sendRequest(largestGet), "200 ")
 	oversizedGet := formatGet("/v1/get?key=" + strings.Repeat("k", 17<<20))
-	expectPrefix(t, n.dialHTTP().sendRequest(oversizedGet), "400 ")
+	expectPrefix(t, n.dialHTTP().sendRequest(oversizedGet), `400 {"error":{"code":"invalid_argument","message":"key has`)
 	// This node's memory for requests ends below the limit of a header.
 	expectPrefix(t, n.dialHTTP().sendRequest(formatGet("/v1/get?key="+strings.Repeat("k", 66<<20))), overloadedResponse)
 	// These 2 MB take over ten times as much once they are parsed.

@@ -18,15 +18,24 @@ import (
 	"github.com/tidemark-db/tidemark/internal/tools/localcluster/clustertest"
 )
 
+// startNodesBehindTheClient returns three nodes whose clocks are an hour behind. The first one serves the key "a".
+func startNodesBehindTheClient(t *testing.T) []*testNode {
+	t.Helper()
+	nodes := startNodes(t, 3, func(config *Config) { config.ClockOffset = -time.Hour })
+	testkit.RequireNoError(t, nodes[0].requestInit(3))
+	waitUntilReady(nodes...)
+	nodes[0].putValue("a", "delivered")
+	nodes[0].waitForHTTP("/v1/get?key=a&max_staleness=10m&route=local", "", "delivered")
+	return nodes
+}
+
 // A node whose wall clock and cluster time are an hour behind is in the state that a pause of both its clocks leaves.
 func TestNewClientNeedsAConfirmedTimeFromANodeThatIsBehindIt(t *testing.T) {
 	testkit.SkipIfShort(t)
 	t.Parallel()
 	const staleness = 10 * time.Minute
 	binary := clustertest.BuildBinary(t)
-	nodes := startNodes(t, 3, func(config *Config) { config.ClockOffset = -time.Hour })
-	testkit.RequireNoError(t, nodes[0].requestInit(3))
-	waitUntilReady(nodes...)
+	nodes := startNodesBehindTheClient(t)
 	readWithClient := func(staleness, timeout time.Duration) error {
 		database := nodes[0].dialClient()
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
@@ -46,8 +55,6 @@ func TestNewClientNeedsAConfirmedTimeFromANodeThatIsBehindIt(t *testing.T) {
 			t.Fatalf("with staleness %s, the command fails with %v: %s", staleness, err, output)
 		}
 	}
-	nodes[0].putValue("a", "delivered")
-	nodes[0].waitForHTTP("/v1/get?key=a&max_staleness=10m&route=local", "", "delivered")
 	expectReads(staleness)
 
 	stopNodes(nodes[1:]...)
@@ -59,6 +66,20 @@ func TestNewClientNeedsAConfirmedTimeFromANodeThatIsBehindIt(t *testing.T) {
 	if output, err := readWithCommand(staleness, time.Second); err == nil || strings.Contains(output, "delivered") {
 		t.Errorf("without a majority, the command prints %q, expected an error", output)
 	}
+}
+
+// No pause has happened, and the node's data is seconds old.
+func TestKnownIssueClientWithAFastClockGetsNoBoundedReadWithoutAMajority(t *testing.T) {
+	testkit.SkipIfShort(t)
+	t.Parallel()
+	nodes := startNodesBehindTheClient(t)
+	stopNodes(nodes[1:]...)
+	nodes[0].waitForHTTP("/v1/get?key=a&max_staleness=10m", "", "delivered")
+	_, err := nodes[0].dialClient().Get(router.WithTimeout(t.Context(), time.Second), []byte("a"), client.ReadOptions{MaxStaleness: 10 * time.Minute})
+	if err != nil && !errors.Is(err, client.ErrUnavailable) {
+		t.Fatalf("the get returns %v, expected unavailable", err)
+	}
+	testkit.RequireKnownIssue(t, err)
 }
 
 func TestSlowWallClockOfANodeStopsNoBoundedReadOfANewClient(t *testing.T) {
