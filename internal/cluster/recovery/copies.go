@@ -113,7 +113,7 @@ func (s *survivors) hasUnreplicatedEntries(r *store.ReplicaInventory) bool {
 			return false
 		}
 		otherEntry := replicas[index].LastEntry
-		hasPrefix = hasPrefix || otherEntry.Term == r.LastEntry.Term && s.canWinElection(descriptor, otherEntry)
+		hasPrefix = hasPrefix || otherEntry.Term == r.LastEntry.Term && s.canWinElection(replicas[index].Applied.Info.Descriptor, otherEntry)
 	}
 	return hasPrefix
 }

@@ -49,3 +49,25 @@ func TestRestoreCommitsEveryEntryThatAMajorityMayHave(t *testing.T) {
 		}
 	}
 }
+
+// Node 2 still counts only nodes 1 and 2 as voters, so its log needs the vote of node 1.
+func TestRestoreKeepsALogWhosePrefixCannotBeElectedByItsOwnVoters(t *testing.T) {
+	voters := []meta.Replica{{NodeID: 1, ID: 1}, {NodeID: 2, ID: 2}, {NodeID: 3, ID: 3}}
+	for index := range voters {
+		voters[index].Role = meta.RoleVoter
+	}
+	current := meta.RangeInfo{Descriptor: &meta.Descriptor{RangeID: 1, Version: 2, Replicas: voters}}
+	former := meta.RangeInfo{Descriptor: &meta.Descriptor{RangeID: 1, Version: 1, Replicas: voters[:2]}}
+	var reports []*Report
+	for index, info := range []meta.RangeInfo{current, former, former} {
+		report := &Report{}
+		report.NodeID, report.IsCopy = voters[index].NodeID, true
+		report.Store.Replicas = []store.ReplicaInventory{
+			newReplica(voters[index].ID, 5, store.RangeCopy{Info: info, Index: 20}, store.RangeCopy{Info: current, Index: meta.LogIndex(30 - index)}),
+		}
+		reports = append(reports, report)
+	}
+	if !indexSurvivors(reports).hasElectedLog(&reports[0].Store.Replicas[0]) {
+		t.Error("the longest log is not committed, and no other can be")
+	}
+}
