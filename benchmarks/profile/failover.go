@@ -5,12 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"log"
-	"net/http"
-	"strings"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/retry"
 	"github.com/tidemark-db/tidemark/internal/tools/localcluster"
+	"github.com/tidemark-db/tidemark/internal/tools/workload"
 )
 
 // scrapeInterval is the period at which the nodes' metrics are read while leases move.
@@ -64,9 +63,8 @@ func (s *session) measureFailover(ctx context.Context) error {
 	})
 }
 
-// measureUnderLoad starts runEvent with a measured period, and waits for both.
-func (s *session) measureUnderLoad(ctx context.Context, label string, runEvent func(start time.Time) error) error {
-	config := s.configureLoad(s.ReadsPerSecond)
+// runLoadWithEvent starts runEvent with a measured period, and waits for both.
+func (s *session) runLoadWithEvent(ctx context.Context, label string, config workload.Config, runEvent func(start time.Time) error) (*workload.Report, error) {
 	eventErrors := make(chan error, 1)
 	config.OnMeasurementStart = func() {
 		log.Print(label)
@@ -80,7 +78,12 @@ func (s *session) measureUnderLoad(ctx context.Context, label string, runEvent f
 			return ctx.Err()
 		}
 	}
-	report, err := s.RunLoad(ctx, label, config)
+	return s.RunLoad(ctx, label, config)
+}
+
+// measureUnderLoad reports the failed and the longest requests of the default workload beside runEvent.
+func (s *session) measureUnderLoad(ctx context.Context, label string, runEvent func(start time.Time) error) error {
+	report, err := s.runLoadWithEvent(ctx, label, s.configureLoad(s.ReadsPerSecond), runEvent)
 	if err != nil {
 		return err
 	}
@@ -105,10 +108,7 @@ func waitForWritableLeases(ctx context.Context, expectedCount int, processes ...
 	for retry.SleepFor(ctx, scrapeInterval) == nil {
 		totalCount := 0.0
 		for _, process := range processes {
-			metrics, _ := process.CallHTTP(ctx, http.MethodGet, "/metrics", nil) // A node that does not answer counts as zero.
-			_, value, _ := strings.Cut(string(metrics), "\ntidemark_writable_leases ")
-			var count float64
-			_, _ = fmt.Sscan(value, &count)
+			count, _ := readMetricSum(ctx, process, "tidemark_writable_leases") // A node that does not answer counts as zero.
 			totalCount += count
 		}
 		if totalCount >= float64(expectedCount) {
