@@ -344,7 +344,7 @@ export class Gateway {
       const message = `${this.address} did not answer within ${Math.round(timeoutMs)} ms`;
       const timer = setTimeout(() => settleProbe(createError(createUnavailable(message))), timeoutMs);
       this.#probes.set(id, settleProbe);
-      this.#outbox.set(kv.PipelineRequest.encode({ calls: [{ id: BigInt(id), sendTimestamp: 0n, getTopology: {} }] }), Infinity);
+      this.#outbox.set(kv.PipelineRequest.encode({ calls: [{ id: BigInt(id), sendTimestamp: 0n, getTopology: {} }], canceledIds: [] }), Infinity);
       this.#flushOutbox();
     });
   }

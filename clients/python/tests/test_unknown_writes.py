@@ -89,6 +89,31 @@ def test_cancelled_write_is_refused_unless_the_caller_can_repeat_it(
     asyncio.run(run_test())
 
 
+@pytest.mark.parametrize("is_draining", [False, True])
+@pytest.mark.parametrize("value_bytes", [1, 100_000])
+@pytest.mark.parametrize("options", [{"request_id": "own"}, {"skip_request_id": True}])
+def test_gateway_does_not_start_a_cancelled_write(options: PutOptions, value_bytes: int, is_draining: bool) -> None:
+    async def run_test() -> None:
+        async with await connect_client() as client:
+            key, gateways = f"waiting/{next(iter(options))}/{value_bytes}/{is_draining}", client._router._ranked
+            options["min_timestamp"] = (await client.get(key)).read_timestamp + 20 * 10**9
+            task = asyncio.ensure_future(client.put(key, bytes(value_bytes), **options))
+            while not any(gateway.pending for gateway in gateways):  # noqa: ASYNC110
+                await asyncio.sleep(0)
+            gateway = next(gateway for gateway in gateways if gateway.pending)
+            await gateway.fetch_topology()
+            if is_draining:
+                gateway.start_draining()
+            task.cancel()
+            while gateway.pending:  # noqa: ASYNC110
+                await asyncio.sleep(0.01)
+            assert (await client.get(key)).value is None
+            if is_draining:
+                await gateway.closed
+
+    asyncio.run(run_test())
+
+
 def test_unknown_deletion_delays_writes_for_seconds(monkeypatch: pytest.MonkeyPatch) -> None:
     async def run_test() -> None:
         async with await connect_client() as client:

@@ -2,7 +2,6 @@ package router_test
 
 import (
 	"fmt"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -67,35 +66,6 @@ func TestKnownIssueCanceledWriteBlocksItsKey(t *testing.T) {
 		if _, err := db.Put(router.WithTimeout(t.Context(), time.Second), []byte("a"), nil, router.WriteOptions{}); err != nil {
 			expectError(t, err, router.ErrUnavailable)
 			violation = fmt.Errorf("the next put has failed, although its range is available: %w", err)
-		}
-		testkit.RequireKnownIssue(t, violation)
-	})
-}
-
-// The delete is the Python client's cancellation. Both wait for a leaseholder, which takes the put first.
-func TestKnownIssueWriteOvertakesItsCancellationAfterAFailover(t *testing.T) {
-	runFenceTest(t, func(t *testing.T, cluster *fakecluster.Cluster, db *router.Client) {
-		var isCanceled, isPutApplied atomic.Bool
-		cluster.GetNode(1).InterceptWrites(func(write *meta.Write, apply applyFunc) (router.Timestamp, *meta.Error) {
-			if write.IsDelete {
-				isCanceled.Store(true)
-			}
-			if write.IsDelete && !isPutApplied.Load() || !isCanceled.Load() {
-				return 0, meta.NewError(meta.CodeUnavailable, "the lease has not started")
-			}
-			defer isPutApplied.Store(true)
-			return apply()
-		})
-		putResult := make(chan error, 1)
-		go func() {
-			_, err := db.Put(t.Context(), []byte("a"), []byte("canceled"), router.WriteOptions{RequestID: "put"})
-			putResult <- err
-		}()
-		time.Sleep(100 * time.Millisecond)
-		timestamp, err := db.Delete(t.Context(), []byte("a"), router.WriteOptions{RequestID: "put", MaxTimestamp: 1})
-		var violation error
-		if <-putResult == nil && err == nil {
-			violation = fmt.Errorf("the put has started after its cancellation, and committed at %d", timestamp)
 		}
 		testkit.RequireKnownIssue(t, violation)
 	})

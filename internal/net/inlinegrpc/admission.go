@@ -210,6 +210,9 @@ func (c *Call) admitData(data []byte, check CheckFunc) *meta.Error {
 	wasIncomplete := c.missingBytes > 0
 	for {
 		skippedBytes := min(c.missingBytes, len(data))
+		if c.stream != nil && c.stream.needsFirstByte && skippedBytes > 0 {
+			c.stream.inspectFirstByte(data[0])
+		}
 		c.missingBytes, data = c.missingBytes-skippedBytes, data[skippedBytes:]
 		copiedBytes := copy(c.prefix[c.prefixLength:], data)
 		if c.prefixLength, data = c.prefixLength+copiedBytes, data[copiedBytes:]; c.prefixLength < messagePrefixBytes {

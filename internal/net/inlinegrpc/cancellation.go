@@ -7,12 +7,17 @@ import (
 	"sync"
 
 	"golang.org/x/net/http2"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tidemark-db/tidemark/internal/net/socket"
 )
 
 // barrierTag is the first byte of a barrier's ping. The other seven are a backlog count.
 const barrierTag = 'b'
+
+// CancellationField is the field with which a message of a Stream starts if it cancels requests of that stream.
+// The handler must cancel their contexts before it releases the message.
+const CancellationField protowire.Number = 2
 
 // IsCanceled reports whether the client of a handler's context has canceled the call or disconnected.
 // Unlike ctx.Err, it covers a cancellation that has waited behind the request, as during a pause of this process.
@@ -21,9 +26,39 @@ func IsCanceled(ctx context.Context) bool {
 	call := GetCall(ctx)
 	table := call.table
 	table.barrier.waitForClient(ctx, socket.WaitForInput(ctx, table.client))
+	if call.stream != nil {
+		call.stream.waitForCancellations(ctx)
+	}
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	return call.isEnded || ctx.Err() != nil
+}
+
+// inspectFirstByte takes the first byte of the newest message.
+func (s *Stream) inspectFirstByte(first byte) {
+	s.needsFirstByte = false
+	if number, _ := protowire.DecodeTag(uint64(first)); number != CancellationField {
+		return
+	}
+	s.call.table.mutex.Lock()
+	defer s.call.table.mutex.Unlock()
+	if len(s.messages) > 0 {
+		s.cancellationHandled = make(chan struct{})
+		s.messages[len(s.messages)-1].released = s.cancellationHandled
+	}
+}
+
+// waitForCancellations returns once the handler has released the messages with CancellationField that have begun to arrive, or ctx has ended.
+func (s *Stream) waitForCancellations(ctx context.Context) {
+	s.call.table.mutex.Lock()
+	handled := s.cancellationHandled
+	s.call.table.mutex.Unlock()
+	if handled != nil {
+		select {
+		case <-handled:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // pingBarrier learns that the reader has seen all frames that the client had queued by the time of a backlog.

@@ -19,6 +19,10 @@ type Stream struct {
 	messages []*message
 	// isIncomplete is true if a part of the newest message is missing. The table's mutex guards it.
 	isIncomplete bool
+	// cancellationHandled is the released of the newest message that starts with CancellationField, or nil. The table's mutex guards it.
+	cancellationHandled chan struct{}
+	// needsFirstByte is true if only the prefix of the newest message has arrived. It belongs to the reading goroutine.
+	needsFirstByte bool
 	// refused is closed after the reading goroutine has set requestErr.
 	refused    chan struct{}
 	requestErr *meta.Error
@@ -30,6 +34,8 @@ type message struct {
 	memory          budget.Reservation
 	unreservedBytes int
 	arrival         arrival
+	// released is nil unless the message starts with CancellationField.
+	released chan struct{}
 }
 
 // GetStream returns the stream of a handler of Config.StreamMethod, or nil if the call has ended before the handler began.
@@ -122,7 +128,7 @@ func (s *Stream) reserveMessage(sizeBytes int) bool {
 		added.unreservedBytes = sizeBytes
 		table.unreservedBytes += sizeBytes
 	}
-	s.messages = append(s.messages, added)
+	s.messages, s.needsFirstByte = append(s.messages, added), true
 	return true
 }
 
@@ -138,6 +144,9 @@ func (s *Stream) ReleaseMessage() {
 func (s *Stream) releaseMessageLocked() {
 	oldest := s.messages[0]
 	oldest.memory.Close()
+	if oldest.released != nil {
+		close(oldest.released)
+	}
 	s.call.table.unreservedBytes -= oldest.unreservedBytes
 	s.messages[0], s.messages = nil, s.messages[1:]
 	s.updateReceivingLocked()

@@ -61,6 +61,7 @@ type pipeline struct {
 	stream    grpc.ServerStream
 	admission *inlinegrpc.Stream
 	replies   *replyQueue
+	writes    cancelableWrites
 	// workers counts the goroutines that are using the gateway.
 	workers sync.WaitGroup
 	// keyBuffer belongs to the receiving goroutine, and saves most calls of get_each an allocation.
@@ -102,13 +103,13 @@ func (p *pipeline) receiveCalls(ctx context.Context) error {
 
 // startCalls decodes one call of a PipelineRequest at a time, because a few bytes of encoding can stand for hundreds in memory.
 func (p *pipeline) startCalls(ctx context.Context, encoded []byte) *meta.Error {
-	remainingCount, requestErr := countElements(encoded)
+	remainingCount, requestErr := countFields(encoded, canceledIDsField)
 	if remainingCount == 0 || requestErr != nil {
 		p.admission.ReleaseMessage()
 		return requestErr
 	}
 	receivedAt := p.admission.GetReceiveTime()
-	_ = visitFields(encoded, func(number protowire.Number, encodedCall []byte) { // countElements has validated it.
+	_ = visitFields(encoded, func(number protowire.Number, encodedCall []byte) { // countFields has validated it.
 		if number != batchField || requestErr != nil {
 			return
 		}
@@ -127,6 +128,10 @@ func (p *pipeline) startCalls(ctx context.Context, encoded []byte) *meta.Error {
 		}
 		call.startCall(ctx)
 	})
+	if remainingCount > 0 {
+		p.writes.cancelWrites(encoded)
+		p.admission.ReleaseMessage()
+	}
 	return requestErr
 }
 

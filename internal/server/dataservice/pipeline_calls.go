@@ -35,6 +35,9 @@ type pipelineCall struct {
 	// encodedTimeout and encodedRequest are valid until startCall returns.
 	encodedTimeout, encodedRequest []byte
 
+	// cancellation is nil unless the call is a write.
+	cancellation *writeCancellation
+
 	memory         budget.Reservation
 	remainingCount atomic.Int32
 }
@@ -68,6 +71,10 @@ func mergeMessages(merged, next []byte) []byte {
 // startCall leads to exactly one call of finishCall.
 func (c *pipelineCall) startCall(ctx context.Context) {
 	c.memory = c.admission.GetShare().NewReservation()
+	if c.operation != nil && c.operation.isWrite {
+		c.cancellation = c.writes.addWrite(ctx, c.id)
+		ctx = c.cancellation.ctx
+	}
 	ctx, err := c.admitCall(ctx)
 	if err == nil {
 		err = c.operation.start(ctx, c)
@@ -197,6 +204,9 @@ func (c *pipelineCall) finishPointRead(index int, result router.GetResult, err e
 }
 
 func (c *pipelineCall) finishCall() {
+	if c.cancellation != nil {
+		c.writes.removeWrite(c.id, c.cancellation)
+	}
 	c.memory.Close()
 	c.replies.endCall()
 }

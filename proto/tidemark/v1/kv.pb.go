@@ -1924,8 +1924,12 @@ func (x *DeleteRangeResponse) GetTimestamp() int64 {
 }
 
 type PipelineRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Calls         []*Call                `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Calls []*Call                `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	// Cancels the unanswered writes with these IDs, of this message or an earlier one. Each still gets its reply.
+	// If the encoding starts with this field, as it does without calls, no write starts between its arrival and its effect.
+	// Nodes of earlier releases ignore it.
+	CanceledIds   []uint64 `protobuf:"varint,2,rep,packed,name=canceled_ids,json=canceledIds,proto3" json:"canceled_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1967,10 +1971,17 @@ func (x *PipelineRequest) GetCalls() []*Call {
 	return nil
 }
 
+func (x *PipelineRequest) GetCanceledIds() []uint64 {
+	if x != nil {
+		return x.CanceledIds
+	}
+	return nil
+}
+
 // Call is one request on a pipeline.
 type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The ID of the reply. The node does not interpret it.
+	// The ID of the reply, and for canceled_ids. It need not be unique.
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The default is 5 s. It counts from when the node starts a read, or has received a write.
 	Timeout *durationpb.Duration `protobuf:"bytes,2,opt,name=timeout,proto3" json:"timeout,omitempty"`
@@ -2675,9 +2686,10 @@ const file_tidemark_v1_kv_proto_rawDesc = "" +
 	"\rmin_timestamp\x18\x05 \x01(\x03R\fminTimestamp\x12#\n" +
 	"\rmax_timestamp\x18\x06 \x01(\x03R\fmaxTimestamp\"3\n" +
 	"\x13DeleteRangeResponse\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\":\n" +
+	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\"]\n" +
 	"\x0fPipelineRequest\x12'\n" +
-	"\x05calls\x18\x01 \x03(\v2\x11.tidemark.v1.CallR\x05calls\"\xdc\x05\n" +
+	"\x05calls\x18\x01 \x03(\v2\x11.tidemark.v1.CallR\x05calls\x12!\n" +
+	"\fcanceled_ids\x18\x02 \x03(\x04R\vcanceledIds\"\xdc\x05\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\atimeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12+\n" +

@@ -41,6 +41,7 @@ _MAX_BATCH_KEYS = 128
 # A node that refuses a message for its size ends the stream. So a larger call gets a stream of its own.
 _MAX_SHARED_MESSAGE_BYTES = 32 << 10
 _CALL_HEADER_BYTES = 32
+_CANCELED_IDS_TAG = kv_pb2.PipelineRequest(canceled_ids=[0]).SerializeToString()[:1]
 _PROGRESS_METADATA = (("tidemark-report-progress", "1"),)
 # A node ends a stream with one of these codes only instead of starting the calls of a message.
 _REFUSAL_CODES = (*DENIAL_CODES, "overloaded", "invalid_argument")
@@ -186,7 +187,9 @@ class Gateway:
                         break
                     part, deadline = await self._outbox.get()
                     is_last = not part
-                    if time.monotonic() < deadline + _REPLY_GRACE_SECONDS:
+                    if part.startswith(_CANCELED_IDS_TAG):  # At the start, it precedes the writes of this message.
+                        message = part + message
+                    elif time.monotonic() < deadline + _REPLY_GRACE_SECONDS:
                         message += part
                 if message:
                     yield message
@@ -211,7 +214,7 @@ class Gateway:
     def start_draining(self) -> None:
         """Takes the gateway out of service, and closes it after the replies to its calls."""
         self.is_draining = True
-        self._outbox.put_nowait((b"", math.inf))
+        self._end_idle_input()
         self._report_state()
 
     def fail_calls(self, cause: TidemarkError) -> None:
@@ -252,6 +255,13 @@ class Gateway:
             message_bytes, message_deadline = message_bytes + request_bytes, max(message_deadline, deadline)
         if message_bytes:
             self._outbox.put_nowait((message.SerializeToString(), message_deadline))
+
+    def cancel_write(self, call_id: int) -> None:
+        """Keeps the node from starting or repeating a pending write."""
+        if stream := next((each for each in self._large_streams if call_id in each.call_ids), None):
+            stream.rpc.cancel()
+        else:
+            self._outbox.put_nowait((kv_pb2.PipelineRequest(canceled_ids=[call_id]).SerializeToString(), math.inf))
 
     def check_timeouts(self, now: float) -> None:
         """Runs once per tick while the client has calls."""
@@ -305,6 +315,15 @@ class Gateway:
         else:
             self.needs_replacement.clear()
         self._owner.rank_gateways()
+
+    def _end_idle_input(self) -> None:
+        """Closes this side of a draining gateway's shared stream, once no write may need a cancellation on it."""
+        if not self.is_draining:
+            return
+        large_ids = {call_id for each in self._large_streams for call_id in each.call_ids}
+        has_write = any(call.plan is None and call_id not in large_ids for call_id, call in self.pending.items())
+        if self._pipeline_error or not has_write:
+            self._outbox.put_nowait((b"", math.inf))
 
     def _close_if_drained(self) -> None:
         if self._pipeline_error and not self._large_streams:
@@ -373,6 +392,7 @@ class Gateway:
                     response, stream.fragments = kv_pb2.PipelineResponse.FromString(b"".join(stream.fragments)), []
                 if response.replies:
                     self._handle_response(response)
+                    self._end_idle_input()
                 if response.is_draining and stream is self._pipeline:
                     self.start_draining()
         except grpc.aio.AioRpcError:
@@ -413,6 +433,7 @@ class Gateway:
                 if not is_refused:
                     call.record_lost_reply()
                 self._owner.retry_call(call, self.address, error)
+        self._end_idle_input()
 
 
 async def _wait_for_status(rpc: grpc.aio.StreamStreamCall) -> grpc.aio.AioRpcError:

@@ -111,6 +111,12 @@ class Router:
             self.loop.call_soon(self._flush_calls)
         self._queued.append(call)
 
+    def cancel_write(self, call: Call) -> None:
+        """Cancels the attempt of call that a gateway has. The future of call must be done, so that none follows."""
+        for gateway in self._gateways:
+            if call.request and gateway.pending.get(call.request.id) is call:
+                gateway.cancel_write(call.request.id)
+
     def retry_call(self, call: Call, address: str, error: TidemarkError) -> None:
         now = time.monotonic()
         if self._is_closed or now >= call.deadline or not call.can_retry(error):

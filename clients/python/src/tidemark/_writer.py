@@ -185,7 +185,7 @@ class Writer:
         return max(fence.expiration for fence in fences)
 
     def _start_cancellation(self, write: Call) -> None:
-        """Keeps the gateway from starting write. After a failure, the fence still protects the key's next write."""
+        """Records a refusal of write, for attempts that have left their gateway. After a failure, the fence remains."""
         future = WriteFuture(loop=self._router.loop)
         future.add_done_callback(WriteFuture.exception)  # Otherwise asyncio logs the expected refusal.
         request = _encode_cancellation(write.key, write.request_id)
@@ -200,6 +200,16 @@ class Writer:
                 message = f"the earlier write {request_id} of this key is not settled: {error.message}"
                 raise TidemarkError("unavailable", message) from None
 
+    def _abandon_write(
+        self,
+        add_fences: Callable[[Call, OutcomeUnknownError | None], None],
+        write: Call,
+        error: OutcomeUnknownError | None,
+    ) -> None:
+        if error is None:
+            self._router.cancel_write(write)
+        add_fences(write, error)
+
     async def _run_call(
         self,
         key: bytes,
@@ -210,7 +220,7 @@ class Writer:
     ) -> kv_pb2.Reply:
         future = WriteFuture(loop=self._router.loop)
         call = Call(future, deadline, key, request, None, request_id)
-        future.on_unknown_outcome = on_unknown_outcome and partial(on_unknown_outcome, call)
+        future.on_unknown_outcome = on_unknown_outcome and partial(self._abandon_write, on_unknown_outcome, call)
         try:
             self._router.submit_call(call)
             return await future

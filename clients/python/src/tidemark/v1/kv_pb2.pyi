@@ -315,10 +315,12 @@ class DeleteRangeResponse(_message.Message):
     def __init__(self, timestamp: _Optional[int] = ...) -> None: ...
 
 class PipelineRequest(_message.Message):
-    __slots__ = ("calls",)
+    __slots__ = ("calls", "canceled_ids")
     CALLS_FIELD_NUMBER: _ClassVar[int]
+    CANCELED_IDS_FIELD_NUMBER: _ClassVar[int]
     calls: _containers.RepeatedCompositeFieldContainer[Call]
-    def __init__(self, calls: _Optional[_Iterable[_Union[Call, _Mapping]]] = ...) -> None: ...
+    canceled_ids: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, calls: _Optional[_Iterable[_Union[Call, _Mapping]]] = ..., canceled_ids: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Call(_message.Message):
     __slots__ = ("id", "timeout", "get", "get_each", "scan", "put", "delete", "write", "commit", "increment", "delete_range", "count", "get_topology", "send_timestamp")

@@ -195,6 +195,7 @@ export interface DeleteRangeResponse {
 
 export interface PipelineRequest {
   calls: Call[];
+  canceledIds: bigint[];
 }
 
 export interface Call {
@@ -2316,13 +2317,23 @@ export const DeleteRangeResponse: MessageFns<DeleteRangeResponse> = {
 };
 
 function createBasePipelineRequest(): PipelineRequest {
-  return { calls: [] };
+  return { calls: [], canceledIds: [] };
 }
 
 export const PipelineRequest: MessageFns<PipelineRequest> = {
   encode(message: PipelineRequest, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
     for (const v of message.calls) {
       Call.encode(v!, writer.uint32(10).fork()).join();
+    }
+    if (message.canceledIds.length !== 0) {
+      writer.uint32(18).fork();
+      for (const v of message.canceledIds) {
+        if (BigInt.asUintN(64, v) !== v) {
+          throw new globalThis.Error("a value provided in array field canceledIds of type uint64 is too large");
+        }
+        writer.uint64(v);
+      }
+      writer.join();
     }
     return writer;
   },
@@ -2347,6 +2358,24 @@ export const PipelineRequest: MessageFns<PipelineRequest> = {
 
             message.calls.push(Call.decode(reader, reader.uint32()));
             continue;
+          }
+          case 2: {
+            if (tag === 16) {
+              message.canceledIds.push(reader.uint64() as bigint);
+
+              continue;
+            }
+
+            if (tag === 18) {
+              const end2 = reader.uint32() + reader.pos;
+              while (reader.pos < end2) {
+                message.canceledIds.push(reader.uint64() as bigint);
+              }
+
+              continue;
+            }
+
+            break;
           }
         }
         if ((tag & 7) === 4 || tag === 0) {
