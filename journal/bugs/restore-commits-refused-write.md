@@ -6,13 +6,21 @@
 
 **Cause.** The plan commits the longest log that the copies could elect, because an acknowledged write can be on disk only as an unapplied entry.
 
-**Fix.** If every voter has a copy, and the end of that log is on no other, it was not acknowledged before the copies were taken. The plan then commits the second longest log, provided that its last term shows it to be a prefix.
+**Fix.** An acknowledged entry is on a quorum of the voters of its descriptor, and in every log that they can elect. A restore commits the elected log only as far as both can hold; a voter without a copy may have any entry.
+For that, a report has each unapplied entry that ends a term or changes the descriptor, and the range's state there. Two logs diverge at such an entry or at the end of one, so some node can supply the common prefix. Its plan names the last index to apply.
+One of two voters keeps its whole log if its disk is the original, because no leader has replaced those entries.
 
 **Cost.** With copies of different times, the newest loses the entries that it does not know to be committed, as a survivor without a majority does. They are above the printed timestamp.
+A report has the logged state of a replica once more for each such entry. A node of an earlier release reports none, and its ranges commit the whole elected log.
+
+**Failed attempts.** The first fix committed the second longest log if its last term showed it to be a prefix. That left out two voters, descriptor changes, and copies from different terms.
+An independent tester (a model) read that the shorter of two voters' logs cannot be elected, so that neither was committed. The prefix is now cut from the elected log, and needs no election of its own.
 
 **What remains, and why.** Let A be the leaseholder, B a follower that lacks the entry, and C a voter without a copy. In one execution C had the entry, the write was acknowledged, and all nodes then lost power before A synced its commit index. In the other C lacked it, and the write was refused later.
 The copies of A and B are equal in both, so one of them gets the wrong result. The plan keeps the acknowledged write.
-An independent tester (a model) read that with two voters the shorter log cannot be elected, so the fix left no log to commit, and lost the entries that both had. The second log must now be electable, by the voters that its own replica knows, as a further tester read.
-It therefore still commits the whole log with two voters, if its end changes the descriptor, or if no other copy ends in the same term. A report has only each log's last entry, which then proves no common prefix.
 
-**Tests.** `TestRestoreFromAllCopiesOmitsAWriteThatOnlyOneHas`, `TestRestoreCommitsEveryEntryThatAMajorityMayHave`, `TestRestoreKeepsALogWhosePrefixCannotBeElectedByItsOwnVoters` and `TestKnownIssueRestoreFromCopiesCommitsARefusedWrite`.
+An entry on a majority of the copies also looks acknowledged, and can still be replaced in two ways. A copy can have the entry before its sync, which a power loss then prevents, and the leaseholder is decommissioned: a scripted simulation showed that, but the oracle cannot continue past it.
+Or a later leader has replicated an entry of an earlier term, and the voter with a newer entry was copied before it had that. This was only argued.
+
+**Tests.** `TestRestoreFromAllCopiesOmitsAWriteThatOnlyOneHas`, `TestRestoreOfTwoVotersOmitsAWriteThatOnlyOneHas`, `TestRestoreFromCopiesOfDifferentTermsOmitsAWriteThatOnlyOneHas`, `TestRestoreKeepsAWriteThatWasAcknowledgedJustBeforeTheCopies`, `TestRestoreCommitsEveryEntryThatAMajorityMayHave` and `TestKnownIssueRestoreFromCopiesCommitsARefusedWrite`.
+Case: `restore-of-different-terms-commits-refused-write`.

@@ -71,51 +71,38 @@ func compareLogs(a, b replica.EntryID) int {
 // A voter that has not been created yet has acknowledged nothing, and so counts as an empty log.
 func (s *survivors) canWinElection(descriptor *meta.Descriptor, lastEntry replica.EntryID) bool {
 	return descriptor.HasQuorum(func(voter meta.Replica) bool {
-		report := s.reports[voter.NodeID]
-		return report != nil && report.Store.Destroyed[descriptor.RangeID] < voter.ID &&
+		return !s.isLogLost(descriptor.RangeID, voter) &&
 			!slices.ContainsFunc(s.replicas[descriptor.RangeID], func(other survivingReplica) bool {
 				return other.ID == voter.ID && compareLogs(other.LastEntry, lastEntry) > 0
 			})
 	})
 }
 
-// hasElectedLog reports whether r's log is the longest with which a survivor could win an election. Committing it is
-// what that leader would do, and keeps every acknowledged write. Any other log may end with entries that a lost leader
-// has replaced, whose writes may have been refused since.
-func (s *survivors) hasElectedLog(r *store.ReplicaInventory) bool {
-	isElected := false
-	for _, other := range s.replicas[r.Applied.Info.Descriptor.RangeID] {
-		if order := compareLogs(other.LastEntry, r.LastEntry); order >= 0 &&
-			s.canWinElection(other.Applied.Info.Descriptor, other.LastEntry) && !s.hasUnreplicatedEntries(other.ReplicaInventory) {
-			if order > 0 {
-				return false
-			}
-			isElected = true
-		}
-	}
-	return isElected && !s.isLogContradicted(r)
+// isLogLost reports whether the node of voter is lost, or has destroyed that replica.
+func (s *survivors) isLogLost(rangeID meta.RangeID, voter meta.Replica) bool {
+	report := s.reports[voter.NodeID]
+	return report == nil || report.Store.Destroyed[rangeID] >= voter.ID
 }
 
-// hasUnreplicatedEntries reports whether, in a restore, the copies of all other voters lack the end of r's log, and one that can be elected has the rest.
-// That end was not acknowledged before the copies were taken, and the original cluster may have refused its writes since.
-func (s *survivors) hasUnreplicatedEntries(r *store.ReplicaInventory) bool {
-	descriptor, hasPrefix := r.Applied.Info.Descriptor, false
-	if !s.isRestored || len(r.Logged) == 0 || r.Logged[0].Info.Descriptor.Version != descriptor.Version {
-		return false
-	}
-	replicas := s.replicas[descriptor.RangeID]
-	for _, voter := range descriptor.Replicas {
-		if !voter.IsVoter() || voter.ID == r.ID {
-			continue
+// findCommittedEnd returns the end of the longest log with which a survivor could win an election, or zero. Committing it is
+// what that leader would do, and keeps every acknowledged write. Any other log may end with entries that a lost leader
+// has replaced, whose writes may have been refused since. In a restore, so may that log.
+func (s *survivors) findCommittedEnd(rangeID meta.RangeID) (end replica.EntryID) {
+	var elected replica.EntryID
+	for _, r := range s.replicas[rangeID] {
+		if compareLogs(r.LastEntry, elected) > 0 && s.canWinElection(r.Applied.Info.Descriptor, r.LastEntry) {
+			elected = r.LastEntry
 		}
-		index := slices.IndexFunc(replicas, func(other survivingReplica) bool { return other.ID == voter.ID })
-		if index < 0 || compareLogs(replicas[index].LastEntry, r.LastEntry) >= 0 {
-			return false
-		}
-		otherEntry := replicas[index].LastEntry
-		hasPrefix = hasPrefix || otherEntry.Term == r.LastEntry.Term && s.canWinElection(replicas[index].Applied.Info.Descriptor, otherEntry)
 	}
-	return hasPrefix
+	if !s.isRestored {
+		return elected
+	}
+	for _, r := range s.replicas[rangeID] {
+		if r.LastEntry == elected {
+			end = slices.MaxFunc([]replica.EntryID{end, s.findAcknowledgedEnd(r)}, compareLogs)
+		}
+	}
+	return end
 }
 
 // isLogContradicted reports whether a survivor has applied a merge or a split of r's range that r's log lacks. Outdated replicas
@@ -136,21 +123,27 @@ func (s *survivors) isLogContradicted(r *store.ReplicaInventory) bool {
 	return false
 }
 
-// listCandidates returns the copies of one node, and the ranges whose whole log it must apply to have them.
-func (s *survivors) listCandidates(report *Report) (candidates []*candidate, committedRanges []meta.RangeID) {
+// listCandidates returns the copies of one node, and the entries that it must apply to have them.
+func (s *survivors) listCandidates(report *Report) (candidates []*candidate, rebuild store.Rebuild) {
 	var lastLogged []store.RangeCopy
+	rebuild.LastIndexes = map[meta.RangeID]meta.LogIndex{}
 	firstEntry := replica.EntryID{Index: replica.InitialIndex, Term: replica.InitialTerm}
 	for i := range report.Store.Replicas {
-		r := &report.Store.Replicas[i]
-		if isAbsorbed(r, lastLogged) {
+		whole := &report.Store.Replicas[i]
+		if isAbsorbed(whole, lastLogged) {
 			continue
 		}
-		if !s.hasElectedLog(r) {
-			candidates = append(candidates, &candidate{RangeCopy: r.Applied, nodeID: report.NodeID, completeThrough: r.Applied.Closed})
+		rangeID := whole.Applied.Info.Descriptor.RangeID
+		r := truncateLog(whole, s.findCommittedEnd(rangeID))
+		if r == nil || s.isLogContradicted(r) {
+			candidates = append(candidates, &candidate{RangeCopy: whole.Applied, nodeID: report.NodeID, completeThrough: whole.Applied.Closed})
 			continue
+		}
+		if r != whole {
+			rebuild.LastIndexes[rangeID] = r.LastEntry.Index
 		}
 		if len(r.Logged) > 0 {
-			committedRanges = append(committedRanges, r.Applied.Info.Descriptor.RangeID)
+			rebuild.CommittedRanges = append(rebuild.CommittedRanges, rangeID)
 		}
 		lastLogged = r.Logged
 		for j, logged := range r.ListLogged() {
@@ -163,7 +156,7 @@ func (s *survivors) listCandidates(report *Report) (candidates []*candidate, com
 			candidates = append(candidates, c)
 		}
 	}
-	return candidates, committedRanges
+	return candidates, rebuild
 }
 
 // isAbsorbed reports whether r ends in a merge when the preceding replica of its node applies its log, and becomes logged.

@@ -94,12 +94,12 @@ func makePlan(reports []*Report, minWriteLowerBound hlc.Timestamp) *Plan {
 	view := p.planView(formerView, indexed.reports)
 	var candidates []*candidate
 	for _, report := range reports {
-		copies, committedRanges := indexed.listCandidates(report)
+		copies, rebuild := indexed.listCandidates(report)
+		rebuild.WriteLowerBound = p.WriteLowerBound
 		candidates = append(candidates, copies...)
 		p.Survivors = append(p.Survivors, report.NodeID)
 		p.nodePlans[report.NodeID] = &NodePlan{
-			Generation: p.Generation, NewClusterID: p.NewClusterID, NodeID: report.NodeID, View: view,
-			Store: store.Rebuild{CommittedRanges: committedRanges, WriteLowerBound: p.WriteLowerBound},
+			Generation: p.Generation, NewClusterID: p.NewClusterID, NodeID: report.NodeID, View: view, Store: rebuild,
 		}
 	}
 	segments := coverKeyspace(candidates)

@@ -36,9 +36,10 @@ func parseStoreInventory(v *wire.Validator, m *controlv1.StoreInventory) store.I
 func convertReplicaInventory(inventory store.ReplicaInventory) *controlv1.ReplicaInventory {
 	return &controlv1.ReplicaInventory{
 		Id:            uint64(inventory.ID),
-		LastEntry:     &controlv1.LogPosition{Term: uint64(inventory.LastEntry.Term), Index: uint64(inventory.LastEntry.Index)},
+		LastEntry:     convertEntryID(inventory.LastEntry),
 		Applied:       convertRangeCopy(inventory.Applied),
 		Logged:        wire.ConvertList(inventory.Logged, convertRangeCopy),
+		Prefixes:      wire.ConvertList(inventory.Prefixes, convertLogPrefix),
 		RefusesWrites: inventory.RefusesWrites,
 	}
 }
@@ -46,11 +47,28 @@ func convertReplicaInventory(inventory store.ReplicaInventory) *controlv1.Replic
 func parseReplicaInventory(v *wire.Validator, m *controlv1.ReplicaInventory) store.ReplicaInventory {
 	return store.ReplicaInventory{
 		ID:            meta.ReplicaID(m.GetId()),
-		LastEntry:     replica.EntryID{Term: meta.Term(m.GetLastEntry().GetTerm()), Index: meta.LogIndex(m.GetLastEntry().GetIndex())},
+		LastEntry:     parseEntryID(m.GetLastEntry()),
 		Applied:       parseRangeCopy(v, m.GetApplied()),
 		Logged:        wire.ParseList(v, m.GetLogged(), parseRangeCopy),
+		Prefixes:      wire.ParseList(v, m.GetPrefixes(), parseLogPrefix),
 		RefusesWrites: m.GetRefusesWrites(),
 	}
+}
+
+func convertEntryID(id replica.EntryID) *controlv1.LogPosition {
+	return &controlv1.LogPosition{Term: uint64(id.Term), Index: uint64(id.Index)}
+}
+
+func parseEntryID(m *controlv1.LogPosition) replica.EntryID {
+	return replica.EntryID{Term: meta.Term(m.GetTerm()), Index: meta.LogIndex(m.GetIndex())}
+}
+
+func convertLogPrefix(prefix store.LogPrefix) *controlv1.LogPrefix {
+	return &controlv1.LogPrefix{LastEntry: convertEntryID(prefix.LastEntry), Copies: wire.ConvertList(prefix.Copies, convertRangeCopy)}
+}
+
+func parseLogPrefix(v *wire.Validator, m *controlv1.LogPrefix) store.LogPrefix {
+	return store.LogPrefix{LastEntry: parseEntryID(m.GetLastEntry()), Copies: wire.ParseList(v, m.GetCopies(), parseRangeCopy)}
 }
 
 func convertRangeCopy(c store.RangeCopy) *controlv1.RangeCopy {
@@ -129,6 +147,9 @@ func convertStoreRebuild(rebuild *store.Rebuild) *controlv1.StoreRebuild {
 		CommittedRangeIds: wire.ConvertInts[uint64](rebuild.CommittedRanges),
 		Ranges:            wire.ConvertList(rebuild.Ranges, convertRebuiltRange),
 		WriteLowerBound:   int64(rebuild.WriteLowerBound),
+		LastIndexes: wire.ConvertMap(rebuild.LastIndexes, func(rangeID meta.RangeID, index meta.LogIndex) *controlv1.StoreRebuild_LastIndex {
+			return &controlv1.StoreRebuild_LastIndex{RangeId: uint64(rangeID), Index: uint64(index)}
+		}),
 	}
 }
 
@@ -137,6 +158,9 @@ func parseStoreRebuild(v *wire.Validator, m *controlv1.StoreRebuild) store.Rebui
 		CommittedRanges: wire.ConvertInts[meta.RangeID](m.GetCommittedRangeIds()),
 		Ranges:          wire.ParseList(v, m.GetRanges(), parseRebuiltRange),
 		WriteLowerBound: hlc.Timestamp(m.GetWriteLowerBound()),
+		LastIndexes: wire.ParseMap(m.GetLastIndexes(), func(entry *controlv1.StoreRebuild_LastIndex) (meta.RangeID, meta.LogIndex) {
+			return meta.RangeID(entry.GetRangeId()), meta.LogIndex(entry.GetIndex())
+		}),
 	}
 }
 

@@ -31,8 +31,17 @@ type ReplicaInventory struct {
 	Applied   RangeCopy
 	// Logged is empty if the whole log is applied.
 	Logged []RangeCopy
+	// Prefixes has, in log order, each unapplied entry that ends the log or a term, or changes the descriptor. An earlier release reports none.
+	Prefixes []LogPrefix
 	// RefusesWrites is false only on a leaseholder that would propose a write now.
 	RefusesWrites bool
+}
+
+// LogPrefix describes a replica's log through one entry.
+type LogPrefix struct {
+	LastEntry replica.EntryID
+	// Copies is what the replica would become by applying the prefix, as in ListLogged.
+	Copies []RangeCopy
 }
 
 // ListLogged returns what the replica would become by applying its whole log: the range itself, and then those that split off it.
@@ -77,7 +86,10 @@ func (i *Inventory) addReplica(r *localReplica, requests requeststore.Store, isW
 	var rightHalves []RangeCopy
 	var command replica.Command
 	var effect replica.Effect
-	for _, entry := range r.group.Log.GetEntriesAfter(r.state.AppliedIndex) {
+	var prefixes []LogPrefix
+	entries := r.group.Log.GetEntriesAfter(r.state.AppliedIndex)
+	for position, entry := range entries {
+		formerVersion := machine.State.Descriptor.Version
 		err := replica.DecodeEntry(&entry, &command)
 		if err == nil {
 			err = machine.Apply(meta.Term(entry.Term), &command, data, &effect)
@@ -88,16 +100,23 @@ func (i *Inventory) addReplica(r *localReplica, requests requeststore.Store, isW
 		if right := effect.Right; right != nil && i.Destroyed[right.State.Descriptor.RangeID] < r.group.GetID() {
 			rightHalves = append(rightHalves, describeCopy(right, 0))
 		}
+		if position == len(entries)-1 || entries[position+1].Term != entry.Term || machine.State.Descriptor.Version != formerVersion {
+			prefixes = append(prefixes, LogPrefix{
+				LastEntry: replica.EntryID{Index: machine.State.AppliedIndex, Term: machine.State.AppliedTerm},
+				Copies:    append([]RangeCopy{describeCopy(&machine, closed)}, rightHalves...),
+			})
+		}
 	}
 	i.HighestTimestamp = max(i.HighestTimestamp, closed, r.state.CollectionThreshold, machine.State.GetWriteLowerBound())
 	added := ReplicaInventory{
 		ID:            r.group.GetID(),
 		LastEntry:     replica.EntryID{Index: machine.State.AppliedIndex, Term: machine.State.AppliedTerm},
 		Applied:       describeCopy(&r.machine, closed),
+		Prefixes:      prefixes,
 		RefusesWrites: !isWritable,
 	}
-	if added.LastEntry.Index > r.state.AppliedIndex {
-		added.Logged = append([]RangeCopy{describeCopy(&machine, closed)}, rightHalves...)
+	if len(prefixes) > 0 {
+		added.Logged = prefixes[len(prefixes)-1].Copies
 	}
 	i.Replicas = append(i.Replicas, added)
 	return nil

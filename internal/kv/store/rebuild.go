@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 
@@ -14,8 +15,10 @@ import (
 
 // Rebuild says what a store holds at the start of a new cluster generation.
 type Rebuild struct {
-	// CommittedRanges lists the replicas that first apply their whole log. The others discard their unapplied entries.
+	// CommittedRanges lists the replicas that first apply their log. The others discard their unapplied entries.
 	CommittedRanges []meta.RangeID
+	// LastIndexes has the last entry to apply for those of CommittedRanges that discard the end of their log.
+	LastIndexes map[meta.RangeID]meta.LogIndex
 	// Ranges is in key order. The store deletes all data outside them.
 	Ranges []RebuiltRange
 	// WriteLowerBound is below every write of the new generation.
@@ -39,7 +42,9 @@ type RebuiltRange struct {
 func (s *Store) Rebuild(rebuild *Rebuild) error {
 	for _, rangeID := range rebuild.CommittedRanges {
 		if r := s.replicas.GetReplica(rangeID); r != nil {
-			s.applier.applyThrough(r, r.group.Log.GetLastIndex())
+			// A repeat finds the rebuilt replica, whose log has started again.
+			lastIndex := r.group.Log.GetLastIndex()
+			s.applier.applyThrough(r, min(cmp.Or(rebuild.LastIndexes[rangeID], lastIndex), lastIndex))
 		}
 	}
 	s.storage.commitBatch()

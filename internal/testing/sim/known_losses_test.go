@@ -32,58 +32,14 @@ func TestKnownIssueRecoveryFromAMinorityLosesAnAcknowledgedWrite(t *testing.T) {
 	testkit.RequireKnownIssue(t, violation)
 }
 
-func TestRestoreFromAllCopiesOmitsAWriteThatOnlyOneHas(t *testing.T) {
-	t.Parallel()
-	testkit.RequireNoError(t, restoreCopiesWithARefusedWrite(t, false))
-}
-
 // The missing copy could have had the put, which would then have been acknowledged.
 func TestKnownIssueRestoreFromCopiesCommitsARefusedWrite(t *testing.T) {
 	t.Parallel()
-	testkit.RequireKnownIssue(t, restoreCopiesWithARefusedWrite(t, true))
-}
-
-// The copy of the isolated leaseholder has the put in its log. The successor evaluates a retry after another put, and refuses it.
-func restoreCopiesWithARefusedWrite(t *testing.T, lacksFollowerCopy bool) (violation error) {
-	t.Helper()
-	runScenario(t, newParameters(3), func(s *scenario) {
-		s.isolateMachine(s.holder, storeChannels, time.Minute)
-		write := s.makePut(0)
-		write.HasCondition, write.IfTimestamp = true, s.model.GetVersionTimestamp(0)
-		replaceNonce(&write, 0)
-		put := s.newWriter(0, write)
-		put.sendAttempt(s.holder, 0, func() {})
-		s.runFor(100 * time.Millisecond)
-		var copies []*disk
-		for _, m := range s.machines {
-			copies = append(copies, m.copyDisk())
-		}
-		s.holder.restartAfter(time.Hour)
-		s.requireEvent(availabilityTimeout, "a takeover", func() bool {
-			successor := s.getLeaseholder(0)
-			return successor != s.holder && successor.getReplicaStatus(0).IsServing
-		})
-		s.writeKeys(0)
-		put.sendAttempt(s.getLeaseholder(0), 0, func() {})
-		s.requireEvent(5*time.Second, "the result of the retry", func() bool { return put.isDecided })
-		oracle.Require(s.counts[getErrorCounter(meta.CodeConditionFailed)] == 1 && !put.call.IsInHistory(), "the retry did not get condition_failed")
-		s.holder.startProcess()
-		s.isRestoring = true
-		for index, m := range s.machines {
-			copies[index].isCopy = true
-			if lacksFollowerCopy && m == s.follower {
-				m.crashProcess()
-				m.isRetired = true
-			} else {
-				m.restoreDisk(copies[index], 0)
-			}
-		}
-		s.recoverFromCopies()
-		if put.call.IsInHistory() {
-			violation = fmt.Errorf("the restored cluster has the put of %q, which got condition_failed", write.Value)
-		}
-	})
-	return violation
+	testkit.RequireKnownIssue(t, restoreCopiesWithARefusedWrite(t, 3, func(s *scenario) (*writer, diskCopies) {
+		put, copies := s.copyBesideAnIsolatedPut()
+		delete(copies, s.follower)
+		return put, copies
+	}))
 }
 
 // The system group keeps its majority, and the right half has no replica on the failed node, so only the shared range waits.

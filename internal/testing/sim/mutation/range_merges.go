@@ -50,7 +50,7 @@ var rangeMergeMutations = []Mutation{
 	newMutation("Range merges: a range freezes with a prepared part", inPackage("kv/replica", "TestRangeWithAPreparedPartDoesNotFreeze"),
 		newEdit("kv/replica/command_merge.go", " && !m.Transactions.HasPrepared()", "")),
 	newMutation("Range merges: a recovery counts a frozen replica beside its logged merge", inPackage("testing/sim", "TestRecoveryDuringAMerge"),
-		newEdit("cluster/recovery/copies.go", "if isAbsorbed(r, lastLogged) {", "if isAbsorbed(r, lastLogged[:0]) {")),
+		newEdit("cluster/recovery/copies.go", "if isAbsorbed(whole, lastLogged) {", "if isAbsorbed(whole, lastLogged[:0]) {")),
 	newMutation("Range merges: the directory lists a merged range again", inPackage("cluster/directory", "TestResultDoesNotDependOnOrder"),
 		newEdit("cluster/directory/directory.go", "p == nil && d.isSuperseded(descriptor) || ", "")),
 	newMutation("Range merges: a range merges although a follower is busy", inPackage("testing/sim", "TestLoadOnAFollowerAndLeasePreferencesPreventMerges"),

@@ -293,6 +293,7 @@ type ReplicaInventory struct {
 	Applied       *RangeCopy             `protobuf:"bytes,3,opt,name=applied,proto3" json:"applied,omitempty"`
 	Logged        []*RangeCopy           `protobuf:"bytes,4,rep,name=logged,proto3" json:"logged,omitempty"`
 	RefusesWrites bool                   `protobuf:"varint,5,opt,name=refuses_writes,json=refusesWrites,proto3" json:"refuses_writes,omitempty"`
+	Prefixes      []*LogPrefix           `protobuf:"bytes,6,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -362,6 +363,65 @@ func (x *ReplicaInventory) GetRefusesWrites() bool {
 	return false
 }
 
+func (x *ReplicaInventory) GetPrefixes() []*LogPrefix {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
+type LogPrefix struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LastEntry     *LogPosition           `protobuf:"bytes,1,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
+	Copies        []*RangeCopy           `protobuf:"bytes,2,rep,name=copies,proto3" json:"copies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogPrefix) Reset() {
+	*x = LogPrefix{}
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogPrefix) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogPrefix) ProtoMessage() {}
+
+func (x *LogPrefix) ProtoReflect() protoreflect.Message {
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogPrefix.ProtoReflect.Descriptor instead.
+func (*LogPrefix) Descriptor() ([]byte, []int) {
+	return file_tidemark_control_v1_recovery_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LogPrefix) GetLastEntry() *LogPosition {
+	if x != nil {
+		return x.LastEntry
+	}
+	return nil
+}
+
+func (x *LogPrefix) GetCopies() []*RangeCopy {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
 type RangeCopy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The encoding of a meta.RangeInfo.
@@ -375,7 +435,7 @@ type RangeCopy struct {
 
 func (x *RangeCopy) Reset() {
 	*x = RangeCopy{}
-	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[3]
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +447,7 @@ func (x *RangeCopy) String() string {
 func (*RangeCopy) ProtoMessage() {}
 
 func (x *RangeCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[3]
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +460,7 @@ func (x *RangeCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeCopy.ProtoReflect.Descriptor instead.
 func (*RangeCopy) Descriptor() ([]byte, []int) {
-	return file_tidemark_control_v1_recovery_proto_rawDescGZIP(), []int{3}
+	return file_tidemark_control_v1_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RangeCopy) GetInfo() []byte {
@@ -445,7 +505,7 @@ type TransactionInventory struct {
 
 func (x *TransactionInventory) Reset() {
 	*x = TransactionInventory{}
-	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[4]
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +517,7 @@ func (x *TransactionInventory) String() string {
 func (*TransactionInventory) ProtoMessage() {}
 
 func (x *TransactionInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[4]
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +530,7 @@ func (x *TransactionInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionInventory.ProtoReflect.Descriptor instead.
 func (*TransactionInventory) Descriptor() ([]byte, []int) {
-	return file_tidemark_control_v1_recovery_proto_rawDescGZIP(), []int{4}
+	return file_tidemark_control_v1_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TransactionInventory) GetPrepared() []*PartInventory {
@@ -528,7 +588,7 @@ type PartInventory struct {
 
 func (x *PartInventory) Reset() {
 	*x = PartInventory{}
-	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[5]
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +600,7 @@ func (x *PartInventory) String() string {
 func (*PartInventory) ProtoMessage() {}
 
 func (x *PartInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[5]
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +613,7 @@ func (x *PartInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartInventory.ProtoReflect.Descriptor instead.
 func (*PartInventory) Descriptor() ([]byte, []int) {
-	return file_tidemark_control_v1_recovery_proto_rawDescGZIP(), []int{5}
+	return file_tidemark_control_v1_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PartInventory) GetAttempt() *AttemptID {
@@ -601,7 +661,7 @@ type AttemptID struct {
 
 func (x *AttemptID) Reset() {
 	*x = AttemptID{}
-	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[6]
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +673,7 @@ func (x *AttemptID) String() string {
 func (*AttemptID) ProtoMessage() {}
 
 func (x *AttemptID) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[6]
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +686,7 @@ func (x *AttemptID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptID.ProtoReflect.Descriptor instead.
 func (*AttemptID) Descriptor() ([]byte, []int) {
-	return file_tidemark_control_v1_recovery_proto_rawDescGZIP(), []int{6}
+	return file_tidemark_control_v1_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AttemptID) GetNonce() uint64 {
@@ -657,7 +717,7 @@ type SystemInventory struct {
 
 func (x *SystemInventory) Reset() {
 	*x = SystemInventory{}
-	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[7]
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +729,7 @@ func (x *SystemInventory) String() string {
 func (*SystemInventory) ProtoMessage() {}
 
 func (x *SystemInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[7]
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +742,7 @@ func (x *SystemInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemInventory.ProtoReflect.Descriptor instead.
 func (*SystemInventory) Descriptor() ([]byte, []int) {
-	return file_tidemark_control_v1_recovery_proto_rawDescGZIP(), []int{7}
+	return file_tidemark_control_v1_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SystemInventory) GetAppliedIndex() uint64 {
@@ -743,7 +803,7 @@ type RecoveryPlan struct {
 
 func (x *RecoveryPlan) Reset() {
 	*x = RecoveryPlan{}
-	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[8]
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +815,7 @@ func (x *RecoveryPlan) String() string {
 func (*RecoveryPlan) ProtoMessage() {}
 
 func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[8]
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +828,7 @@ func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPlan.ProtoReflect.Descriptor instead.
 func (*RecoveryPlan) Descriptor() ([]byte, []int) {
-	return file_tidemark_control_v1_recovery_proto_rawDescGZIP(), []int{8}
+	return file_tidemark_control_v1_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecoveryPlan) GetGeneration() uint32 {
@@ -825,13 +885,15 @@ type StoreRebuild struct {
 	CommittedRangeIds []uint64               `protobuf:"varint,1,rep,packed,name=committed_range_ids,json=committedRangeIds,proto3" json:"committed_range_ids,omitempty"`
 	Ranges            []*RebuiltRange        `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	WriteLowerBound   int64                  `protobuf:"fixed64,3,opt,name=write_lower_bound,json=writeLowerBound,proto3" json:"write_lower_bound,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Only for a replica that has reported prefixes, so an earlier release, which would refuse the field, gets none.
+	LastIndexes   []*StoreRebuild_LastIndex `protobuf:"bytes,4,rep,name=last_indexes,json=lastIndexes,proto3" json:"last_indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreRebuild) Reset() {
 	*x = StoreRebuild{}
-	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[9]
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +905,7 @@ func (x *StoreRebuild) String() string {
 func (*StoreRebuild) ProtoMessage() {}
 
 func (x *StoreRebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[9]
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +918,7 @@ func (x *StoreRebuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRebuild.ProtoReflect.Descriptor instead.
 func (*StoreRebuild) Descriptor() ([]byte, []int) {
-	return file_tidemark_control_v1_recovery_proto_rawDescGZIP(), []int{9}
+	return file_tidemark_control_v1_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoreRebuild) GetCommittedRangeIds() []uint64 {
@@ -880,6 +942,13 @@ func (x *StoreRebuild) GetWriteLowerBound() int64 {
 	return 0
 }
 
+func (x *StoreRebuild) GetLastIndexes() []*StoreRebuild_LastIndex {
+	if x != nil {
+		return x.LastIndexes
+	}
+	return nil
+}
+
 type RebuiltRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The encoding of a meta.RangeInfo.
@@ -894,7 +963,7 @@ type RebuiltRange struct {
 
 func (x *RebuiltRange) Reset() {
 	*x = RebuiltRange{}
-	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[10]
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +975,7 @@ func (x *RebuiltRange) String() string {
 func (*RebuiltRange) ProtoMessage() {}
 
 func (x *RebuiltRange) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[10]
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +988,7 @@ func (x *RebuiltRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuiltRange.ProtoReflect.Descriptor instead.
 func (*RebuiltRange) Descriptor() ([]byte, []int) {
-	return file_tidemark_control_v1_recovery_proto_rawDescGZIP(), []int{10}
+	return file_tidemark_control_v1_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RebuiltRange) GetInfo() []byte {
@@ -969,7 +1038,7 @@ type PartDecision struct {
 
 func (x *PartDecision) Reset() {
 	*x = PartDecision{}
-	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[11]
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1050,7 @@ func (x *PartDecision) String() string {
 func (*PartDecision) ProtoMessage() {}
 
 func (x *PartDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[11]
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1063,7 @@ func (x *PartDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartDecision.ProtoReflect.Descriptor instead.
 func (*PartDecision) Descriptor() ([]byte, []int) {
-	return file_tidemark_control_v1_recovery_proto_rawDescGZIP(), []int{11}
+	return file_tidemark_control_v1_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PartDecision) GetAttempt() *AttemptID {
@@ -1048,7 +1117,7 @@ type SystemRebuild struct {
 
 func (x *SystemRebuild) Reset() {
 	*x = SystemRebuild{}
-	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[12]
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1129,7 @@ func (x *SystemRebuild) String() string {
 func (*SystemRebuild) ProtoMessage() {}
 
 func (x *SystemRebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[12]
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1142,7 @@ func (x *SystemRebuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemRebuild.ProtoReflect.Descriptor instead.
 func (*SystemRebuild) Descriptor() ([]byte, []int) {
-	return file_tidemark_control_v1_recovery_proto_rawDescGZIP(), []int{12}
+	return file_tidemark_control_v1_recovery_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SystemRebuild) GetClusterId() string {
@@ -1183,7 +1252,7 @@ type RecoveryOutcome struct {
 
 func (x *RecoveryOutcome) Reset() {
 	*x = RecoveryOutcome{}
-	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[13]
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1264,7 @@ func (x *RecoveryOutcome) String() string {
 func (*RecoveryOutcome) ProtoMessage() {}
 
 func (x *RecoveryOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[13]
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1277,7 @@ func (x *RecoveryOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryOutcome.ProtoReflect.Descriptor instead.
 func (*RecoveryOutcome) Descriptor() ([]byte, []int) {
-	return file_tidemark_control_v1_recovery_proto_rawDescGZIP(), []int{13}
+	return file_tidemark_control_v1_recovery_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecoveryOutcome) GetGeneration() uint32 {
@@ -1321,7 +1390,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[14]
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1402,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[14]
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1415,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_tidemark_control_v1_recovery_proto_rawDescGZIP(), []int{14}
+	return file_tidemark_control_v1_recovery_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Loss) GetStart() []byte {
@@ -1389,7 +1458,7 @@ type PartialTransaction struct {
 
 func (x *PartialTransaction) Reset() {
 	*x = PartialTransaction{}
-	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[15]
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1470,7 @@ func (x *PartialTransaction) String() string {
 func (*PartialTransaction) ProtoMessage() {}
 
 func (x *PartialTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[15]
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1483,7 @@ func (x *PartialTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialTransaction.ProtoReflect.Descriptor instead.
 func (*PartialTransaction) Descriptor() ([]byte, []int) {
-	return file_tidemark_control_v1_recovery_proto_rawDescGZIP(), []int{15}
+	return file_tidemark_control_v1_recovery_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PartialTransaction) GetAttempt() *AttemptID {
@@ -1455,7 +1524,7 @@ type RecoveryReport_PeerAddress struct {
 
 func (x *RecoveryReport_PeerAddress) Reset() {
 	*x = RecoveryReport_PeerAddress{}
-	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[16]
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1536,7 @@ func (x *RecoveryReport_PeerAddress) String() string {
 func (*RecoveryReport_PeerAddress) ProtoMessage() {}
 
 func (x *RecoveryReport_PeerAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[16]
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1576,7 @@ type StoreInventory_DestroyedReplica struct {
 
 func (x *StoreInventory_DestroyedReplica) Reset() {
 	*x = StoreInventory_DestroyedReplica{}
-	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[17]
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1588,7 @@ func (x *StoreInventory_DestroyedReplica) String() string {
 func (*StoreInventory_DestroyedReplica) ProtoMessage() {}
 
 func (x *StoreInventory_DestroyedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[17]
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,6 +1618,58 @@ func (x *StoreInventory_DestroyedReplica) GetReplicaId() uint64 {
 	return 0
 }
 
+type StoreRebuild_LastIndex struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RangeId       uint64                 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreRebuild_LastIndex) Reset() {
+	*x = StoreRebuild_LastIndex{}
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreRebuild_LastIndex) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreRebuild_LastIndex) ProtoMessage() {}
+
+func (x *StoreRebuild_LastIndex) ProtoReflect() protoreflect.Message {
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreRebuild_LastIndex.ProtoReflect.Descriptor instead.
+func (*StoreRebuild_LastIndex) Descriptor() ([]byte, []int) {
+	return file_tidemark_control_v1_recovery_proto_rawDescGZIP(), []int{10, 0}
+}
+
+func (x *StoreRebuild_LastIndex) GetRangeId() uint64 {
+	if x != nil {
+		return x.RangeId
+	}
+	return 0
+}
+
+func (x *StoreRebuild_LastIndex) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type SystemRebuild_Store struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -1559,7 +1680,7 @@ type SystemRebuild_Store struct {
 
 func (x *SystemRebuild_Store) Reset() {
 	*x = SystemRebuild_Store{}
-	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[18]
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1692,7 @@ func (x *SystemRebuild_Store) String() string {
 func (*SystemRebuild_Store) ProtoMessage() {}
 
 func (x *SystemRebuild_Store) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[18]
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1705,7 @@ func (x *SystemRebuild_Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemRebuild_Store.ProtoReflect.Descriptor instead.
 func (*SystemRebuild_Store) Descriptor() ([]byte, []int) {
-	return file_tidemark_control_v1_recovery_proto_rawDescGZIP(), []int{12, 0}
+	return file_tidemark_control_v1_recovery_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *SystemRebuild_Store) GetNodeId() uint32 {
@@ -1611,7 +1732,7 @@ type SystemRebuild_FlagSettings struct {
 
 func (x *SystemRebuild_FlagSettings) Reset() {
 	*x = SystemRebuild_FlagSettings{}
-	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[19]
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1744,7 @@ func (x *SystemRebuild_FlagSettings) String() string {
 func (*SystemRebuild_FlagSettings) ProtoMessage() {}
 
 func (x *SystemRebuild_FlagSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[19]
+	mi := &file_tidemark_control_v1_recovery_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1757,7 @@ func (x *SystemRebuild_FlagSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemRebuild_FlagSettings.ProtoReflect.Descriptor instead.
 func (*SystemRebuild_FlagSettings) Descriptor() ([]byte, []int) {
-	return file_tidemark_control_v1_recovery_proto_rawDescGZIP(), []int{12, 1}
+	return file_tidemark_control_v1_recovery_proto_rawDescGZIP(), []int{13, 1}
 }
 
 func (x *SystemRebuild_FlagSettings) GetNodeId() uint32 {
@@ -1696,14 +1817,19 @@ const file_tidemark_control_v1_recovery_proto_rawDesc = "" +
 	"\x10DestroyedReplica\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x02 \x01(\x04R\treplicaId\"\xfc\x01\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\"\xb8\x02\n" +
 	"\x10ReplicaInventory\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\n" +
 	"last_entry\x18\x02 \x01(\v2 .tidemark.control.v1.LogPositionR\tlastEntry\x128\n" +
 	"\aapplied\x18\x03 \x01(\v2\x1e.tidemark.control.v1.RangeCopyR\aapplied\x126\n" +
 	"\x06logged\x18\x04 \x03(\v2\x1e.tidemark.control.v1.RangeCopyR\x06logged\x12%\n" +
-	"\x0erefuses_writes\x18\x05 \x01(\bR\rrefusesWrites\"\x9c\x01\n" +
+	"\x0erefuses_writes\x18\x05 \x01(\bR\rrefusesWrites\x12:\n" +
+	"\bprefixes\x18\x06 \x03(\v2\x1e.tidemark.control.v1.LogPrefixR\bprefixes\"\x84\x01\n" +
+	"\tLogPrefix\x12?\n" +
+	"\n" +
+	"last_entry\x18\x01 \x01(\v2 .tidemark.control.v1.LogPositionR\tlastEntry\x126\n" +
+	"\x06copies\x18\x02 \x03(\v2\x1e.tidemark.control.v1.RangeCopyR\x06copies\"\x9c\x01\n" +
 	"\tRangeCopy\x12\x12\n" +
 	"\x04info\x18\x01 \x01(\fR\x04info\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
@@ -1744,11 +1870,15 @@ const file_tidemark_control_v1_recovery_proto_rawDesc = "" +
 	"\x04view\x18\x04 \x01(\v2\x1f.tidemark.control.v1.ViewUpdateR\x04view\x127\n" +
 	"\x05store\x18\x05 \x01(\v2!.tidemark.control.v1.StoreRebuildR\x05store\x12:\n" +
 	"\x06system\x18\x06 \x01(\v2\".tidemark.control.v1.SystemRebuildR\x06system\x12>\n" +
-	"\aoutcome\x18\a \x01(\v2$.tidemark.control.v1.RecoveryOutcomeR\aoutcome\"\xa5\x01\n" +
+	"\aoutcome\x18\a \x01(\v2$.tidemark.control.v1.RecoveryOutcomeR\aoutcome\"\xb3\x02\n" +
 	"\fStoreRebuild\x12.\n" +
 	"\x13committed_range_ids\x18\x01 \x03(\x04R\x11committedRangeIds\x129\n" +
 	"\x06ranges\x18\x02 \x03(\v2!.tidemark.control.v1.RebuiltRangeR\x06ranges\x12*\n" +
-	"\x11write_lower_bound\x18\x03 \x01(\x10R\x0fwriteLowerBound\"\xc0\x01\n" +
+	"\x11write_lower_bound\x18\x03 \x01(\x10R\x0fwriteLowerBound\x12N\n" +
+	"\flast_indexes\x18\x04 \x03(\v2+.tidemark.control.v1.StoreRebuild.LastIndexR\vlastIndexes\x1a<\n" +
+	"\tLastIndex\x12\x19\n" +
+	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc0\x01\n" +
 	"\fRebuiltRange\x12\x12\n" +
 	"\x04info\x18\x01 \x01(\fR\x04info\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\x10R\x06closed\x12\x19\n" +
@@ -1825,71 +1955,77 @@ func file_tidemark_control_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_tidemark_control_v1_recovery_proto_rawDescData
 }
 
-var file_tidemark_control_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_tidemark_control_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_tidemark_control_v1_recovery_proto_goTypes = []any{
 	(*RecoveryReport)(nil),                  // 0: tidemark.control.v1.RecoveryReport
 	(*StoreInventory)(nil),                  // 1: tidemark.control.v1.StoreInventory
 	(*ReplicaInventory)(nil),                // 2: tidemark.control.v1.ReplicaInventory
-	(*RangeCopy)(nil),                       // 3: tidemark.control.v1.RangeCopy
-	(*TransactionInventory)(nil),            // 4: tidemark.control.v1.TransactionInventory
-	(*PartInventory)(nil),                   // 5: tidemark.control.v1.PartInventory
-	(*AttemptID)(nil),                       // 6: tidemark.control.v1.AttemptID
-	(*SystemInventory)(nil),                 // 7: tidemark.control.v1.SystemInventory
-	(*RecoveryPlan)(nil),                    // 8: tidemark.control.v1.RecoveryPlan
-	(*StoreRebuild)(nil),                    // 9: tidemark.control.v1.StoreRebuild
-	(*RebuiltRange)(nil),                    // 10: tidemark.control.v1.RebuiltRange
-	(*PartDecision)(nil),                    // 11: tidemark.control.v1.PartDecision
-	(*SystemRebuild)(nil),                   // 12: tidemark.control.v1.SystemRebuild
-	(*RecoveryOutcome)(nil),                 // 13: tidemark.control.v1.RecoveryOutcome
-	(*Loss)(nil),                            // 14: tidemark.control.v1.Loss
-	(*PartialTransaction)(nil),              // 15: tidemark.control.v1.PartialTransaction
-	(*RecoveryReport_PeerAddress)(nil),      // 16: tidemark.control.v1.RecoveryReport.PeerAddress
-	(*StoreInventory_DestroyedReplica)(nil), // 17: tidemark.control.v1.StoreInventory.DestroyedReplica
-	(*SystemRebuild_Store)(nil),             // 18: tidemark.control.v1.SystemRebuild.Store
-	(*SystemRebuild_FlagSettings)(nil),      // 19: tidemark.control.v1.SystemRebuild.FlagSettings
-	(*NodeIdentity)(nil),                    // 20: tidemark.control.v1.NodeIdentity
-	(*ViewUpdate)(nil),                      // 21: tidemark.control.v1.ViewUpdate
-	(*LogPosition)(nil),                     // 22: tidemark.control.v1.LogPosition
-	(*Hold)(nil),                            // 23: tidemark.control.v1.Hold
+	(*LogPrefix)(nil),                       // 3: tidemark.control.v1.LogPrefix
+	(*RangeCopy)(nil),                       // 4: tidemark.control.v1.RangeCopy
+	(*TransactionInventory)(nil),            // 5: tidemark.control.v1.TransactionInventory
+	(*PartInventory)(nil),                   // 6: tidemark.control.v1.PartInventory
+	(*AttemptID)(nil),                       // 7: tidemark.control.v1.AttemptID
+	(*SystemInventory)(nil),                 // 8: tidemark.control.v1.SystemInventory
+	(*RecoveryPlan)(nil),                    // 9: tidemark.control.v1.RecoveryPlan
+	(*StoreRebuild)(nil),                    // 10: tidemark.control.v1.StoreRebuild
+	(*RebuiltRange)(nil),                    // 11: tidemark.control.v1.RebuiltRange
+	(*PartDecision)(nil),                    // 12: tidemark.control.v1.PartDecision
+	(*SystemRebuild)(nil),                   // 13: tidemark.control.v1.SystemRebuild
+	(*RecoveryOutcome)(nil),                 // 14: tidemark.control.v1.RecoveryOutcome
+	(*Loss)(nil),                            // 15: tidemark.control.v1.Loss
+	(*PartialTransaction)(nil),              // 16: tidemark.control.v1.PartialTransaction
+	(*RecoveryReport_PeerAddress)(nil),      // 17: tidemark.control.v1.RecoveryReport.PeerAddress
+	(*StoreInventory_DestroyedReplica)(nil), // 18: tidemark.control.v1.StoreInventory.DestroyedReplica
+	(*StoreRebuild_LastIndex)(nil),          // 19: tidemark.control.v1.StoreRebuild.LastIndex
+	(*SystemRebuild_Store)(nil),             // 20: tidemark.control.v1.SystemRebuild.Store
+	(*SystemRebuild_FlagSettings)(nil),      // 21: tidemark.control.v1.SystemRebuild.FlagSettings
+	(*NodeIdentity)(nil),                    // 22: tidemark.control.v1.NodeIdentity
+	(*ViewUpdate)(nil),                      // 23: tidemark.control.v1.ViewUpdate
+	(*LogPosition)(nil),                     // 24: tidemark.control.v1.LogPosition
+	(*Hold)(nil),                            // 25: tidemark.control.v1.Hold
 }
 var file_tidemark_control_v1_recovery_proto_depIdxs = []int32{
-	20, // 0: tidemark.control.v1.RecoveryReport.self:type_name -> tidemark.control.v1.NodeIdentity
-	16, // 1: tidemark.control.v1.RecoveryReport.peer_addresses:type_name -> tidemark.control.v1.RecoveryReport.PeerAddress
-	21, // 2: tidemark.control.v1.RecoveryReport.view:type_name -> tidemark.control.v1.ViewUpdate
+	22, // 0: tidemark.control.v1.RecoveryReport.self:type_name -> tidemark.control.v1.NodeIdentity
+	17, // 1: tidemark.control.v1.RecoveryReport.peer_addresses:type_name -> tidemark.control.v1.RecoveryReport.PeerAddress
+	23, // 2: tidemark.control.v1.RecoveryReport.view:type_name -> tidemark.control.v1.ViewUpdate
 	1,  // 3: tidemark.control.v1.RecoveryReport.store:type_name -> tidemark.control.v1.StoreInventory
-	7,  // 4: tidemark.control.v1.RecoveryReport.member:type_name -> tidemark.control.v1.SystemInventory
-	13, // 5: tidemark.control.v1.RecoveryReport.outcome:type_name -> tidemark.control.v1.RecoveryOutcome
+	8,  // 4: tidemark.control.v1.RecoveryReport.member:type_name -> tidemark.control.v1.SystemInventory
+	14, // 5: tidemark.control.v1.RecoveryReport.outcome:type_name -> tidemark.control.v1.RecoveryOutcome
 	2,  // 6: tidemark.control.v1.StoreInventory.replicas:type_name -> tidemark.control.v1.ReplicaInventory
-	17, // 7: tidemark.control.v1.StoreInventory.destroyed:type_name -> tidemark.control.v1.StoreInventory.DestroyedReplica
-	22, // 8: tidemark.control.v1.ReplicaInventory.last_entry:type_name -> tidemark.control.v1.LogPosition
-	3,  // 9: tidemark.control.v1.ReplicaInventory.applied:type_name -> tidemark.control.v1.RangeCopy
-	3,  // 10: tidemark.control.v1.ReplicaInventory.logged:type_name -> tidemark.control.v1.RangeCopy
-	4,  // 11: tidemark.control.v1.RangeCopy.transactions:type_name -> tidemark.control.v1.TransactionInventory
-	5,  // 12: tidemark.control.v1.TransactionInventory.prepared:type_name -> tidemark.control.v1.PartInventory
-	5,  // 13: tidemark.control.v1.TransactionInventory.committed:type_name -> tidemark.control.v1.PartInventory
-	6,  // 14: tidemark.control.v1.PartInventory.attempt:type_name -> tidemark.control.v1.AttemptID
-	21, // 15: tidemark.control.v1.SystemInventory.view:type_name -> tidemark.control.v1.ViewUpdate
-	23, // 16: tidemark.control.v1.SystemInventory.holds:type_name -> tidemark.control.v1.Hold
-	21, // 17: tidemark.control.v1.RecoveryPlan.view:type_name -> tidemark.control.v1.ViewUpdate
-	9,  // 18: tidemark.control.v1.RecoveryPlan.store:type_name -> tidemark.control.v1.StoreRebuild
-	12, // 19: tidemark.control.v1.RecoveryPlan.system:type_name -> tidemark.control.v1.SystemRebuild
-	13, // 20: tidemark.control.v1.RecoveryPlan.outcome:type_name -> tidemark.control.v1.RecoveryOutcome
-	10, // 21: tidemark.control.v1.StoreRebuild.ranges:type_name -> tidemark.control.v1.RebuiltRange
-	11, // 22: tidemark.control.v1.RebuiltRange.decisions:type_name -> tidemark.control.v1.PartDecision
-	6,  // 23: tidemark.control.v1.PartDecision.attempt:type_name -> tidemark.control.v1.AttemptID
-	21, // 24: tidemark.control.v1.SystemRebuild.view:type_name -> tidemark.control.v1.ViewUpdate
-	18, // 25: tidemark.control.v1.SystemRebuild.stores:type_name -> tidemark.control.v1.SystemRebuild.Store
-	23, // 26: tidemark.control.v1.SystemRebuild.holds:type_name -> tidemark.control.v1.Hold
-	19, // 27: tidemark.control.v1.SystemRebuild.flag_settings:type_name -> tidemark.control.v1.SystemRebuild.FlagSettings
-	14, // 28: tidemark.control.v1.RecoveryOutcome.losses:type_name -> tidemark.control.v1.Loss
-	14, // 29: tidemark.control.v1.RecoveryOutcome.oldest_ranges:type_name -> tidemark.control.v1.Loss
-	15, // 30: tidemark.control.v1.RecoveryOutcome.partial_transactions:type_name -> tidemark.control.v1.PartialTransaction
-	6,  // 31: tidemark.control.v1.PartialTransaction.attempt:type_name -> tidemark.control.v1.AttemptID
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	18, // 7: tidemark.control.v1.StoreInventory.destroyed:type_name -> tidemark.control.v1.StoreInventory.DestroyedReplica
+	24, // 8: tidemark.control.v1.ReplicaInventory.last_entry:type_name -> tidemark.control.v1.LogPosition
+	4,  // 9: tidemark.control.v1.ReplicaInventory.applied:type_name -> tidemark.control.v1.RangeCopy
+	4,  // 10: tidemark.control.v1.ReplicaInventory.logged:type_name -> tidemark.control.v1.RangeCopy
+	3,  // 11: tidemark.control.v1.ReplicaInventory.prefixes:type_name -> tidemark.control.v1.LogPrefix
+	24, // 12: tidemark.control.v1.LogPrefix.last_entry:type_name -> tidemark.control.v1.LogPosition
+	4,  // 13: tidemark.control.v1.LogPrefix.copies:type_name -> tidemark.control.v1.RangeCopy
+	5,  // 14: tidemark.control.v1.RangeCopy.transactions:type_name -> tidemark.control.v1.TransactionInventory
+	6,  // 15: tidemark.control.v1.TransactionInventory.prepared:type_name -> tidemark.control.v1.PartInventory
+	6,  // 16: tidemark.control.v1.TransactionInventory.committed:type_name -> tidemark.control.v1.PartInventory
+	7,  // 17: tidemark.control.v1.PartInventory.attempt:type_name -> tidemark.control.v1.AttemptID
+	23, // 18: tidemark.control.v1.SystemInventory.view:type_name -> tidemark.control.v1.ViewUpdate
+	25, // 19: tidemark.control.v1.SystemInventory.holds:type_name -> tidemark.control.v1.Hold
+	23, // 20: tidemark.control.v1.RecoveryPlan.view:type_name -> tidemark.control.v1.ViewUpdate
+	10, // 21: tidemark.control.v1.RecoveryPlan.store:type_name -> tidemark.control.v1.StoreRebuild
+	13, // 22: tidemark.control.v1.RecoveryPlan.system:type_name -> tidemark.control.v1.SystemRebuild
+	14, // 23: tidemark.control.v1.RecoveryPlan.outcome:type_name -> tidemark.control.v1.RecoveryOutcome
+	11, // 24: tidemark.control.v1.StoreRebuild.ranges:type_name -> tidemark.control.v1.RebuiltRange
+	19, // 25: tidemark.control.v1.StoreRebuild.last_indexes:type_name -> tidemark.control.v1.StoreRebuild.LastIndex
+	12, // 26: tidemark.control.v1.RebuiltRange.decisions:type_name -> tidemark.control.v1.PartDecision
+	7,  // 27: tidemark.control.v1.PartDecision.attempt:type_name -> tidemark.control.v1.AttemptID
+	23, // 28: tidemark.control.v1.SystemRebuild.view:type_name -> tidemark.control.v1.ViewUpdate
+	20, // 29: tidemark.control.v1.SystemRebuild.stores:type_name -> tidemark.control.v1.SystemRebuild.Store
+	25, // 30: tidemark.control.v1.SystemRebuild.holds:type_name -> tidemark.control.v1.Hold
+	21, // 31: tidemark.control.v1.SystemRebuild.flag_settings:type_name -> tidemark.control.v1.SystemRebuild.FlagSettings
+	15, // 32: tidemark.control.v1.RecoveryOutcome.losses:type_name -> tidemark.control.v1.Loss
+	15, // 33: tidemark.control.v1.RecoveryOutcome.oldest_ranges:type_name -> tidemark.control.v1.Loss
+	16, // 34: tidemark.control.v1.RecoveryOutcome.partial_transactions:type_name -> tidemark.control.v1.PartialTransaction
+	7,  // 35: tidemark.control.v1.PartialTransaction.attempt:type_name -> tidemark.control.v1.AttemptID
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_tidemark_control_v1_recovery_proto_init() }
@@ -1906,7 +2042,7 @@ func file_tidemark_control_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidemark_control_v1_recovery_proto_rawDesc), len(file_tidemark_control_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
