@@ -92,23 +92,33 @@ func (n *testNode) waitForHeartbeats(count int) {
 	}
 }
 
-// rollBackToBeforeFinalize calls observe after a snapshot at the previous cluster version, which has keptCursor. The node then reboots twice on it.
-func rollBackToBeforeFinalize(t *testing.T, observe func(*testNode)) (n *testNode, keptCursor string) {
+func startNodeBeforeFinalize(t *testing.T) *testNode {
 	t.Helper()
 	testkit.SkipIfShort(t)
 	t.Parallel()
-	n = newTestNode(t, func(config *Config) { config.Retention = time.Hour }).startNode()
+	n := newTestNode(t, func(config *Config) { config.Retention = time.Hour }).startNode()
 	testkit.RequireNoError(t, n.requestInit(1))
 	waitUntilReady(n)
 	n.restartAtClusterVersion(clusterversion.RecordedRestarts - 1)
+	return n
+}
+
+func (n *testNode) rebootTwiceOn(snapshot string) {
+	stopNodes(n)
+	n.config.DataDirectory = snapshot
+	rebootStoppedNodes(n)
+	stopNodes(n)
+	rebootStoppedNodes(n)
+}
+
+// rollBackToBeforeFinalize calls observe after a snapshot at the previous cluster version, which has keptCursor. The node then reboots twice on it.
+func rollBackToBeforeFinalize(t *testing.T, observe func(*testNode)) (n *testNode, keptCursor string) {
+	t.Helper()
+	n = startNodeBeforeFinalize(t)
 	keptCursor = n.readScanCursor()
 	snapshots := takeSnapshots(n)
 	observe(n)
-	stopNodes(n)
-	n.config.DataDirectory = snapshots[0]
-	rebootStoppedNodes(n)
-	stopNodes(n)
-	rebootStoppedNodes(n)
+	n.rebootTwiceOn(snapshots[0])
 	return n, keptCursor
 }
 
@@ -183,26 +193,64 @@ func TestGoClientStopsAfterARollbackAndASecondReboot(t *testing.T) {
 	})
 }
 
-// A failed attempt at the second run has left its hold on the snapshot.
+func (n *testNode) runBackup(directory string) (backup.Run, error) {
+	config := rpcclient.Config{Address: n.config.ListenAddress, Timeout: testTimeout}
+	cluster := requireValue(backup.Dial(newContext(n.t), config, func(string, int64, int64) {}))
+	defer cluster.Close()
+	return cluster.RunBackup(newContext(n.t), objectstore.Location{Directory: directory})
+}
+
+// startChainWithAFailedAttempt leaves the hold of an attempt at the second run.
+func (n *testNode) startChainWithAFailedAttempt(directory string) {
+	ctx := newContext(n.t)
+	first, holds := requireValue(n.runBackup(directory)), tidemarkv1.NewDirectoryClient(n.dialNode())
+	request := &tidemarkv1.CreateHoldRequest{Timestamp: int64(first.Timestamp + 1), Label: backupstate.ChainHoldPrefix + first.ChainID}
+	holdID := requireValue(holds.CreateHold(ctx, request)).GetHold().GetId()
+	requireValue(holds.RenewHold(ctx, &tidemarkv1.RenewHoldRequest{HoldId: holdID, Ttl: durationpb.New(time.Hour)}))
+}
+
 func TestHoldOfAFailedBackupHidesNoRollback(t *testing.T) {
 	testkit.SkipIfShort(t)
 	n, directory := startCluster(t, 1)[0], t.TempDir()
-	runBackup := func() (backup.Run, error) {
-		config := rpcclient.Config{Address: n.config.ListenAddress, Timeout: testTimeout}
-		cluster := requireValue(backup.Dial(newContext(t), config, func(string, int64, int64) {}))
-		defer cluster.Close()
-		return cluster.RunBackup(newContext(t), objectstore.Location{Directory: directory})
-	}
-	first, holds := requireValue(runBackup()), tidemarkv1.NewDirectoryClient(n.dialNode())
-	request := &tidemarkv1.CreateHoldRequest{Timestamp: int64(first.Timestamp + 1), Label: backupstate.ChainHoldPrefix + first.ChainID}
-	holdID := requireValue(holds.CreateHold(newContext(t), request)).GetHold().GetId()
-	requireValue(holds.RenewHold(newContext(t), &tidemarkv1.RenewHoldRequest{HoldId: holdID, Ttl: durationpb.New(time.Hour)}))
+	n.startChainWithAFailedAttempt(directory)
 	snapshots := takeSnapshots(n)
 	n.putValue("a", "delivered")
-	requireValue(runBackup())
+	requireValue(n.runBackup(directory))
 	stopNodes(n)
 	n.config.DataDirectory = snapshots[0]
 	rebootStoppedNodes(n)
-	_, err := runBackup()
+	_, err := n.runBackup(directory)
 	expectCode(t, err, meta.CodeConditionFailed, rollbackMessage)
+}
+
+func TestHoldOfAFailedBackupHidesNoRollbackToBeforeFinalize(t *testing.T) {
+	n, directory := startNodeBeforeFinalize(t), t.TempDir()
+	n.startChainWithAFailedAttempt(directory)
+	snapshots := takeSnapshots(n)
+	n.waitForFinalization()
+	n.putValue("a", "delivered")
+	requireValue(n.runBackup(directory))
+	n.rebootTwiceOn(snapshots[0])
+	_, err := n.runBackup(directory)
+	expectCode(t, err, meta.CodeConditionFailed, rollbackMessage)
+}
+
+// Only the hold of the first attempt remains if the second has failed too, after it has stored its manifest.
+func TestChainContinuesOnTheHoldOfAnEarlierAttempt(t *testing.T) {
+	n := startNodeBeforeFinalize(t)
+	for _, isFinalized := range []bool{false, true} {
+		directory := t.TempDir()
+		n.startChainWithAFailedAttempt(directory)
+		second, holds := requireValue(n.runBackup(directory)), tidemarkv1.NewDirectoryClient(n.dialNode())
+		request := &tidemarkv1.CreateHoldRequest{Timestamp: int64(second.Timestamp - 1), Label: backupstate.ChainHoldPrefix + second.ChainID}
+		holdID := requireValue(holds.CreateHold(newContext(t), request)).GetHold().GetId()
+		requireValue(holds.RenewHold(newContext(t), &tidemarkv1.RenewHoldRequest{HoldId: holdID, Ttl: durationpb.New(time.Hour)}))
+		requireValue(holds.ReleaseHold(newContext(t), &tidemarkv1.ReleaseHoldRequest{HoldId: second.HoldID}))
+		if isFinalized {
+			stopNodes(n)
+			rebootStoppedNodes(n)
+		}
+		requireValue(n.runBackup(directory))
+		n.waitForFinalization()
+	}
 }

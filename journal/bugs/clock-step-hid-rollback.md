@@ -18,9 +18,13 @@ A Go client fetches the list whenever it sees another floor.
 The mark of a cursor or a pong now says whether its node had a recorded restart. A list that is not full and begins after such a mark has lost that record. Without any record, the node's present restart stands for the list.
 The active version alone was rejected as proof: a repeated `finalize` hides the rollback, and a node that has missed a restart can issue a mark that looks lost.
 
+**The same gap in backups.** After a rollback to before `finalize` and a second restart, the hold of a failed attempt hid the loss of a run again. A model read that, and a test on a server confirmed it.
+That hold, or a later backup of another chain, now counts only if the time has not restarted since the run, or the list begins before the run. Otherwise the chain needs the run's own hold or time, at any cluster version.
+So a chain whose last run has lost both ends at a restart before `finalize`, even without a rollback. That takes two failures to store a manifest, or a run later than `backup_hold`.
+
 **Cost.** One byte in a cursor and in a pong. One command per restart, and up to 700 bytes in each update of a view and each topology. A Go client fetches one topology after each restart, and a backup run one more.
 
 **What remains.** The 32nd later restart drops a rollback from the list. Cursors rarely last that long, because they need the history of their timestamp.
-A mark from before `finalize`, or from the two heartbeats after it, has no record, because the previous release cannot store one. `TestKnownIssueSecondRebootHidesARollbackFromAGoClientWithoutFinalize` shows that. A manifest's mark does not say whether it had one, so a rollback to before `finalize` and a later restart leave a chain only the check of its holds.
+A mark from before `finalize`, or from the two heartbeats after it, has no record, because the previous release cannot store one. `TestKnownIssueSecondRebootHidesARollbackFromAGoClientWithoutFinalize` shows that.
 
-**Tests.** `TestCursorExposesARollbackAfterAClockStep`, `TestCursorExposesARollbackAfterASecondReboot`, `TestCursorExposesARollbackToBeforeFinalizeAfterASecondReboot`, `TestGoClientStopsAfterARollbackToBeforeFinalizeAndASecondReboot`, `TestRestartsExposeARollbackToBeforeTheFirstRecord`, `TestGoClientStopsAfterARollbackAndASecondReboot`, `TestHoldOfAFailedBackupHidesNoRollback` and `TestRestartsExposeARollbackUntilTheListIsFull`.
+**Tests.** `TestCursorExposesARollbackAfterAClockStep`, `TestCursorExposesARollbackAfterASecondReboot`, `TestCursorExposesARollbackToBeforeFinalizeAfterASecondReboot`, `TestGoClientStopsAfterARollbackToBeforeFinalizeAndASecondReboot`, `TestRestartsExposeARollbackToBeforeTheFirstRecord`, `TestGoClientStopsAfterARollbackAndASecondReboot`, `TestHoldOfAFailedBackupHidesNoRollback`, `TestHoldOfAFailedBackupHidesNoRollbackToBeforeFinalize`, `TestChainContinuesOnTheHoldOfAnEarlierAttempt` and `TestRestartsExposeARollbackUntilTheListIsFull`.

@@ -21,13 +21,16 @@ func (c *Cluster) checkRunIsRecorded(ctx context.Context, last *controlv1.Backup
 		return err
 	}
 	mark := hlc.TimeMark{MinStalenessTimestamp: hlc.Timestamp(last.GetAgeFloor()), Expiration: hlc.Timestamp(last.GetAgeExpiration())}
-	if apiconvert.DecodeRestarts(topology.GetRestarts()).IsRolledBackFrom(mark) {
+	restarts, through := apiconvert.DecodeRestarts(topology.GetRestarts()), hlc.Timestamp(last.GetThrough())
+	if restarts.IsRolledBackFrom(mark) {
 		return newUnrecordedRunError(last)
 	}
+	// A rolled back cluster can have the records of other attempts and chains too. They count only if every restart since the run is known.
+	areRestartsKnown := hlc.Timestamp(restarts.GetLast().StepID) <= through || mark.Expiration != 0 && restarts.CoversMark(mark)
 	holds, err := c.listHolds(ctx, Run{ChainID: last.GetChainId()}.getHoldLabel())
 	// The hold of an earlier attempt at the same run can stand in for its own; see releaseRedundantHold.
 	isOfLastRun := func(hold *tidemarkv1.Hold) bool {
-		return hold.GetTimestamp() >= min(last.GetThrough(), last.GetAfter()+1)
+		return hold.GetTimestamp() >= last.GetThrough() || areRestartsKnown && hold.GetTimestamp() > last.GetAfter()
 	}
 	if err != nil || slices.ContainsFunc(holds, isOfLastRun) {
 		return err
@@ -37,9 +40,8 @@ func (c *Cluster) checkRunIsRecorded(ctx context.Context, last *controlv1.Backup
 		return err
 	}
 	holdDuration, err := c.fetchHoldDuration(ctx)
-	through := hlc.Timestamp(last.GetThrough())
 	// A long retention lets a chain continue without its hold. A later backup of another chain hides the record of the run.
-	isRecorded := state.LastBackup == through || state.LastBackup > through && c.client.ReadClock().Sub(through) >= holdDuration
+	isRecorded := state.LastBackup == through || areRestartsKnown && state.LastBackup > through && c.client.ReadClock().Sub(through) >= holdDuration
 	if err != nil || len(holds) == 0 && isRecorded {
 		return err
 	}
