@@ -1,4 +1,4 @@
-# A node removed the boot markers of nodes in other containers (partly open)
+# A node removed the boot markers of nodes in other containers
 
 **Found by** an independent tester (a model), as a lead from the code. A package test confirmed it; it was not run in containers.
 
@@ -6,8 +6,9 @@
 
 **Cause.** A start removes each marker whose directory it does not see.
 
-**Fix.** A running node keeps a shared lock on its marker, and a locked one is not removed.
+**Fix.** A start removes markers only once there are over 1,000, and never that of a running node, which keeps a shared lock on it. The lock alone, which was the first fix, left out stopped nodes.
+The number of a mount namespace or of an overlay device was rejected as proof of a deletion, because the kernel reuses both after a container has stopped.
 
-**What remains.** The marker of a node that is down at that moment, or runs an earlier release, is still removed (`TestKnownIssueStartRemovesTheMarkerOfAnotherStoppedContainer`). One data path for all containers avoids that.
+**Cost.** Deleted data directories keep up to 4 MB of `/dev/shm` until a reboot. A node of an earlier release still removes the markers of stopped containers.
 
-**Test.** `TestMarkerOfAnInvisibleDirectoryRemainsWhileItIsOpen`.
+**Tests.** `TestMarkerOfAnInvisibleDirectoryRemainsWhileItIsOpen` and `TestStartKeepsTheMarkerOfAnotherStoppedContainer`.

@@ -31,6 +31,9 @@ const (
 	markerPathOffset = 16
 )
 
+// maxMarkerCount exceeds the number of nodes on a machine. At one page each, that many markers take 4 MB.
+const maxMarkerCount = 1000
+
 // OpenMarkerFile opens or creates the file in markerDirectory that belongs to bootID and to the directory's store, seal and generation.
 func (d *Directory) OpenMarkerFile(markerDirectory, bootID string) (*MarkerFile, error) {
 	path, err := filepath.Abs(d.path)
@@ -71,9 +74,12 @@ func createPrivateDirectory(path string) error {
 }
 
 // removeOrphanedMarkers frees the memory of the markers whose data directory has been deleted. A failure leaves one page in use.
-// It keeps the locked marker of a running node, whose directory may be in another container.
+// A directory in another container looks deleted too. So it removes none up to maxMarkerCount, and never the locked marker of a running node.
 func removeOrphanedMarkers(markerDirectory string) {
 	entries, _ := os.ReadDir(markerDirectory)
+	if len(entries) <= maxMarkerCount {
+		return
+	}
 	for _, entry := range entries {
 		markerPath := filepath.Join(markerDirectory, entry.Name())
 		if content, _ := os.ReadFile(markerPath); len(content) > markerPathOffset {

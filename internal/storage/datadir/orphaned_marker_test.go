@@ -1,14 +1,23 @@
 package datadir
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
+
+// addOrphanedMarkers makes the next start remove the markers of deleted directories.
+func addOrphanedMarkers(t *testing.T, markerDirectory string) {
+	t.Helper()
+	content := append(make([]byte, markerPathOffset), filepath.Join(t.TempDir(), "deleted")...)
+	for index := range maxMarkerCount {
+		requireSuccess(t, os.WriteFile(filepath.Join(markerDirectory, strconv.Itoa(index)), content, 0o600))
+	}
+}
 
 // A node in another container shares the markers, but does not see the data directory.
 func TestMarkerOfAnInvisibleDirectoryRemainsWhileItIsOpen(t *testing.T) {
@@ -17,6 +26,7 @@ func TestMarkerOfAnInvisibleDirectoryRemainsWhileItIsOpen(t *testing.T) {
 	running, err := invisible.OpenMarkerFile(markerDirectory, "boot")
 	requireSuccess(t, err, os.Rename(invisible.path, filepath.Join(parent, "moved")))
 	countMarkersAfterStart := func() int {
+		addOrphanedMarkers(t, markerDirectory)
 		file, err := other.OpenMarkerFile(markerDirectory, "boot")
 		requireSuccess(t, err)
 		entries, err := os.ReadDir(markerDirectory)
@@ -31,7 +41,7 @@ func TestMarkerOfAnInvisibleDirectoryRemainsWhileItIsOpen(t *testing.T) {
 }
 
 // An unlocked marker of an invisible directory looks like that of a deleted one.
-func TestKnownIssueStartRemovesTheMarkerOfAnotherStoppedContainer(t *testing.T) {
+func TestStartKeepsTheMarkerOfAnotherStoppedContainer(t *testing.T) {
 	const value = 7
 	markerDirectory, parent := filepath.Join(t.TempDir(), "markers"), t.TempDir()
 	stopped, hiddenPath := openDirectory(t, filepath.Join(parent, "data")), filepath.Join(parent, "moved")
@@ -40,19 +50,14 @@ func TestKnownIssueStartRemovesTheMarkerOfAnotherStoppedContainer(t *testing.T) 
 	file.WriteSlot(StoreLogSlot, value)
 	requireSuccess(t, file.Close())
 	other := openDirectory(t, t.TempDir())
-	// A child process of another test can inherit the lock until its exec.
-	testkit.SearchForKnownIssue(t, func() error {
-		requireSuccess(t, os.Rename(stopped.path, hiddenPath))
-		file, err := other.OpenMarkerFile(markerDirectory, "boot")
-		requireSuccess(t, err)
-		requireSuccess(t, file.Close(), os.Rename(hiddenPath, stopped.path))
-		file, err = stopped.OpenMarkerFile(markerDirectory, "boot")
-		requireSuccess(t, err)
-		restored := file.ReadSlot(StoreLogSlot)
-		requireSuccess(t, file.Close())
-		if restored != value {
-			return fmt.Errorf("the marker is %d after a restart without a reboot, expected %d", restored, value)
-		}
-		return nil
-	})
+	requireSuccess(t, os.Rename(stopped.path, hiddenPath))
+	file, err = other.OpenMarkerFile(markerDirectory, "boot")
+	requireSuccess(t, err)
+	requireSuccess(t, file.Close(), os.Rename(hiddenPath, stopped.path))
+	file, err = stopped.OpenMarkerFile(markerDirectory, "boot")
+	requireSuccess(t, err)
+	if restored := file.ReadSlot(StoreLogSlot); restored != value {
+		t.Errorf("the marker is %d after a restart without a reboot, expected %d", restored, value)
+	}
+	requireSuccess(t, file.Close())
 }
