@@ -22,8 +22,23 @@ The failed attempts were not traced. In both the handover still begins, so the f
 
 **Cost.** If the network is slow for another reason, the lease of such a range starts to leave up to 1.4 s later.
 
-**What remains.** The node still counts as degraded, and hands over its other leases. A write whose replication outlasts the verdict by more than 1.4 s is abandoned as before; by calculation, that is 4 MB below about 4 MB/s.
+## Writes that outlast the grace period
 
-**Tests.** `TestLargeWriteOfADegradedLeaseholderNeedsNoRepeat` and `TestLeaseLeavesADelayedHolderUnderLargeWrites`.
+**Found by** an independent tester (a model). At 5 MB/s, 6 MB took 5.0 s, but 8 MB got `outcome_unknown` after 30 s. Case: `large-commit-on-slow-network`.
 
-**Since measured** by an independent tester (a model), at 5 MB/s: 4 MB take 3.3 s, and 6 MB 5.0 s. 8 MB got `outcome_unknown` after 30 s in 6 of 6 runs, as at 27f54bb7. `TestKnownIssueLargestCommitDegradesEachOfItsLeaseholders` shows that.
+**Cause.** Their replication outlasted the verdict by more than 1.4 s, so each leaseholder abandoned them. Any fixed period only moves that limit.
+
+**Fix.** A degraded leaseholder finishes a large write that is a repeat and has preceded its verdict. So a write passes to one successor, at any bandwidth.
+The grace period of a first attempt is 0.45 s per MB if that is longer, which spares the largest commit that repeat at 5 MB/s.
+
+| Build | 8 MB at 5 MB/s, through each node | At 2.5 MB/s |
+|---|---|---|
+| 58f9dc29, on processes | 15.4 s, then twice `outcome_unknown` after 30 s | |
+| Only the rule for repeats, in one process | 9.9, 13.2, 15.8 s | 20.7, 20.7, 22.2 s |
+| The fix, on processes, three runs | 6.6 to 6.8 s | |
+
+**Cost.** If the network is slow for another reason, the lease of a range with a commit of 8 MiB starts to leave 3.8 s after the verdict, and with a repeat of over 1 MiB once that has replicated.
+The node still counts as degraded, and hands over its other leases at once.
+
+**Tests.** `TestLargeCommitOnASlowNetworkIsReplicatedOnce` has 4 and 8 MB on real nodes. The simulation has `TestLargeWriteOfADegradedLeaseholderNeedsNoRepeat`,
+`TestDegradedLeaseholderFinishesTheRepeatOfALargeWrite` and `TestLeaseLeavesADelayedHolderUnderLargeWrites`.
