@@ -30,6 +30,7 @@ const (
 // lockManager decides when the writes of a range with transactions may be proposed.
 type lockManager struct {
 	*environment
+	replicas     *replicaIndex
 	scheduler    *scheduler
 	health       *health
 	availability *availability
@@ -77,14 +78,14 @@ func (lm *lockManager) admitWrite(r *localReplica, pending *pendingWrite) bool {
 		// A verdict holds only under the lock with which it was reached.
 		step.Failure, step.ValidUntil = step.requestedFailure, 0
 	}
+	// A renewal counts as one key of its caller's rate, so it must never be logged. stampWrite refuses an anchor outside the range.
+	if step != nil && meta.IsRenewal(pending.write, int(step.ConflictCount)) && r.state.Descriptor.Span.ContainsKey(pending.write.Key) {
+		lm.answerRenewal(r, pending)
+		return false
+	}
 	if step != nil && r.isDecidedByLog(step) {
 		pending.releaseLock()
 		return true
-	}
-	if step != nil && meta.IsRenewal(pending.write, int(step.ConflictCount)) {
-		locks.extendReservation(step.Priority, lm.now.Add(meta.MinReservation))
-		lm.results.finishWrite(pending, 0, pending.write.NewTimestampBoundError(hlc.ReadTime(lm.deps.Time)))
-		return false
 	}
 	if pending.lock == nil {
 		if step == nil && !locks.held.CoversWrite(pending.write) && !locks.queued.CoversWrite(pending.write) {
@@ -103,6 +104,18 @@ func (lm *lockManager) admitWrite(r *localReplica, pending *pendingWrite) bool {
 	index := sort.Search(len(blocked), func(i int) bool { return blocked[i].lock.Priority > pending.lock.Priority })
 	r.waiting.blocked = slices.Insert(blocked, index, *pending)
 	return false
+}
+
+// answerRenewal extends the reservation of a step, or aborts its attempt if a split has divided its part.
+func (lm *lockManager) answerRenewal(r *localReplica, pending *pendingWrite) {
+	step := pending.step
+	if !step.Part.IsWithin(r.state.Descriptor.Span) {
+		step.vote = meta.Vote{Kind: meta.VoteAborted, Generation: lm.config.Generation, Ranges: lm.replicas.newMismatchError(r.state.GetInfo()).Ranges}
+		lm.results.finishWrite(pending, 0, nil)
+		return
+	}
+	r.leader.locks.extendReservation(step.Priority, lm.now.Add(meta.MinReservation))
+	lm.results.finishWrite(pending, 0, pending.write.NewTimestampBoundError(hlc.ReadTime(lm.deps.Time)))
 }
 
 // isDecidedByLog reports whether the step can neither write nor lock, because its part has a vote or does not fit the range.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/transaction"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 )
 
@@ -55,5 +56,22 @@ func TestLateRenewalReservesNothing(t *testing.T) {
 		s.renewReservation(s.readClusterTime().Add(-time.Second), firstKey)
 		put := s.startPut(s.holder, firstKey)
 		s.requireEvent(300*time.Millisecond, "the put", func() bool { return put.acknowledgedAt != 0 })
+	})
+}
+
+func TestRenewalWithAPartOutsideItsRangeIsNotLogged(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newTransactionParameters(3), func(s *scenario) {
+		whole, header := &meta.Transaction{Writes: []meta.Mutation{s.makeMutation(firstKey), s.makeMutation(secondKey)}}, s.makeTransactionHeader()
+		header.MaxTimestamp = meta.RenewalMaxTimestamp
+		client := s.newTransactor(whole, header, s.readClusterTime(), meta.MinReservingConflicts)
+		request := client.coordinator.BeginAttempt([]transaction.Part{{Transaction: *whole}}, s.drawNonce(), s.readClusterTime(), header.Expiration)[0]
+		s.runFor(time.Second)
+		var vote meta.Vote
+		formerIndex := s.holder.getReplicaStatus(firstKey).AppliedIndex
+		client.deliverRequest(s.holder.process, request, func(answer meta.Vote, _ *meta.Error) { vote = answer })
+		s.runFor(time.Second)
+		oracle.Require(vote.Kind == meta.VoteAborted && len(vote.Ranges) > 0, "the vote is %+v, expected an abort with the range's bounds", vote)
+		oracle.Require(s.holder.getReplicaStatus(firstKey).AppliedIndex == formerIndex, "the renewal has a log entry after index %d", formerIndex)
 	})
 }
