@@ -19,20 +19,33 @@ A read-only function can now run twice. Without a clock, a write during the run 
 
 ## Why a read-only function can run again
 
-Let a function read key a, and then a key z of its choice, on another leaseholder.
+**Claim.** No client has all four of these:
 
-- If a write of z was acknowledged before the call, a single run must return it. The snapshot must then be at or above it, and a must be read there, since a can change in between.
-- The function gets a before it names z. So the first read's timestamp must already bound the acknowledged writes of **every** leaseholder.
-- The leaseholder of a knows no such bound. The client can be new, and without a clock the cluster time bounds nothing.
+1. All reads of a run are one snapshot, at one timestamp.
+2. That snapshot has every write that was acknowledged before the call, whatever the clocks read.
+3. The function runs once.
+4. Its first read needs only the leaseholders of its keys, and neither waits for a future timestamp nor delays later writes.
 
-So a single run needs a global bound before the first read of every `Transact`, including those that will write. The cluster has two sources for it:
+**Proof.** Keys a and z have the leaseholders A and Z, and Z's clock is ahead.
 
-| Source | Why it was not built |
+- Before the call, another client's put of z is acknowledged at t(z). No message tells A or the caller of it.
+- The function reads a. By 4, that returns without Z, and leaves A's next timestamp below t(z).
+- A third client puts a. By 4, it commits at once, at t(a) < t(z).
+- The function reads z. By 2, the snapshot is at or above t(z), so by 1 it has the new a. The function has already received the old one.
+
+So that run must be discarded, against 3. The function names z only after it has received a, so the same holds for every leaseholder that the first read has not heard from.
+`TestReadOnlyTransactionRunsAgainIfNoSnapshotHasItsFirstRead` runs this history.
+
+27f54bb7 gave up 2, which is a wrong answer. These are the ways to give up 4, and each applies to every `Transact`, because none knows in advance that it will not write:
+
+| First read | Cost |
 |---|---|
-| Ask every leaseholder | Each transaction then needs all nodes, 450 at full scale. One unrelated node or range that is down delays or fails it, which was [a bug itself](read-only-transact-never-finished.md) |
-| The highest liveness expiration, from the system group. No write is stamped above its node's | That lies seconds ahead, and a read there must wait for it, or make the range's writes wait. Every transaction would take that long |
+| Asks every leaseholder for its clock | Each transaction needs all nodes, 450 at full scale. One unrelated node that is down delays it until that node's epoch ends, which was [a bug itself](read-only-transact-never-finished.md) |
+| Reads at the highest liveness expiration, above which no write is stamped | That lies seconds ahead, so the read waits that long, or the range's writes do |
+| Locks its keys until the function returns | A reader delays writers. The lock of a dead client must end within a second, so a slow function loses its lock, and runs again |
 
-This shows that a single run costs one of those, not that it is impossible. A rerun costs only the runs that meet a write, takes no lock and returns no error, so it stays.
-`TestKnownIssueReadOnlyTransactionRunsAgainAfterAConcurrentWrite` shows it.
+Giving up 3 costs only the runs that meet a write, takes no lock and returns no error, so it stays.
+If only z is written, as in `TestKnownIssueReadOnlyTransactionRunsAgainAfterAConcurrentWrite`, a client could move the snapshot forward instead. That needs a strong read for each later read,
+also in transactions that write, and cannot restore 3, so it was not built.
 
 **Tests:** `TestReadOnlyTransactionSeesWritesOfALeaseholderThatIsAhead` and its neighbors, their counterparts in both packages, and `TestRandomSeedsWithManyTransactions`.
