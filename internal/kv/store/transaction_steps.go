@@ -93,8 +93,15 @@ func (pr *proposer) answerStep(r *localReplica, pending *pendingWrite) {
 		step.vote.Failure = step.Failure
 	case recorded != nil && step.Failure != nil && recorded.KeyHash == step.Failure.KeyHash:
 		recorded.Key = step.Failure.Key
+	case step.header.Nonce != 0 && recorded != nil && len(recorded.Key) == 0 && isConflict(recorded) && isConflict(step.Failure):
+		// The record of a nonce drops a long key. The caller has not received that result, so it gets the conflict of this validation.
+		step.vote.Failure = step.Failure
 	}
 	pr.results.acknowledgeWrite(pending, step.vote.Timestamp)
+}
+
+func isConflict(failure *meta.Failure) bool {
+	return failure != nil && failure.Kind == meta.FailureConflict
 }
 
 // serveResolutions proposes the waiting queries and decisions. They take no new timestamp, so an unsettled lease suffices,
