@@ -8,12 +8,27 @@
 A leaseholder keeps such a part, without a lock or a log entry, until 5 s before that expiration. So all parts prepare together. To the protocol, that is a delay of the network.
 No message changes. A node of 27f54bb7 prepares the part at once or refuses it, and the attempt fails as before. The commit above now takes 25 s.
 
-**Cost.** The first two attempts are still uploaded in vain. A waiting part uses its connection's memory, for at most a minute, and stays if its attempt is aborted meanwhile.
+**Cost.** The first two attempts are still uploaded in vain. A waiting part uses its connection's memory, and stays if its attempt is aborted meanwhile.
 
 **A regression,** found by an independent tester (a model). Case: `dead-clients-commit-starts-after-disconnection`. The parts of a killed client started 5 s after its disconnection, and a recovery committed them over a later put.
-A leaseholder now refuses a waiting part whose connection has ended when it is due, which aborts the attempt. A live coordinator takes the lost connection for an unknown outcome, as before, and tries again.
+A leaseholder now refuses a waiting part whose connection has ended, which aborts the attempt. A live coordinator takes the lost connection for an unknown outcome, as before, and tries again.
 Test: `TestScheduledAttemptDoesNotStartAfterADisconnection`. A cancellation with an open connection needed [another fix](gateways-commit-starts-after-disconnection.md).
 
-**What remains.** That minute bounds one upload. Without a `request_id`, it also bounds all attempts from the first that expires, because the result of a nonce is kept no longer.
+## Uploads of over a minute
 
-**Tests.** `TestCommitWithSlowUploadsSucceedsAndDelaysNoFollowerRead`. `TestKnownIssueCommitWithAnUploadOfOverAMinuteNeverSucceeds` shows the rest.
+Case: `commit-with-an-upload-of-over-a-minute`.
+
+| Cause | Fix |
+|---|---|
+| A part that arrived after its attempt's expiration made the call ambiguous, which fixed the expiration of its nonce a minute after that attempt's start | If that was the part's only send, it was never prepared, so the attempt has aborted for certain |
+| The minute of a nonce included the start delay | It counts from the attempt's start |
+| A part that arrived after that minute did not count as late | It does |
+| The start delay was at most a minute | It is at most five. No longer one fits a timeout of 10 minutes |
+| Each leaseholder measured the delay on its monotonic clock. In the simulation, an attempt with a delay of four minutes failed for their drift | They wait for the cluster time |
+
+**Cost.** A waiting part keeps its memory, and the vote of a canceled attempt stays, for up to five minutes. In return, a part whose connection has ended is now released within a second.
+
+**What remains.** An upload of over five minutes, as of 8 MiB below 28 kB/s, from a Go client with a longer timeout. A leaseholder must keep the first part until the last has arrived, so some bound stays.
+
+**Tests.** `TestCommitWithSlowUploadsSucceedsAndDelaysNoFollowerRead` and `TestCommitWithAnUploadOfOverAMinuteSucceeds` require five times the upload, and `TestCommitWhosePartsArriveSecondsApartSucceedsInTime` 25 s.
+`TestScheduledPartIsRefusedSoonAfterItsDisconnection`. `TestKnownIssueCommitWithAnUploadOfOverFiveMinutesNeverSucceeds` shows the rest.

@@ -9,6 +9,6 @@ They committed 5 to 7 s later, over a put that had been acknowledged meanwhile. 
 A leaseholder refused a query over 15 s before its attempt's expiration, so queries and decisions may now precede that by `MaxStartDelay` more. No message changes.
 A timeout needs no query, because an attempt starts at least 5 s before it.
 
-**Cost.** The vote of such an abort stays in memory until the attempt expires, for up to 65 s. The caller still gets `outcome_unknown`, because it does not wait for the queries.
+**Cost.** The vote of such an abort stays in memory until the attempt expires, for up to `MaxStartDelay` and 5 s. The caller still gets `outcome_unknown`, because it does not wait for the queries.
 
 **Tests.** `TestCancellationAbortsAScheduledAttempt`, `TestScheduledAttemptDoesNotStartAfterACancellation`.

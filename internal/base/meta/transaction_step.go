@@ -20,7 +20,8 @@ const (
 	// MaxExtraRecoveryDelay bounds Step.ExtraRecoveryDelay, so that a part is decided before it delays a 3 s read.
 	MaxExtraRecoveryDelay = 1500 * time.Millisecond
 	// MaxStartDelay bounds the time for which a leaseholder keeps a part before its attempt starts.
-	MaxStartDelay = time.Minute
+	// Two failed uploads precede that attempt, so no longer one fits the longest timeout of an HTTP request.
+	MaxStartDelay = 5 * time.Minute
 )
 
 // AttemptID identifies one attempt to commit a transaction.

@@ -119,10 +119,11 @@ func (c *commitCall) runAttempts(parts []transaction.Part) (Timestamp, *Error) {
 		if c.refusal != nil {
 			c.coordinator.RecordRefusal(c.refusal)
 		}
-		lifetime, present := c.chooseLifetime(&c.header)
+		lifetime, present := c.chooseLifetime(&c.header, meta.MaxRequestLifetime)
 		requests := c.coordinator.BeginAttempt(parts, generateNonce(), present, lifetime.expiration)
-		if requests[0].Header.Expiration == lifetime.expiration {
+		if header := &requests[0].Header; !header.IsRetry { // The coordinator has chosen an expiration within lifetime.
 			c.lifetime = lifetime
+			c.lifetime.expiration, c.lifetime.expiresAt = header.Expiration, lifetime.expiresAt.Add(header.Expiration.Sub(lifetime.expiration))
 		}
 		attempt := &commitAttempt{template: c.call, leaseholders: leaseholders, coordinator: c.coordinator, finished: make(chan struct{})}
 		attempt.sendSteps(requests)

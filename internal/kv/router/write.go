@@ -197,7 +197,7 @@ func (w *writeCall) runInline(LocalNode) ([]byte, bool) { return nil, false }
 func (w *writeCall) appendRequest(buffer []byte, callID dataprotocol.CallID) []byte {
 	if w.request.IsRetry = w.retry.IsAmbiguous; !w.retry.IsAmbiguous {
 		w.request.PreviousCommit = max(w.request.PreviousCommit, w.client.getEarlierCommitBound())
-		w.lifetime, _ = w.chooseLifetime(&w.request.Write)
+		w.lifetime, _ = w.chooseLifetime(&w.request.Write, w.request.GetMaxLifetime())
 		w.lifetime.isRevocable = w.request.Nonce != 0
 		if w.group != nil && !w.group.recordAttempt(w.groupIndex, w.lifetime) {
 			w.lifetime.expiration = 1 // The caller has canceled the call, so this attempt must not commit.

@@ -36,15 +36,11 @@ type writeLifetime struct {
 	deletedSpan *meta.Span
 }
 
-func (c *call) getLifetime(write *meta.Write, now hlc.Instant) time.Duration {
-	remaining := c.deadline.Sub(now)
-	return min(remaining-remaining/driftDivisor, write.GetMaxLifetime())
-}
-
 // chooseLifetime also returns the estimate of the cluster time from which the lifetime counts.
-func (c *call) chooseLifetime(write *meta.Write) (writeLifetime, Timestamp) {
+func (c *call) chooseLifetime(write *meta.Write, maxDuration time.Duration) (writeLifetime, Timestamp) {
 	now := c.client.time.ReadMonotonic()
-	present, duration := c.client.getReading(now).Time, c.getLifetime(write, now)
+	remaining := c.deadline.Sub(now)
+	present, duration := c.client.getReading(now).Time, min(remaining-remaining/driftDivisor, maxDuration)
 	if last := c.retry.LastError; last != nil && last.Code == meta.CodeWriteExpired {
 		present = last.Timestamp // The leaseholder's time decides.
 	}

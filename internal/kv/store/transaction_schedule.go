@@ -3,10 +3,14 @@ package store
 import (
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
+
+// senderCheckInterval bounds the time for which the part of a disconnected sender keeps its memory.
+const senderCheckInterval = time.Second
 
 // partSchedule keeps the parts that have arrived before the start of their attempt. They hold no lock and delay no reader.
 // To the protocol, that wait is a delay of the network. Their connections account for their memory.
@@ -16,10 +20,13 @@ type partSchedule struct {
 
 	// parts is in order of startAt.
 	parts []scheduledPart
+	// checkedAt is when the senders of all parts were last checked.
+	checkedAt hlc.Instant
 }
 
 type scheduledPart struct {
-	startAt hlc.Instant
+	// startAt is a cluster time, because the monotonic clocks of an attempt's nodes can drift seconds apart within meta.MaxStartDelay.
+	startAt hlc.Timestamp
 	rangeID meta.RangeID
 	request *meta.StepRequest
 	done    func(meta.Vote, *meta.Error)
@@ -33,19 +40,28 @@ func (ps *partSchedule) addPart(part scheduledPart) {
 	})
 }
 
-// submitDueParts ends each pass, and returns when the next part is due. It refuses the part of a disconnected sender,
-// because a recovery would commit its attempt long after that sender's death.
+// submitDueParts ends each pass, and returns when it must run again.
 func (ps *partSchedule) submitDueParts() hlc.Instant {
+	if len(ps.parts) > 0 && ps.now.Sub(ps.checkedAt) >= senderCheckInterval {
+		ps.parts, ps.checkedAt = slices.DeleteFunc(ps.parts, scheduledPart.refuseIfDisconnected), ps.now
+	}
 	for ; len(ps.parts) > 0; ps.parts[0], ps.parts = (scheduledPart{}), ps.parts[1:] {
 		part := ps.parts[0]
-		if part.startAt > ps.now {
-			return part.startAt
+		if remaining := part.startAt.Sub(hlc.ReadTime(ps.deps.Time)); remaining > 0 {
+			return min(ps.now.Add(max(remaining, time.Millisecond)), ps.checkedAt.Add(senderCheckInterval))
 		}
-		if isDisconnected := part.request.IsSenderDisconnected; isDisconnected != nil && isDisconnected.Load() {
-			part.done(meta.Vote{}, meta.NewError(meta.CodeUnavailable, "the connection ended before the start of attempt %s", part.request.ID.Attempt))
-			continue
+		if !part.refuseIfDisconnected() {
+			ps.writer.submitStep(part.rangeID, part.request, part.done)
 		}
-		ps.writer.submitStep(part.rangeID, part.request, part.done)
 	}
 	return hlc.Never
+}
+
+// refuseIfDisconnected reports whether it has refused the part. A recovery would otherwise commit its attempt long after its sender's death.
+func (part scheduledPart) refuseIfDisconnected() bool {
+	if isDisconnected := part.request.IsSenderDisconnected; isDisconnected == nil || !isDisconnected.Load() {
+		return false
+	}
+	part.done(meta.Vote{}, meta.NewError(meta.CodeUnavailable, "the connection ended before the start of attempt %s", part.request.ID.Attempt))
+	return true
 }

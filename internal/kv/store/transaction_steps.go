@@ -45,7 +45,7 @@ func (s *Store) ExecuteStep(rangeID meta.RangeID, request *meta.StepRequest, don
 		return
 	}
 	if startDelay > 0 {
-		s.partSchedule.addPart(scheduledPart{s.deps.Time.ReadMonotonic().Add(startDelay), rangeID, request, done})
+		s.partSchedule.addPart(scheduledPart{present.Add(startDelay), rangeID, request, done})
 		return
 	}
 	s.writer.submitStep(rangeID, request, done)

@@ -87,11 +87,8 @@ func (c *Coordinator) GetLastError() *meta.Error { return c.err }
 func (c *Coordinator) GetResult() (hlc.Timestamp, *meta.Error) { return c.timestamp, c.err }
 
 // BeginAttempt starts an attempt with a result of Partition and a random nonce. now estimates the cluster time,
-// and expiration is the meta.Write.Expiration of the call. It is ignored once an attempt may have committed.
+// and expiration bounds the meta.Write.Expiration of the call. It is ignored once an attempt may have committed.
 func (c *Coordinator) BeginAttempt(parts []Part, nonce meta.Nonce, now, expiration hlc.Timestamp) []*meta.StepRequest {
-	if c.header.IsRetry = c.isAmbiguous; !c.isAmbiguous {
-		c.header.Expiration = expiration
-	}
 	if c.refusal != nil && c.failure == nil {
 		c.failure = &meta.Failure{Kind: meta.FailureTimestampBound, Timestamp: max(now, 1)}
 	}
@@ -106,13 +103,19 @@ func (c *Coordinator) BeginAttempt(parts []Part, nonce meta.Nonce, now, expirati
 		}
 		c.extraRecoveryDelay = min(c.extraRecoveryDelay+duration, meta.MaxExtraRecoveryDelay)
 	}
+	startAt := now
+	if len(parts) > 1 {
+		startAt = now.Add(c.startDelay)
+	}
+	if c.header.IsRetry = c.isAmbiguous; !c.isAmbiguous {
+		c.header.Expiration = min(expiration, startAt.Add(c.header.GetMaxLifetime()))
+	}
 	c.startedAt, c.hasLatePart, c.deferred = now, false, nil
 	c.status, c.err, c.priority = StatusWaiting, nil, cmp.Or(c.priority, now)
 	c.requests, c.isUnprepared, c.tally = make([]meta.StepRequest, len(parts)), make([]bool, len(parts)), NewTally(len(parts))
 	step := meta.Step{Kind: meta.StepCommit, Priority: c.priority, ConflictCount: c.conflictCount, Failure: c.failure}
-	step.ID.Attempt = meta.AttemptID{Nonce: nonce, Expiration: min(c.header.Expiration, now.Add(meta.MaxAttemptLifetime))}
+	step.ID.Attempt = meta.AttemptID{Nonce: nonce, Expiration: min(c.header.Expiration, startAt.Add(meta.MaxAttemptLifetime))}
 	if len(parts) > 1 {
-		step.ID.Attempt.Expiration = min(c.header.Expiration, now.Add(c.startDelay+meta.MaxAttemptLifetime))
 		step.Kind, step.Participants = meta.StepPrepare, make([]meta.Participant, len(parts))
 		step.ExtraRecoveryDelay = c.extraRecoveryDelay
 	}
@@ -184,8 +187,9 @@ func (c *Coordinator) HandleVote(request *meta.StepRequest, vote *meta.Vote) []*
 	case c.tally.Decision == DecisionCommit:
 		c.status, c.timestamp = StatusDone, c.tally.GetCommitTimestamp()
 	case c.tally.Decision == DecisionExpired:
-		c.status, c.isAmbiguous = StatusNeedsAttempt, true
-		c.hasLatePart = request.Kind == meta.StepPrepare && vote.Kind == meta.VoteExpired
+		c.status, c.hasLatePart = StatusNeedsAttempt, request.Kind == meta.StepPrepare && vote.Kind == meta.VoteExpired
+		// If the only send of a part has found it expired, the part was never prepared, so no vote of a commit has been deleted.
+		c.isAmbiguous = c.isAmbiguous || !c.hasLatePart || request.Header.IsRetry
 		c.err = meta.NewError(meta.CodeUnavailable, "attempt %s expired before all its ranges had answered", request.ID.Attempt)
 	case vote.Kind == meta.VoteFinal && vote.Failure == nil:
 		c.status, c.timestamp = StatusDone, vote.Timestamp
@@ -216,6 +220,7 @@ func (c *Coordinator) HandleError(request *meta.StepRequest, requestErr *meta.Er
 		return nil // The end of the attempt would cancel the renewal of the other parts.
 	}
 	c.tally.Decision = DecisionAbort
+	c.hasLatePart = request.Kind == meta.StepPrepare && requestErr.Code == meta.CodeWriteExpired && requestErr.Timestamp > request.ID.Attempt.Expiration
 	switch c.status, c.err = StatusNeedsAttempt, requestErr; {
 	case isTransient(requestErr.Code):
 	case c.hasShortAnchors && mayRefuseShortAnchor(requestErr.Code):

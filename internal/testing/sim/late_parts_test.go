@@ -61,7 +61,9 @@ func (s *scenario) startSlowUpload(uploadDuration time.Duration) *transactor {
 		write.Value = append(write.Value, make([]byte, 40<<10)...)
 		whole.Writes = append(whole.Writes, write)
 	}
-	client, isSent := s.newTransactor(whole, s.makeTransactionHeader(), 0, 0), map[meta.PartID]bool{}
+	header := s.makeTransactionHeader()
+	header.Expiration = s.readClusterTime().Add(max(15*uploadDuration, meta.MaxNonceLifetime)) // The timeout is five times the whole upload.
+	client, isSent := s.newTransactor(whole, header, 0, 0), map[meta.PartID]bool{}
 	client.extraTimeout, client.getDelay = 3*uploadDuration, func(request *meta.StepRequest) (time.Duration, bool) {
 		if isSent[request.ID] {
 			return client.delay, true
@@ -76,15 +78,61 @@ func (s *scenario) startSlowUpload(uploadDuration time.Duration) *transactor {
 func TestCommitWithSlowUploadsSucceedsAndDelaysNoFollowerRead(t *testing.T) {
 	t.Parallel()
 	for _, uploadDuration := range []time.Duration{1200 * time.Millisecond, 3 * time.Second, 6 * time.Second} {
-		runScenario(t, newTransactionParameters(3), func(s *scenario) {
-			for client := s.startSlowUpload(uploadDuration); client.committedAt == 0; s.runFor(100 * time.Millisecond) {
-				oracle.Require(client.attemptCount <= 4 && client.err == nil,
-					"attempt %d with uploads of %v has error %v, expected a commit in 4 attempts", client.attemptCount, uploadDuration, client.err)
-				err := s.follower.process.checkFollowerReads()
-				oracle.Require(err == nil, "follower read during attempt %d: %v", client.attemptCount, err)
-			}
-		})
+		runScenario(t, newTransactionParameters(3), func(s *scenario) { s.requireSlowUpload(uploadDuration) })
 	}
+}
+
+// requireSlowUpload requires the commit of startSlowUpload to succeed within five times its whole upload.
+func (s *scenario) requireSlowUpload(uploadDuration time.Duration) {
+	deadline := s.now + 15*uploadDuration
+	for client := s.startSlowUpload(uploadDuration); client.committedAt == 0; s.runFor(100 * time.Millisecond) {
+		oracle.Require(client.attemptCount <= 4 && client.err == nil && s.now < deadline,
+			"attempt %d with uploads of %v has error %v, expected a commit in 4 attempts and by %v", client.attemptCount, uploadDuration, client.err, deadline)
+		err := s.follower.process.checkFollowerReads()
+		oracle.Require(err == nil, "follower read during attempt %d: %v", client.attemptCount, err)
+	}
+}
+
+// With 25 s the second part finds its attempt expired, and with 40 s its nonce.
+func TestCommitWithAnUploadOfOverAMinuteSucceeds(t *testing.T) {
+	testkit.SkipIfShort(t)
+	t.Parallel()
+	for _, uploadDuration := range []time.Duration{25 * time.Second, 40 * time.Second} {
+		runScenarioSeed(t, 0, newTransactionParameters(3), func(s *scenario) { s.requireSlowUpload(uploadDuration) })
+	}
+}
+
+func TestCommitWhosePartsArriveSecondsApartSucceedsInTime(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newTransactionParameters(3), func(s *scenario) {
+		const uploadDuration, timeout = 3 * time.Second, 25 * time.Second
+		whole := &meta.Transaction{Writes: []meta.Mutation{s.makeMutation(firstKey), s.makeMutation(secondKey)}}
+		for index := range whole.Writes {
+			whole.Writes[index].Value = append(whole.Writes[index].Value, make([]byte, 40<<10)...)
+		}
+		client := s.newTransactor(whole, s.makeTransactionHeader(), 0, 0)
+		client.getDelay = func(request *meta.StepRequest) (time.Duration, bool) {
+			if request.Kind != meta.StepPrepare {
+				return client.delay, true
+			}
+			return client.delay + time.Duration(request.ID.Index)*uploadDuration, true
+		}
+		client.beginAttempt()
+		s.requireEvent(timeout, "the commit", func() bool { return client.committedAt != 0 })
+	})
+}
+
+func TestScheduledPartIsRefusedSoonAfterItsDisconnection(t *testing.T) {
+	t.Parallel()
+	const uploadDuration = 6 * time.Second
+	runScenario(t, newTransactionParameters(3), func(s *scenario) {
+		client := s.startSlowUpload(uploadDuration)
+		client.isSenderDisconnected = new(atomic.Bool)
+		s.requireEvent(time.Minute, "the attempt with a start delay beyond the upload", func() bool { return client.attemptCount == 4 })
+		s.runFor(3*uploadDuration + time.Second)
+		client.isSenderDisconnected.Store(true)
+		s.requireEvent(2*time.Second, "the refusal", func() bool { return client.attemptCount > 4 })
+	})
 }
 
 func TestScheduledAttemptDoesNotStartAfterADisconnection(t *testing.T) {
@@ -108,14 +156,16 @@ func TestScheduledAttemptDoesNotStartAfterADisconnection(t *testing.T) {
 	}
 }
 
-func TestKnownIssueCommitWithAnUploadOfOverAMinuteNeverSucceeds(t *testing.T) {
+func TestKnownIssueCommitWithAnUploadOfOverFiveMinutesNeverSucceeds(t *testing.T) {
+	testkit.SkipIfShort(t)
 	t.Parallel()
 	var violation error
-	runScenario(t, newTransactionParameters(3), func(s *scenario) {
-		client := s.startSlowUpload(25 * time.Second)
-		if !s.waitUntil(5*time.Minute, func() bool { return client.committedAt != 0 }) {
-			oracle.Require(client.attemptCount > 2, "the commit has had %d attempts and error %v, expected more attempts", client.attemptCount, client.err)
-			violation = fmt.Errorf("%d attempts have failed", client.attemptCount)
+	runScenarioSeed(t, 0, newTransactionParameters(3), func(s *scenario) {
+		const uploadDuration = 110 * time.Second
+		client := s.startSlowUpload(uploadDuration)
+		if !s.waitUntil(15*uploadDuration, func() bool { return client.committedAt != 0 || client.attemptCount > 3 }) || client.committedAt == 0 {
+			oracle.Require(client.attemptCount > 3, "the commit has had %d attempts and error %v, expected more attempts", client.attemptCount, client.err)
+			violation = fmt.Errorf("%d attempts have failed, the last with a start delay", client.attemptCount-1)
 		}
 	})
 	testkit.RequireKnownIssue(t, violation)
