@@ -8,7 +8,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
-// The gateway has no replica, so no election needs the relay's vote. See TestKnownIssueSystemGroupFailsBesideAVeryDistantRelay.
+// The gateway has no replica, so no election needs the relay's vote. See TestSystemGroupKeepsALeaderBesideAVeryDistantRelay in the simulation.
 func TestWritesSucceedThroughAVeryDistantRelay(t *testing.T) {
 	t.Parallel()
 	nodes := startNodes(t, 3)

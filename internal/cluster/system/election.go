@@ -25,6 +25,10 @@ type election struct {
 	failureCount int
 	// wasCandidate is true from a candidacy to the next campaign or leader. Raft makes a rejected candidate a follower.
 	wasCandidate bool
+	// votesRequestedAt is when this replica last sent a vote request.
+	votesRequestedAt hlc.Instant
+	// quorumExpectedAt is when a majority can first answer this leader, judging by the duration of its election.
+	quorumExpectedAt hlc.Instant
 	// lastLeader is the last other replica that was seen to lead.
 	lastLeader memberID
 	// leaderContactAt is the time of its last message as leader, or zero if this replica has led since.
@@ -39,6 +43,10 @@ type election struct {
 	unpausedSince hlc.Instant
 }
 
+// getMaxRoundTrip returns the longest round trip to a majority with which the group keeps a leader.
+// With a longer one, a heartbeat and its commit would not fit in LivenessTTL.
+func (c *Config) getMaxRoundTrip() time.Duration { return 2 * c.ElectionTimeout }
+
 // resetFailures ends the backoff once the group has a leader.
 func (e *election) resetFailures() { e.failureCount, e.wasCandidate = 0, false }
 
@@ -49,6 +57,12 @@ func (r *replica) recordContact(message *raftpb.Message, now hlc.Instant) {
 		r.election.resetFailures()
 		r.scheduleElection(now, r.config.ElectionTimeout)
 	}
+}
+
+// recordVoteRequest gives the voters time to answer. A campaign before that would discard their votes.
+func (r *replica) recordVoteRequest(now hlc.Instant) {
+	r.election.votesRequestedAt = now
+	r.election.deadline = max(r.election.deadline, now.Add(r.config.getMaxRoundTrip()))
 }
 
 // hasWorkingLeader reports whether this replica leads, or has recently heard a leader other than the sender of preVote.
@@ -107,6 +121,9 @@ func (r *replica) processElection(now hlc.Instant) hlc.Instant {
 
 func (r *replica) tickLeader(now hlc.Instant) {
 	e := &r.election
+	if e.nextTick == 0 {
+		e.quorumExpectedAt = now.Add(min(now.Sub(e.votesRequestedAt), r.config.getMaxRoundTrip()))
+	}
 	if e.nextTick == 0 || now.Sub(e.nextTick) > r.config.HeartbeatInterval {
 		if e.unpausedSince = now; e.nextTick != 0 {
 			r.Logger.Warn("the system leader's thread was delayed, which can cause an election", "delay", now.Sub(e.nextTick))
@@ -118,7 +135,7 @@ func (r *replica) tickLeader(now hlc.Instant) {
 	r.group.SendHeartbeats()
 	// Followers that still hear this leader start their own timeout only after it has stepped down, and both must fit in a TTL.
 	switch since := now.Add(-r.config.ElectionTimeout); {
-	case e.unpausedSince < since && !r.voters.hasQuorum(func(id memberID) bool { return r.hasHeardSince(id, since) }):
+	case max(e.unpausedSince, e.quorumExpectedAt) < since && !r.voters.hasQuorum(func(id memberID) bool { return r.hasHeardSince(id, since) }):
 		r.stepDown("no majority of voters answers")
 	case r.leader != nil:
 		r.leader.handleTick(now)

@@ -2,6 +2,7 @@ package system
 
 import (
 	"math/bits"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -118,9 +119,22 @@ func (l *leader) considerTransfer(now hlc.Instant) {
 	}
 	decisiveBit := leadershipPenalty(1) << (bits.Len8(uint8(ownPenalty&^penalty)) - 1)
 	l.Logger.Info("handing over leadership of the system group", "successor", successor.getNodeID(), "reason", penaltyMessages[decisiveBit])
+	if l.remainingTransferTicks = transferTimeoutTicks; ownPenalty&penaltySlowAnswers != 0 {
+		l.remainingTransferTicks = slowTransferTimeoutTicks
+	}
 	// Proposals flow for at least as long as a failed transfer blocks them.
-	l.nextTransfer = now.Add(2 * transferTimeoutTicks * l.config.TickInterval)
+	l.nextTransfer = now.Add(2 * time.Duration(l.remainingTransferTicks) * l.config.TickInterval)
 	l.group.TransferLeadership(meta.ReplicaID(successor))
+}
+
+// expireTransfer runs at each tick, and resumes the proposals after a failed transfer.
+func (l *leader) expireTransfer() {
+	if l.group.GetStatus().LeadTransferee == 0 {
+		return
+	}
+	if l.remainingTransferTicks--; l.remainingTransferTicks == 0 {
+		l.group.CancelLeadershipTransfer()
+	}
 }
 
 // prioritizeTransfer sends a degraded leader's request to campaign behind its last entries. Raft would wait for

@@ -19,6 +19,8 @@ const (
 	// transferTimeoutTicks is how long a leadership transfer may block proposals. Only leaders tick.
 	// It covers ElectionTimeout from the tick of prioritizeTransfer. An entry after that would cost the successor this replica's vote.
 	transferTimeoutTicks = 7
+	// slowTransferTimeoutTicks replaces it for a leader with penaltySlowAnswers, and covers getMaxRoundTrip.
+	slowTransferTimeoutTicks = 13
 	// maxInflightAppends and maxInflightChunks bound, in messages and in ChunkBytes, what a follower has not acknowledged.
 	maxInflightAppends = 64
 	maxInflightChunks  = 4
@@ -56,7 +58,7 @@ func newReplica(h *host, recovered *recovery) *replica {
 	chunkBytes := uint64(h.config.ChunkBytes)
 	limits := raftdriver.Limits{
 		MessageBytes: chunkBytes, InflightMessageCount: maxInflightAppends, InflightBytes: maxInflightChunks * chunkBytes,
-		TransferHeartbeatCount: transferTimeoutTicks,
+		TransferHeartbeatCount: slowTransferTimeoutTicks,
 	}
 	if r.recordFatalError(r.group.InitAsynchronous(meta.ReplicaID(r.id), r, limits, recovered.hardState, recovered.entries)); r.err != nil {
 		return r
@@ -247,6 +249,8 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 	case message.Type == raftpb.MsgPreVote || message.Type == raftpb.MsgPreVoteResp:
 		applied := r.GetAppliedPosition()
 		raftutil.AttachApplied(message, uint64(applied.Index), uint64(applied.Term))
+	case message.Type == raftpb.MsgVote:
+		r.recordVoteRequest(r.Time.ReadMonotonic())
 	case message.Type == raftpb.MsgVoteResp && !message.Reject:
 		r.scheduleElection(r.Time.ReadMonotonic(), r.config.ElectionTimeout)
 	}
