@@ -13,8 +13,10 @@ The replica takes no further Ready meanwhile. Otherwise it would acknowledge ent
 It now stays in progress, with its messages, until the change has applied. Meanwhile the log is not compacted, because Raft reads the unapplied entries before it campaigns.
 Raft's `MaxCommittedSizePerReady` was rejected: the replica would again acknowledge faster than it applies.
 
-**What remains.** A leader still applies such a Ready whole, because the change can end its role (`TestKnownIssueLeaderAppliesAReplicaChangeAndItsBacklogInOnePass`). So does a replica whose Ready also has a snapshot.
+A leader was exempt at first, because the change can end its role. It now divides such a Ready too, and checks its role after each part.
+
+**What remains.** A Ready with both a snapshot and a replica change is applied whole.
 
 **Cost.** A further pass for every 16,384 rows of one Ready.
 
-**Test.** `TestCatchUpIsAppliedInSeveralPasses`, `TestCatchUpWithAReplicaChangeIsAppliedInSeveralPasses`. Half of the random seeds divide a Ready after 8 rows.
+**Test.** `TestCatchUpIsAppliedInSeveralPasses`, `TestCatchUpWithAReplicaChangeIsAppliedInSeveralPasses`, `TestLeaderAppliesAReplicaChangeAndItsBacklogInSeveralPasses`. Half of the random seeds divide a Ready after 8 rows.

@@ -222,7 +222,7 @@ func (pl *pipeline) applyCommitted(p *pendingReady) {
 		data, inputs = p.inputs, p.inputs
 	}
 	maxRowCount := maxPassesPerApply * pl.config.MaxWritesPerPass
-	if (r.leader != nil || p.snapshot != nil) && p.commitIndex > r.state.AppliedIndex+1 && r.group.HasPendingConfigChange() {
+	if p.snapshot != nil && p.commitIndex > r.state.AppliedIndex+1 && r.group.HasPendingConfigChange() {
 		maxRowCount = math.MaxInt
 	}
 	if pl.applier.applyEntries(r, p.commitIndex, data, maxRowCount); r.state.AppliedIndex < p.commitIndex && !r.isDestroyed() {
@@ -253,6 +253,8 @@ func (pl *pipeline) finishReady(p *pendingReady) {
 	})
 	if p.isFromRaft {
 		r.group.Advance()
+	}
+	if p.isFromRaft || r.hasPartialApply { // A replica change in any part can end the leadership.
 		pl.roles.observeRole(r)
 	}
 	if p.isFromRaft || p.snapshot != nil {

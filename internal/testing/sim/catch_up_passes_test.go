@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
-	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 func TestCatchUpIsAppliedInSeveralPasses(t *testing.T) {
@@ -52,7 +50,7 @@ func checkCatchUpPasses(t *testing.T, nodeCount int, afterWrites func(*scenario)
 }
 
 // The followers' acknowledgements arrive together, so that one Ready of the leader commits all entries.
-func TestKnownIssueLeaderAppliesAReplicaChangeAndItsBacklogInOnePass(t *testing.T) {
+func TestLeaderAppliesAReplicaChangeAndItsBacklogInSeveralPasses(t *testing.T) {
 	t.Parallel()
 	const writeCount, maxCountPerPass = 200, 20
 	measureLargestPass := func(hasReplicaChange bool) (maxCount int) {
@@ -85,9 +83,7 @@ func TestKnownIssueLeaderAppliesAReplicaChangeAndItsBacklogInOnePass(t *testing.
 	if entryCount := measureLargestPass(false); entryCount > maxCountPerPass {
 		t.Fatalf("one pass has applied %d entries without a replica change, expected at most %d", entryCount, maxCountPerPass)
 	}
-	var violation error
 	if entryCount := measureLargestPass(true); entryCount > maxCountPerPass {
-		violation = fmt.Errorf("one pass has applied %d entries, expected at most %d", entryCount, maxCountPerPass)
+		t.Errorf("one pass has applied %d entries, expected at most %d", entryCount, maxCountPerPass)
 	}
-	testkit.RequireKnownIssue(t, violation)
 }
