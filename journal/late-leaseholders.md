@@ -71,6 +71,6 @@ In neither of the last two was a request late after a node was only killed, paus
 - **A saturated leaseholder.** The queue often builds seconds after the fault begins, so the audit allows only 2 s. The heartbeats pass until then, and the epoch can end only a TTL later. The last late requests ended 4 to 11 s after the start of the fault.
   A saturated system leader's handover once stayed in its queue, and the group had no leader until 4 s after the fault. Limiting the node's own traffic to clients was not tried.
 - **A forward step of all voters' wall clocks.** It looks like a pause, so 3 s reads cannot be answered for about 2 s. They are refused for 6 s, and they could wait instead. The check is unchanged.
-- **A sudden delay of 2 s.** The node's liveness lapses before an answer shows that it is connected, so its gateway fails a few calls early. One late call on a gRPC pipeline also makes the audit cancel all others on it.
+- **A sudden delay of 2 s.** It [no longer looks like a partition](bugs/sudden-delay-looks-like-a-partition.md). One late call on a gRPC pipeline also makes the audit cancel all others on it.
 
 The phase of a delay starts when the reply to the injection arrives, which is delayed too. So the audit allows such a failover 3.5 s plus the delay.

@@ -1,18 +1,15 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
-	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 // The node's epoch lapses before the first delayed reply arrives. A gateway fails its requests early unless its node is connected.
-func TestKnownIssueSuddenDelayLooksLikeAPartition(t *testing.T) {
+func TestSuddenDelayDoesNotLookLikeAPartition(t *testing.T) {
 	t.Parallel()
-	var violation error
 	runScenario(t, newDistantRegionParameters(newParameters(3)), func(s *scenario) {
 		const delay, duration, interval = 2 * time.Second, 10 * time.Second, 10 * time.Millisecond
 		delayed := s.follower
@@ -27,9 +24,6 @@ func TestKnownIssueSuddenDelayLooksLikeAPartition(t *testing.T) {
 				disconnectedDuration += interval
 			}
 		}
-		if disconnectedDuration > 0 {
-			violation = fmt.Errorf("IsConnected is false for %v on a node whose messages all arrive after %v", disconnectedDuration, delay)
-		}
+		oracle.Require(disconnectedDuration == 0, "IsConnected is false for %v on a node whose messages all arrive after %v", disconnectedDuration, delay)
 	})
-	testkit.RequireKnownIssue(t, violation)
 }
