@@ -24,7 +24,7 @@ func readMemoryKiB(t *testing.T, pid int, field string) (sizeKiB int) {
 }
 
 // The limit is a mock in the test's own mount namespace, so nothing enforces it.
-func TestKnownIssueWriteBuffersIgnoreALoweredMemoryLimit(t *testing.T) {
+func TestWriteBuffersFollowALoweredMemoryLimit(t *testing.T) {
 	testkit.SkipIfShort(t)
 	t.Parallel()
 	const cgroupDirectory, limitBytes, valueBytes, batchRowCount, batchCount = "/sys/fs/cgroup", 200 << 20, 16 << 10, 64, 400
@@ -48,17 +48,15 @@ func TestKnownIssueWriteBuffersIgnoreALoweredMemoryLimit(t *testing.T) {
 	testkit.RequireNoError(t, err)
 	defer connection.Close()
 
-	var violation error
 	writes, value := make([]client.Write, batchRowCount), make([]byte, valueBytes)
-	for batch := 0; batch < batchCount && violation == nil; batch++ {
+	for batch := range batchCount {
 		for index := range writes {
 			writes[index] = client.Write{Key: fmt.Appendf(nil, "%d/%d", index, batch), Value: value}
 		}
 		_, err := connection.WriteBatch(ctx, writes) // A write that is refused only adds no memory.
 		testkit.RequireNoError(t, err)
 		if residentBytes := readMemoryKiB(t, node.GetNode().PID, "RssAnon") << 10; residentBytes > limitBytes {
-			violation = fmt.Errorf("the node uses %d bytes after %d batches, and its limit is %d", residentBytes, batch+1, limitBytes)
+			t.Fatalf("the node uses %d bytes after %d batches, and its limit is %d", residentBytes, batch+1, limitBytes)
 		}
 	}
-	testkit.RequireKnownIssue(t, violation)
 }

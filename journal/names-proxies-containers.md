@@ -66,7 +66,7 @@ The commands check the advertised addresses first instead.
 
 A limit lowers `--memory`, and never raises it, because several nodes may share an ancestor's limit.
 The library automemlimit reports an error if the process's cgroup has no directory under the mount point, as in the tester's mock. The walk to the root is 30 lines, so it is not used.
-Pebble cannot resize its block cache, and the write buffers and queues keep their sizes too. When the limit of a node with 856 MiB resident fell to 384 MiB, it shrank to 379 MiB, and reached 416 MiB in the next import.
+The block cache and the write buffers [follow a lowered limit too](bugs/buffers-ignore-lowered-limit.md).
 
 ## Left as they are
 

@@ -95,20 +95,6 @@ func planMemory(totalBytes int64) memoryPlan {
 	}
 }
 
-// resizeTo returns the sizes of the heap and the read cache at totalBytes, for a node that has started with p.
-// Its block cache and write buffers keep their sizes, so the read cache and then the heap make up for those.
-func (p memoryPlan) resizeTo(totalBytes int64) memoryPlan {
-	resized := planMemory(totalBytes)
-	excessEngineBytes := max(p.engineBytes-resized.engineBytes, 0)
-	takenBytes := min(excessEngineBytes+2*max(p.bufferBytes-resized.bufferBytes, 0), resized.cacheBytes-resized.maxLoanBytes)
-	resized.cacheBytes -= takenBytes
-	resized.goHeapBytes += takenBytes
-	if !pebbleengine.UsesGoHeap {
-		resized.goHeapBytes = max(resized.goHeapBytes-excessEngineBytes, minGoHeapBytes-textBytes)
-	}
-	return resized
-}
-
 func (p memoryPlan) newCacheLoan(cache resizableCache) cacheLoan {
 	return cacheLoan{cache: cache, ownBytes: p.cacheBytes - p.maxLoanBytes, maxBytes: p.maxLoanBytes}
 }

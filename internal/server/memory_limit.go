@@ -45,11 +45,18 @@ func (b *memoryBudget) updateBytes() int64 {
 	return b.currentBytes
 }
 
-// followLimit resizes the heap and the read cache of a node that has started with a budget of initialBytes, until ctx ends.
-func (b *memoryBudget) followLimit(ctx context.Context, initialBytes int64, limiter *heapLimiter) {
+// followLimit calls applyPlan at each change of the budget of a node that has started with initialBytes, until ctx ends.
+func (b *memoryBudget) followLimit(ctx context.Context, initialBytes int64, applyPlan func(memoryPlan)) {
 	for appliedBytes := initialBytes; retry.SleepFor(ctx, memoryLimitCheckInterval) == nil; appliedBytes = b.currentBytes {
 		if b.updateBytes() != appliedBytes {
-			limiter.applyPlan(planMemory(initialBytes).resizeTo(b.currentBytes))
+			applyPlan(planMemory(b.currentBytes))
 		}
 	}
+}
+
+// applyMemoryPlan resizes the heap, the caches, the write buffers and the store's largest queues.
+func (p *process) applyMemoryPlan(plan memoryPlan, r *runningNode, disks *storage) {
+	disks.engine.LimitCache(plan.engineBytes)
+	r.storeLoop.Post(func() { r.node.Store.LimitMemory(plan.bufferBytes, plan.retainedLogBytes, plan.pendingBytes) })
+	p.limiter.applyPlan(plan)
 }

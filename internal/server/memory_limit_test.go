@@ -43,7 +43,7 @@ func TestHeapAndCacheFollowAChangedLimit(t *testing.T) {
 		limiter := &heapLimiter{budgetBytes: plan.goHeapBytes, logger: logger}
 		limiter.setCacheLoan(plan.newCacheLoan(&cache))
 		budget := memoryBudget{configuredBytes: initialBytes, readLimitBytes: limitBytes.Load, logger: logger}
-		go budget.followLimit(t.Context(), initialBytes, limiter)
+		go budget.followLimit(t.Context(), initialBytes, limiter.applyPlan)
 		for _, expectedBytes := range []int64{512 << 20, initialBytes} {
 			limitBytes.Store(expectedBytes / 4 * 5)
 			time.Sleep(2 * memoryLimitCheckInterval)
@@ -51,7 +51,7 @@ func TestHeapAndCacheFollowAChangedLimit(t *testing.T) {
 			totalBytes := limiter.budgetBytes - limiter.loan.lentBytes + cache.limitBytes.Load()
 			limiter.mutex.Unlock()
 			if !pebbleengine.UsesGoHeap {
-				totalBytes += plan.engineBytes
+				totalBytes += planMemory(expectedBytes).engineBytes
 			}
 			if totalBytes > expectedBytes || totalBytes < expectedBytes*3/4 {
 				t.Errorf("the heap and the caches may take %d bytes, expected nearly %d", totalBytes, expectedBytes)

@@ -90,7 +90,9 @@ func (p *process) runNode(ctx context.Context, front *frontend, view *system.Vie
 	tasks.Go(func() { p.confirmAdvertisedAddress(nodeCtx, r) })
 	tasks.Go(func() { r.keepStandbyConnections(nodeCtx) })
 	tasks.Go(func() { r.monitor.runChecks(nodeCtx) })
-	tasks.Go(func() { p.budget.followLimit(nodeCtx, p.config.MemoryBytes, p.limiter) })
+	tasks.Go(func() {
+		p.budget.followLimit(nodeCtx, p.config.MemoryBytes, func(plan memoryPlan) { p.applyMemoryPlan(plan, r, disks) })
+	})
 	tasks.Go(func() { r.cache.loadAndSave(nodeCtx, r) })
 	tasks.Go(func() { r.indexAbsentKeys(nodeCtx) })
 	tasks.Go(func() { p.saveAgeLogPeriodically(nodeCtx, r) })

@@ -12,7 +12,7 @@ import (
 // environment is what all parts of a store share: the settings, the connections to the outside, and the state of the
 // thread. It refers to no part and no replica.
 type environment struct {
-	// Any goroutine may use config and deps.
+	// Any goroutine may use config and deps, except for the fields that Store.LimitMemory replaces.
 	config Config
 	deps   Dependencies
 

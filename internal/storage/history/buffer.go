@@ -196,9 +196,17 @@ func (b *buffer) releaseChunks() { b.pool.returnChunks(*b.chunks.Swap(nil)) }
 
 // chunkPool recycles the memory of write buffers, which would otherwise be most of the collector's work. It is safe for concurrent use.
 type chunkPool struct {
-	chunkBytes int
-	mutex      sync.Mutex
-	free       [][]byte
+	chunkBytes   int
+	mutex        sync.Mutex
+	free         [][]byte
+	maxFreeCount int
+}
+
+// limitFreeChunks drops the free chunks, and keeps at most maxFreeCount from now on.
+func (p *chunkPool) limitFreeChunks(maxFreeCount int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.free, p.maxFreeCount = nil, maxFreeCount
 }
 
 // takeChunk returns uninitialized memory. A large record gets a chunk of its own size.
@@ -219,13 +227,13 @@ func (p *chunkPool) takeChunk(minBytes int) []byte {
 
 // returnChunks also drops the free chunks beyond as many as it is given, so that the pool shrinks with the load.
 func (p *chunkPool) returnChunks(chunks [][]byte) {
-	free := make([][]byte, 0, min(len(chunks), chunksPerBuffer))
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	free := make([][]byte, 0, min(len(chunks), p.maxFreeCount))
 	for _, chunk := range chunks {
 		if cap(chunk) == p.chunkBytes && len(free) < cap(free) {
 			free = append(free, chunk[:p.chunkBytes])
 		}
 	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	p.free = free
 }

@@ -56,6 +56,8 @@ type Store struct {
 	layers  atomic.Pointer[layerSet]
 
 	versionPool, unversionedPool chunkPool
+	// flushBytes is Config.BufferBytes, unless LimitBuffers has lowered it.
+	flushBytes int64
 	// active is the first buffer of layers.
 	active *bufferPair
 	// lastChange numbers the changes of unversioned keys.
@@ -98,8 +100,8 @@ type bufferPair struct {
 
 func (s *Store) newBufferPair() *bufferPair {
 	pair := &bufferPair{
-		versions:    newBuffer(&s.versionPool, int(s.config.BufferBytes/bytesPerBucket+1)),
-		unversioned: newBuffer(&s.unversionedPool, int(s.config.BufferBytes/bytesPerUnversionedBucket+1)),
+		versions:    newBuffer(&s.versionPool, int(s.flushBytes/bytesPerBucket+1)),
+		unversioned: newBuffer(&s.unversionedPool, int(s.flushBytes/bytesPerUnversionedBucket+1)),
 	}
 	pair.referenceCount.Store(1)
 	return pair
@@ -135,6 +137,7 @@ func Open(storage engine.Engine, config Config) (*Store, error) {
 	s.config.MinGapKeyCount, s.gaps.current = cmp.Or(config.MinGapKeyCount, minGapKeyCount), newGapTree()
 	chunkBytes := max(int(config.BufferBytes/chunksPerBuffer), minChunkBytes)
 	s.versionPool.chunkBytes, s.unversionedPool.chunkBytes = chunkBytes, chunkBytes
+	s.LimitBuffers(config.BufferBytes)
 	sortedRuns, err := s.loadSortedRuns()
 	if err != nil {
 		return nil, err
@@ -408,8 +411,16 @@ func (s *Store) HasRangeTombstoneCapacity() bool {
 	return sizeBytes < s.config.BufferBytes
 }
 
-// NeedsFlush reports whether the write buffer has reached Config.BufferBytes.
-func (s *Store) NeedsFlush() bool { return s.active.getSizeBytes() >= s.config.BufferBytes }
+// LimitBuffers sets the size from which the write buffer should be flushed to bufferBytes, up to Config.BufferBytes.
+func (s *Store) LimitBuffers(bufferBytes int64) {
+	s.flushBytes = min(bufferBytes, s.config.BufferBytes)
+	maxFreeCount := int(chunksPerBuffer * (s.flushBytes + 1) / (s.config.BufferBytes + 1))
+	s.versionPool.limitFreeChunks(maxFreeCount)
+	s.unversionedPool.limitFreeChunks(maxFreeCount)
+}
+
+// NeedsFlush reports whether the write buffer has reached its limit.
+func (s *Store) NeedsFlush() bool { return s.active.getSizeBytes() >= s.flushBytes }
 
 // IsOverloaded reports whether flushes, merges or the engine's compactions are so far behind that writes should wait.
 // Merges that lack space do not count, because only the writes that delete rows can let them continue.
@@ -421,5 +432,5 @@ func (s *Store) IsOverloaded() bool {
 
 // IsFull reports whether the write buffer has doubled during one flush. It should then get no more.
 func (s *Store) IsFull() bool {
-	return s.active.getSizeBytes() >= 2*s.config.BufferBytes && len(s.layers.Load().buffers) > 1
+	return s.active.getSizeBytes() >= 2*s.flushBytes && len(s.layers.Load().buffers) > 1
 }

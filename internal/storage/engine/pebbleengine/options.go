@@ -72,7 +72,7 @@ func (e *Engine) newOptions() *pebble.Options {
 		FormatMajorVersion:         pebble.FormatTableFormatV6,
 		ErrorIfNotExists:           e.config.MustExist,
 		DisableWAL:                 true,
-		CacheSize:                  e.config.MemoryBytes,
+		Cache:                      pebble.NewCache(e.config.MemoryBytes),
 		MemTableSize:               memTableBytes,
 		L0CompactionThreshold:      12,
 		L0CompactionFileThreshold:  maxLevelZeroFileCount,

@@ -29,6 +29,8 @@ type Engine struct {
 	manifestMarker *syncmarker.Marker
 
 	maxTableBytes int
+	// releaseCache undoes the last LimitCache, or is nil.
+	releaseCache func()
 
 	failure atomic.Pointer[error]
 	// lastTableNumber names the tables of ingestions.
@@ -75,6 +77,7 @@ func Open(config Config) (*Engine, error) {
 	e.pacer.closing = e.closing
 	e.maxTableBytes = chooseMaxTableBytes(config)
 	e.options = e.newOptions()
+	defer e.options.Cache.Unref() // The database holds its own reference until Close.
 	// Pebble needs space to open, which these files may hold.
 	staging := config.FS.PathJoin(config.Directory, stagingName)
 	err := config.FS.RemoveAll(staging)
@@ -109,6 +112,14 @@ func (e *Engine) Excise(lower, upper []byte) error {
 	e.commitMutex.RLock()
 	defer e.commitMutex.RUnlock()
 	return e.applyChange(func() error { return e.db.Excise(context.Background(), pebble.KeyRange{Start: lower, End: upper}) })
+}
+
+// LimitCache sets the size of the block cache to sizeBytes, up to Config.MemoryBytes. One goroutine at a time may call it.
+func (e *Engine) LimitCache(sizeBytes int64) {
+	if e.releaseCache != nil {
+		defer e.releaseCache()
+	}
+	e.releaseCache = e.options.Cache.Reserve(int(max(e.config.MemoryBytes-sizeBytes, 0)))
 }
 
 // IsOverloaded implements engine.Engine.
