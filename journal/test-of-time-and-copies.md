@@ -74,7 +74,7 @@ Other delimiters do not, because blank rows and empty cells are ordinary in a sp
 
 ## Open
 
-The [known issues](../README.md#known-issues) list the new proxy. Two more finds [were fixed later](further-seeds.md#the-open-finds). Neither gave a wrong answer.
+The new proxy [is now waited for](bugs/stop-ignores-new-load-balancer.md). Two more finds [were fixed later](further-seeds.md#the-open-finds). Neither gave a wrong answer.
 
 - After copies from before another recovery were restored, running Go clients failed for over 30 s, four times in 27 restores. Their caches probably held higher sequence numbers than the restored cluster's.
 - During a restart of all nodes, a write got an expiration that matched one gateway's wall clock, 43 minutes ahead of the cluster time.

@@ -12,7 +12,9 @@ import (
 const (
 	// failedCheckCount is how many checks in a row HAProxy and Kubernetes see fail before they remove a server, by default.
 	failedCheckCount = 3
-	// A caller counts as periodic if its longest interval is at most maxIntervalPerSample for each interval that is known.
+	// maxDocumentedInterval is the longest one that docs/deployment.md permits. It is assumed until a caller's second check.
+	maxDocumentedInterval = 5 * time.Second
+	// A general-purpose client counts as periodic only if its longest interval is at most maxIntervalPerSample for each interval that is known.
 	// A few requests by hand therefore delay no stop.
 	maxIntervalPerSample = 2500 * time.Millisecond
 	maxIntervalCount     = 8
@@ -26,11 +28,39 @@ const (
 // checkerID identifies a caller of /readyz or of gRPC's health service.
 type checkerID struct{ host, userAgent string }
 
+// isGeneralPurposeClient reports whether the user agent is one of a command, a library or a browser. HAProxy sends none.
+func (id checkerID) isGeneralPurposeClient() bool {
+	prefixes := []string{"curl", "wget", "go-http-client", "python", "node", "mozilla"}
+	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(strings.ToLower(id.userAgent), prefix) })
+}
+
 type checkerHistory struct {
 	checkedAt time.Time
-	// intervals are the last ones before the stop.
+	// intervals are the last ones that have ended before the stop, or else the first one.
 	intervals []time.Duration
 }
+
+// estimateInterval returns zero unless the caller id may check periodically.
+func (c checkerHistory) estimateInterval(id checkerID) time.Duration {
+	interval, maxInterval := maxDocumentedInterval, time.Duration(len(c.intervals))*maxIntervalPerSample
+	if len(c.intervals) > 0 {
+		interval = slices.Max(c.intervals)
+	}
+	if !id.isGeneralPurposeClient() {
+		maxInterval = max(maxInterval, addJitter(maxDocumentedInterval))
+	}
+	switch {
+	case interval > maxInterval:
+		return 0
+	case interval >= usualInterval/maxIntervalCount:
+		// The checks of several backends of one load balancer interleave, and look like one check with a shorter interval.
+		return addJitter(max(interval, usualInterval))
+	}
+	return addJitter(interval)
+}
+
+// addJitter adds to interval the random delay that load balancers do.
+func addJitter(interval time.Duration) time.Duration { return interval + interval/10 }
 
 // healthCheckers learns the intervals of load balancers' checks, so that a stopping node serves until they have all removed it,
 // and a node without a load balancer stops at once. The zero value is usable. It is safe for concurrent use.
@@ -52,10 +82,10 @@ func (h *healthCheckers) recordCheck(remoteAddress, userAgent string, now time.T
 	}
 	maps.DeleteFunc(h.histories, func(_ checkerID, history checkerHistory) bool { return now.Sub(history.checkedAt) > checkerExpiration })
 	history, isKnown := h.histories[id]
-	if isKnown && h.stoppedAt.IsZero() {
+	if isKnown && (h.stoppedAt.IsZero() || len(history.intervals) == 0) {
 		history.intervals = append(history.intervals[max(len(history.intervals)+1-maxIntervalCount, 0):], now.Sub(history.checkedAt))
 	}
-	if history.checkedAt = now; isKnown || len(h.histories) < maxCheckerCount {
+	if history.checkedAt = now; isKnown || h.stoppedAt.IsZero() && len(h.histories) < maxCheckerCount {
 		h.histories[id] = history
 	}
 }
@@ -70,18 +100,9 @@ func (h *healthCheckers) recordStop(now time.Time) {
 func (h *healthCheckers) hasPendingChecker(now time.Time) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	for _, history := range h.histories {
-		if len(history.intervals) == 0 {
-			continue
-		}
-		interval := slices.Max(history.intervals)
-		isPeriodic := interval <= time.Duration(len(history.intervals))*maxIntervalPerSample
-		// The checks of several backends of one load balancer interleave, and look like one check with a shorter interval.
-		if interval >= usualInterval/maxIntervalCount {
-			interval = max(interval, usualInterval)
-		}
-		interval += interval / 10 // Load balancers add jitter.
-		if isPeriodic && now.Sub(history.checkedAt) < interval+checkDelayAllowance && now.Sub(h.stoppedAt) < failedCheckCount*interval+checkDelayAllowance {
+	for id, history := range h.histories {
+		interval := history.estimateInterval(id)
+		if interval > 0 && now.Sub(history.checkedAt) < interval+checkDelayAllowance && now.Sub(h.stoppedAt) < failedCheckCount*interval+checkDelayAllowance {
 			return true
 		}
 	}
