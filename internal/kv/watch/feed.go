@@ -43,7 +43,8 @@ type Config struct {
 	// ListReplicas returns the first readable replicas that overlap span, in key order, up to any positive number.
 	ListReplicas func(span meta.Span) []Replica
 	Time         hlc.ClusterSource
-	// MemoryBytes bounds the buffers of all subscriptions together. The intake, and their upcoming expirations, each take up to half as much.
+	// MemoryBytes bounds the buffers of all subscriptions together. The intake, and their upcoming expirations, each take up to half as much,
+	// and the expirations that lagging subscriptions are reading take up to a quarter.
 	MemoryBytes int
 	// BatchBytes is the size at which a batch ends.
 	BatchBytes int
@@ -54,6 +55,8 @@ type Feed struct {
 	Intake
 	config                    Config
 	changeCount, catchUpCount atomic.Uint64
+	// expiryLoans has an element for each call of borrowExpiryMemory in effect.
+	expiryLoans chan struct{}
 
 	// mutex guards the rest, and the buffer and the tracker of each subscription. The store's thread never takes it.
 	mutex         sync.Mutex
@@ -72,7 +75,10 @@ type Feed struct {
 
 // NewFeed returns a feed without subscriptions.
 func NewFeed(config Config) *Feed {
-	return &Feed{Intake: Intake{maxBytes: config.MemoryBytes / 2}, config: config, streams: map[*closedts.Stream]hlc.Timestamp{}}
+	return &Feed{
+		Intake: Intake{maxBytes: config.MemoryBytes / 2}, config: config, streams: map[*closedts.Stream]hlc.Timestamp{},
+		expiryLoans: make(chan struct{}, MaxConcurrentScans),
+	}
 }
 
 // Stats describes a feed.
