@@ -23,4 +23,8 @@ Never clearing the flag also passes the case, but penalizes a consumer for good.
 
 **Remaining limit.** A slow consumer's first large batch can delay the others. A consumer that was slow waits for one turn among the slow ones. One that takes just under a second for each batch counts as fast. A snapshot of rows above 32 kB can wait for a slow consumer.
 
+**Open: many consumers become slow together.** Case: `fast-watch-beside-slow-ones`. At `--memory 128MiB`, beside 50 consumers of 200 kB/s, a fast one was up to 15 s late with values of 400 kB, and 35 s with values of 1 MB. It then caught up.
+Each slow consumer counts as fast until it has held one batch, and the pool has room for only a few of those at a time (`TestKnownIssueFirstBatchesOfSlowConsumersDelayAFastOne`).
+No fix was tried. Until then they all look like the fast one, so no order of the queue helps. It would take a measurement of each socket's backlog before a batch is built, or batches that are read as they are sent.
+
 **Tests.** `TestSlowSnapshotsDelayNoOtherWatch`, `TestFastConsumerDoesNotWaitBehindSlowOnes`, `TestSocketBuffersMakeNoSlowConsumerFast`, `TestProbeReleasesTheMemoryOfSnapshots`, `TestWindowOfAProbeTakesNoMemoryOfFastStreams`, `TestChangesDoNotWaitBehindSnapshotPages`, `TestRefusedPagesDisconnectAStalledConsumer`.

@@ -2,10 +2,13 @@ package budget
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 const speedTestBatchBytes = 1 << 20
@@ -127,4 +130,23 @@ func TestProbeReleasesTheMemoryOfSnapshots(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A consumer counts as fast until it has held a batch for slowHoldDuration.
+func TestKnownIssueFirstBatchesOfSlowConsumersDelayAFastOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slowCount, readDuration = 50, 5 * time.Second
+		pool := NewStreamPool(8 * speedTestBatchBytes)
+		var consumers sync.WaitGroup
+		defer consumers.Wait()
+		for range slowCount {
+			consumers.Go(func() { measureBatches(t.Context(), pool.NewStream(Consumer{}).NewReservation(), 1, readDuration) })
+		}
+		synctest.Wait()
+		var violation error
+		if duration := measureBatches(t.Context(), pool.NewStream(Consumer{}).NewReservation(), 1, 0); duration > readDuration {
+			violation = fmt.Errorf("the batch of a fast consumer has waited for %v, expected at most %v", duration, readDuration)
+		}
+		testkit.RequireKnownIssue(t, violation)
+	})
 }
