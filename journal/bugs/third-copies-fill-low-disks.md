@@ -32,9 +32,16 @@ The offer's existing flag says that, so no message has changed. Test: `TestSecon
 
 The cost: if no target has space, a range's writes wait for two refusals and one more offer. If only a slow target has space, they wait for its transfer.
 
-## What remains
+## Second copies below the reserve
 
-Once all targets are below their placement reserve, the first link gets the copy again. Two copies that barely fit above the low mark can therefore still make two disks low.
+Once all targets were below their reserve, the first link got the copy again, so two copies that barely fit could still make two disks low. A model found that in the code, and the simulation confirmed it.
+
+The reply to the offer of a second copy now has the receiver's free space beyond its reserve and its incoming snapshots. The target with the most gets the first offer that may take the reserve.
+The number is in the reply's unused chunk, which earlier releases ignore. That costs one query of the file system per such offer, and up to one more offer before a range takes writes.
+
+The test of a target that stops answering found another stall: its repeated offers made every offer to the other target a hedge, which a scarce disk refuses. Only an accepted offer does that now.
+
+Tests: `TestSecondCopyPrefersMoreFreeSpaceBelowTheReserve` and `TestSecondCopyGoesToTheFullerDiskIfTheOtherStopsAnswering`. It was not run on real processes.
 
 ## Tests
 

@@ -50,10 +50,12 @@ type Message struct {
 	// after is Snapshot.After. The acceptance of the offer sets it, and each chunk repeats it.
 	after hlc.Timestamp
 	// maxWindowBytes is the sender's share of the receiver's memory, and isDelayed is that of the receiver's Throttle.
-	maxWindowBytes int64  // kindAccept, kindRefuse
-	isDelayed      bool   // kindAccept, kindRefuse
-	offer          Offer  // kindOffer
-	chunk          []byte // kindChunk, kindLastChunk
+	maxWindowBytes int64 // kindAccept, kindRefuse
+	isDelayed      bool  // kindAccept, kindRefuse
+	offer          Offer // kindOffer
+	// chunk is part of the snapshot. In the reply to the offer of a second copy, it is the varint of Destination.GetSpareBytes,
+	// which an earlier release neither sends nor reads.
+	chunk []byte
 	// mayBeEarly means that the chunk and an earlier one may take different connections. It is encoded only if it is true.
 	mayBeEarly bool
 }

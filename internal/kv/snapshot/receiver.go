@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"encoding/binary"
 	"log/slog"
 	"slices"
 
@@ -39,6 +40,8 @@ type Destination interface {
 	// ReviewOffer returns Snapshot.After, and whether the snapshot is needed.
 	ReviewOffer(offer *Offer) (after hlc.Timestamp, isNeeded bool)
 	HasReplica(offer *Offer) bool
+	// GetSpareBytes returns the free space that further replicas may take. It is negative below the placement reserve.
+	GetSpareBytes() int64
 	AcceptSnapshot(sender meta.NodeID, offer *Offer, complete *Snapshot) Verdict
 	// AfterInstallation calls done once the accepted snapshots that are not staged have been installed.
 	AfterInstallation(done func())
@@ -254,6 +257,9 @@ func (r *Receiver) DeliverSnapshots() bool {
 func (r *Receiver) sendReply(t *incoming, kind messageKind, sequence int) {
 	m := Message{kind: kind, transferID: t.id, sequence: sequence, after: t.after, isDelayed: r.Throttle.isDelayed}
 	m.maxWindowBytes = windowMemoryFactor * r.MemoryBytes / countNodes(r.transfers, func(t *incoming) meta.NodeID { return t.sender })
+	if descriptor := t.offer.State.Descriptor; sequence == 0 && descriptor != nil && descriptor.CountVoters() == 1 {
+		m.chunk = binary.AppendVarint(nil, r.Destination.GetSpareBytes())
+	}
 	r.Send(t.sender, m.encodeMessage())
 }
 

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -42,6 +43,8 @@ type Source interface {
 	FinishRequest(request Request, isDelivered bool, err error)
 	// RecordRefusal precedes FinishRequest if the target has refused the offer.
 	RecordRefusal(request Request)
+	// RecordSpareBytes takes the Destination.GetSpareBytes of a node that has answered the offer of a second copy.
+	RecordSpareBytes(nodeID meta.NodeID, spareBytes int64)
 	// IsSecondCopy reports whether the range needs one more copy, which any of its targets can provide.
 	IsSecondCopy(request Request) bool
 	NewTransferID() TransferID
@@ -171,6 +174,11 @@ func (s *Sender) findOriginalRequest(request Request) Request {
 // IsSending reports whether a snapshot of the range is on its way.
 func (s *Sender) IsSending(rangeID meta.RangeID) bool {
 	return slices.ContainsFunc(s.active, func(t *outgoing) bool { return t.RangeID == rangeID })
+}
+
+// HasAcceptedOffer reports whether a snapshot of the range is on its way to a target that has answered.
+func (s *Sender) HasAcceptedOffer(rangeID meta.RangeID) bool {
+	return slices.ContainsFunc(s.active, func(t *outgoing) bool { return t.RangeID == rangeID && t.acceptedCount > 0 })
 }
 
 // AdvanceTransfers returns when it must be called again, unless a message or a background task comes first.
@@ -365,6 +373,9 @@ func (s *Sender) HandleReply(from meta.NodeID, m *Message) {
 	if t.acceptedCount == 0 {
 		t.after = m.after
 		t.exporter.skipThrough(m.after)
+		if spareBytes, size := binary.Varint(m.chunk); size > 0 {
+			s.Source.RecordSpareBytes(from, spareBytes)
+		}
 		if t.link.recordOfferReply(m.kind); m.kind == kindRefuse {
 			s.Source.RecordRefusal(t.Request)
 		}

@@ -146,6 +146,8 @@ func (p *pair) OpenSnapshot(request Request) (Offer, *Exporter) {
 
 func (p *pair) FinishRequest(_ Request, _ bool, err error) { testkit.RequireNoError(p.t, err) }
 func (p *pair) RecordRefusal(Request)                      {}
+func (p *pair) RecordSpareBytes(meta.NodeID, int64)        {}
+func (p *pair) GetSpareBytes() int64                       { return 0 }
 func (p *pair) IsSecondCopy(Request) bool                  { return false }
 func (p *pair) NewTransferID() TransferID                  { p.lastID++; return p.lastID }
 func (p *pair) HasReplica(*Offer) bool                     { return p.after != 0 }

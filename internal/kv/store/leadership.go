@@ -56,6 +56,8 @@ type leadership struct {
 	promotionDeadline hlc.Instant
 	// triedTargets has the learners that have refused the second copy, and those that have had an offer since the first refusal.
 	triedTargets []meta.ReplicaID
+	// exemptedTargets has those that have since had an offer which may take their placement reserve.
+	exemptedTargets []meta.ReplicaID
 	// requestCount counts the requests of the current load window.
 	requestCount uint32
 	// measureAt and loadSplitAt are the earliest times of the next size measurement and split by load.

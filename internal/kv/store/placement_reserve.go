@@ -31,6 +31,10 @@ func (h *health) isBelowPlacementReserve() bool {
 	return h.scarcity.isBelowReserve || h.now < h.scarcity.refusedUntil
 }
 
+func (sd *snapshotDestination) GetSpareBytes() int64 {
+	return sd.deps.Engine.GetFreeBytes() - sd.health.scarcity.minFreeBytes - sd.incoming.GetPendingBytes()
+}
+
 // admitReplica reports whether the offer leaves minFreeBytes, beside the other incoming snapshots. The planner learns
 // of a scarce disk too late to stop those that it has assigned. A copy that writes wait for is exempt.
 // So is a voter of keys that the node has dropped, such as the right half of a missed split, which only takes that space again.

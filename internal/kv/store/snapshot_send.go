@@ -65,6 +65,8 @@ type snapshotSource struct {
 	transferCount uint32
 	// secondCopies holds the unfinished requests of ranges with one voter.
 	secondCopies map[snapshot.Request]bool
+	// spareBytes holds what each node has last reported in answer to the offer of a second copy.
+	spareBytes map[meta.NodeID]int64
 }
 
 // findReplica returns nil if the replica has been destroyed.
@@ -87,16 +89,19 @@ func (ss *snapshotSource) OpenSnapshot(request snapshot.Request) (snapshot.Offer
 	if ss.peers.isDiskFull(request.Target.NodeID) && !ss.prepareOfferToFullDisk(r, request.Target) {
 		return snapshot.Offer{}, nil
 	}
-	if ss.mustDeferThirdCopy(r, request.Target) {
+	if ss.mustDeferThirdCopy(r, request.Target) || ss.IsSecondCopy(request) && ss.hasTargetWithMoreSpace(r, request.Target) {
 		return snapshot.Offer{}, nil
 	}
 	ss.splitter.pruneSplitRecords(r)
 	offer := snapshot.Offer{From: request.From, To: request.Target.ID, State: *r.state, Closed: r.getClosed()}
 	offer.IsNeededForQuorum = ss.isNeededForQuorum(r, request.Target)
 	if ss.IsSecondCopy(request) {
-		offer.IsHedge = ss.outgoing.IsSending(request.RangeID) || ss.hasUntriedTarget(r)
+		offer.IsHedge = ss.outgoing.HasAcceptedOffer(request.RangeID) || ss.hasUntriedTarget(r)
 		if len(r.leader.triedTargets) > 0 {
 			r.addTriedTarget(request.Target.ID)
+			if !offer.IsHedge && !slices.Contains(r.leader.exemptedTargets, request.Target.ID) {
+				r.leader.exemptedTargets = append(r.leader.exemptedTargets, request.Target.ID)
+			}
 		}
 	}
 	exporter, err := snapshot.NewExporter(&r.machine, ss.storage.data, ss.storage.requests, ss.deps.Versions.GetRange().Min)
@@ -132,11 +137,33 @@ func (r *localReplica) addTriedTarget(id meta.ReplicaID) {
 	}
 }
 
+func (ss *snapshotSource) RecordSpareBytes(nodeID meta.NodeID, spareBytes int64) {
+	if ss.spareBytes == nil {
+		ss.spareBytes = map[meta.NodeID]int64{}
+	}
+	ss.spareBytes[nodeID] = spareBytes
+}
+
+func (ss *snapshotSource) canTakeSecondCopy(r *localReplica, member meta.Replica) bool {
+	return member.IsLearner() && r.isEmptyFollower(member.ID) && ss.peers.isLive(member.NodeID) && !ss.peers.isDiskFull(member.NodeID)
+}
+
+// hasTargetWithMoreSpace reports whether all targets of the second copy are below their reserve, and another one is less so.
+// That one gets one offer first, so a refusal for another reason does not stop the copy.
+func (ss *snapshotSource) hasTargetWithMoreSpace(r *localReplica, target meta.Replica) bool {
+	targetBytes, isTargetKnown := ss.spareBytes[target.NodeID]
+	return isTargetKnown && targetBytes < r.state.SizeBytes && len(r.leader.triedTargets) > 0 && !ss.hasUntriedTarget(r) &&
+		slices.ContainsFunc(r.state.Descriptor.Replicas, func(member meta.Replica) bool {
+			memberBytes, isKnown := ss.spareBytes[member.NodeID]
+			return isKnown && memberBytes > targetBytes && ss.canTakeSecondCopy(r, member) && !slices.Contains(r.leader.exemptedTargets, member.ID)
+		})
+}
+
 // hasUntriedTarget reports whether the second copy has several possible targets, and one may still have space above its reserve.
 func (ss *snapshotSource) hasUntriedTarget(r *localReplica) bool {
 	targetCount, triedCount := 0, 0
 	for _, member := range r.state.Descriptor.Replicas {
-		if member.IsLearner() && r.isEmptyFollower(member.ID) && ss.peers.isLive(member.NodeID) && !ss.peers.isDiskFull(member.NodeID) {
+		if ss.canTakeSecondCopy(r, member) {
 			if targetCount++; slices.Contains(r.leader.triedTargets, member.ID) {
 				triedCount++
 			}

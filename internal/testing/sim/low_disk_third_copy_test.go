@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
-	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 func TestLowDiskTakesNoThirdCopyAfterARecovery(t *testing.T) {
@@ -62,10 +60,31 @@ func TestSecondCopyPrefersADiskAboveItsReserve(t *testing.T) {
 	}
 }
 
-// Once all targets are below the reserve, the first link to offer the range again gets its second copy.
-func TestKnownIssueSecondCopyIgnoresFreeSpaceBelowTheReserve(t *testing.T) {
+// The first link to offer the range again must not get its second copy.
+func TestSecondCopyPrefersMoreFreeSpaceBelowTheReserve(t *testing.T) {
 	t.Parallel()
-	var violation error
+	runUnequalTargetsScenario(t, func(s *scenario, fuller, _ *machine) {
+		s.runFor(40 * time.Second)
+		oracle.Require(!fuller.hasReplica(0), "the fuller disk has taken the second copy")
+		s.requireWriteOfSize(0, 100)
+	})
+}
+
+func TestSecondCopyGoesToTheFullerDiskIfTheOtherStopsAnswering(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{19250 * time.Millisecond, 20250 * time.Millisecond, 20500 * time.Millisecond} {
+		runUnequalTargetsScenario(t, func(s *scenario, _, emptier *machine) {
+			s.runFor(delay)
+			s.cutBothWays(s.holder, emptier, snapshotChannel, time.Hour)
+			s.runFor(40 * time.Second)
+			s.requireWriteOfSize(0, 100)
+		})
+	}
+}
+
+// runUnequalTargetsScenario recovers a range from one copy. Both targets of its second copy are below their reserve.
+func runUnequalTargetsScenario(t *testing.T, script func(s *scenario, fuller, emptier *machine)) {
+	t.Helper()
 	for fullerIndex := range 2 {
 		runScenario(t, newParameters(5), func(s *scenario) {
 			s.requirePut(s.holder)
@@ -74,10 +93,7 @@ func TestKnownIssueSecondCopyIgnoresFreeSpaceBelowTheReserve(t *testing.T) {
 			s.runFor(time.Second)
 			s.setFreeBytesOfSurvivors(belowReserveFreeBytes - 1)
 			targets[fullerIndex].disk.engine.SetFreeBytes(belowReserveFreeBytes * 3 / 4)
-			if s.runFor(40 * time.Second); targets[fullerIndex].hasReplica(0) {
-				violation = errors.New("the fuller disk has taken the second copy")
-			}
+			script(s, targets[fullerIndex], targets[1-fullerIndex])
 		})
 	}
-	testkit.RequireKnownIssue(t, violation)
 }
