@@ -50,3 +50,15 @@ func TestSlowSamplesDoNotLeaveAClientBehindASlew(t *testing.T) {
 		}
 	})
 }
+
+func TestUncertaintyCoversTheDriftDuringARoundTrip(t *testing.T) {
+	for _, inbound := range []time.Duration{100 * time.Millisecond, 900 * time.Millisecond, 2 * time.Second} {
+		for _, clock := range []*ClusterClock{NewClusterClock(&manualSource{now: 1}, testBound, 0), NewClientClock(&manualSource{now: 1})} {
+			exchangeDuringSlew(clock, 2, 0, inbound, func(_ Reading, clockError time.Duration) {
+				if maxLag := clock.MeasureUncertainty(clock.ReadMonotonic()).MaxLag; -clockError > maxLag {
+					t.Fatalf("with inbound %v, the clock lags by %v, expected at most MaxLag %v", inbound, -clockError, maxLag)
+				}
+			})
+		}
+	}
+}
