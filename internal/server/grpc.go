@@ -179,6 +179,14 @@ func (f *frontend) interceptUnary(ctx context.Context, request any, info *grpc.U
 		return nil, apiconvert.ToStatus(meta.NewError(meta.CodeUnavailable, "the call was canceled or timed out before the command began"))
 	}
 	response, err := handler(ctx, request)
+	if reply, isTopology := response.(*tidemarkv1.GetTopologyResponse); isTopology && err == nil && apiconvert.HasSendTimestamp(ctx) {
+		// The clock becomes the send timestamp of a write, so it must be the one that AdmitWrite reads.
+		present, requestErr := running.gateway.WaitForClusterTime(ctx)
+		if requestErr != nil {
+			return nil, apiconvert.ToStatus(requestErr)
+		}
+		reply.GetTopology().Clock = int64(present)
+	}
 	if requestErr, isRequestErr := errors.AsType[*meta.Error](err); isRequestErr {
 		return nil, apiconvert.ToStatus(requestErr)
 	}

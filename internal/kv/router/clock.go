@@ -1,6 +1,7 @@
 package router
 
 import (
+	"context"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -24,6 +25,21 @@ var (
 
 // ReadClock implements client.Client.ReadClock.
 func (c *Client) ReadClock() Timestamp { return c.getReading(c.time.ReadMonotonic()).Time }
+
+// WaitForClusterTime is ReadClock, but returns no estimate from a wall clock. A rebooted gateway asks other nodes until the deadline.
+func (c *Client) WaitForClusterTime(ctx context.Context) (Timestamp, *Error) {
+	now := c.time.ReadMonotonic()
+	for deadline := c.getDeadline(ctx, now); ; now = c.time.ReadMonotonic() {
+		if reading := c.getReading(now); reading.IsSynchronized() {
+			return reading.Time, nil
+		}
+		if now >= deadline || ctx.Err() != nil {
+			return 0, errNoClusterTime
+		}
+		c.requestTimeFromPeer(now)
+		time.Sleep(maxCheckInterval)
+	}
+}
 
 // getReading returns the cluster time at now. A gateway has its node's, unless another node has reported a more recent one.
 func (c *Client) getReading(now hlc.Instant) hlc.Reading {
