@@ -118,3 +118,13 @@ func TestWaitOfDialHidesNoPause(t *testing.T) {
 		t.Errorf("the read has ended at expiration %d, expected a later heartbeat with at least %d", expiration, minExpiration)
 	}
 }
+
+func TestExportCountsAPossiblePauseInTheAgeOfItsSnapshot(t *testing.T) {
+	testkit.SkipIfShort(t)
+	t.Parallel()
+	nodes := startNodesBehindTheClient(t)
+	nodes[0].waitForExport(10*time.Minute, "<nil>")
+	stopNodes(nodes[1:]...)
+	nodes[0].waitForExport(10*time.Minute, "is unknown")
+	nodes[0].waitForExport(time.Hour+10*time.Minute, "<nil>")
+}

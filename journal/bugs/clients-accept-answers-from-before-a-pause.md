@@ -17,13 +17,16 @@ Sending the wall clock as `min_timestamp` was only argued: a client whose clock 
 
 **A regression and a gap of that fix**, both found by an independent tester (a model):
 
-- `one-slow-wall-clock-stops-reads-of-new-clients`: the comparison used only the node's wall clock, so one slow wall clock delayed reads, and stopped them in a cut-off region. A pause stops the cluster time too, so the nearer of the two now counts. The smaller lead was rejected: it misses every pause while the cluster time is ahead of the wall clocks. A bounded read now subtracts the difference from its bound instead of waiting, if 4 s remain.
+- `one-slow-wall-clock-stops-reads-of-new-clients`: the comparison used only the node's wall clock, so one slow wall clock delayed reads, and stopped them in a cut-off region. A pause stops the cluster time too, so the nearer of the two counted next. The smaller lead was rejected: it misses every pause while the cluster time is ahead of the wall clocks. A bounded read now subtracts the difference from its bound instead of waiting, if 4 s remain.
 - `new-go-client-accepts-answer-from-before-hidden-pause`: a Go client compared its clock only with the node that answered `Dial`, and then took the first pong of any node. The lag of that pong behind the dialed node now counts as a pause too. Trusting the topology as the first sample was rejected, because its round trip includes the handshakes.
 - The Go client and the commands read their wall clock before the request, so the wait for a connection hid as much of a pause. They now read it after the answer, as the other clients do.
 
 **Cost.** One comparison per read with a staleness, and one more round trip for a command with one. After a pause of all machines that no clock shows, such reads wait for about 2 s. So do the first ones of a client whose wall clock is ahead, and in a cut-off region they fail unless their bound covers the difference.
 
-**What remains.** Plain HTTP and gRPC, `export --max-staleness`, which must work without a majority, and a new client whose own wall clock is behind, as on the paused machine. A pause also goes unnoticed if one of the two clocks of its node was ahead by about its length. Behind a load balancer, a client can also compare its clock with another node than the one that answers.
+**What remains.** Plain HTTP and gRPC, and a new client whose own wall clock is behind the nodes', as on the paused machine. [Two further gaps](hidden-pause-fools-export-and-new-commands.md) were closed later. Behind a load balancer, a client can also compare its clock with another node than the one that answers.
 Confirming each read with a peer would end the reads of a cut-off region. `TestKnownIssuePauseThatNoClockShowsHidesWrites` shows the node's side.
 
-**Tests.** `test_cluster_clock.py`, `cluster_clock.test.ts`, `TestPossiblePauseIsTheLeadOverTheNearerClock`, `TestSlowWallClockOfANodeStopsNoBoundedReadOfANewClient`, `TestWaitOfDialHidesNoPause`, `TestClientRefusesAFirstPongFromBeforeAPause` and `TestNewClientNeedsAConfirmedTimeFromANodeThatIsBehindIt`.
+**Tests.** `test_cluster_clock.py`, `cluster_clock.test.ts`, `TestClockThatIsAheadShortensNoPossiblePause`, `TestSlowWallClockOfANodeStopsNoBoundedReadOfANewClient`, `TestWaitOfDialHidesNoPause`, `TestClientRefusesAFirstPongFromBeforeAPause` and `TestNewClientNeedsAConfirmedTimeFromANodeThatIsBehindIt`.
+
+**Why a client with a fast clock stays refused.** A cut-off node whose clocks are right, beside a client that is an hour fast, gives the same messages as one that was paused for an hour, beside a correct client.
+`TestKnownIssueClientWithAFastClockGetsNoBoundedReadWithoutAMajority` and `TestNewClientNeedsAConfirmedTimeFromANodeThatIsBehindIt` send the same read in the same setup, and expect opposite results. Only the refusal is safe in both.

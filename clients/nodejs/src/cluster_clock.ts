@@ -5,12 +5,24 @@
 import { createUnavailable, type Failure } from "./errors.js";
 import type { GetTopologyResponse } from "./generated/tidemark/v1/directory.js";
 import type { Reply } from "./generated/tidemark/v1/kv.js";
+import type { Topology } from "./generated/tidemark/v1/types.js";
 
 // Two nodes' clocks can differ by this much, and the cluster time can run this much slower or faster than the client's.
 const toleranceMs = 1000;
 const rateError = 0.04;
 // A node whose liveness lasts until this long after a sample has had the time from the system group since.
 const confirmationMs = 4000;
+// While the cluster time is being corrected, timeOfDayFloor rises within this interval.
+const maxCorrectionGapMs = 120_000;
+
+/** Returns the lead over the cluster time. If that may be ahead, a larger one over the node's wall clock counts. */
+function measureWallLeadMs(topology: Topology): number {
+  const leadMs = Date.now() - Number(topology.clock) / 1e6;
+  const correctionAgeMs = (Number(topology.ageExpiration) - Number(topology.timeOfDayFloor)) / 1e6;
+  const mayBeAhead = leadMs < -toleranceMs || correctionAgeMs < maxCorrectionGapMs;
+  const { seconds = 0n, nanos = 0 } = topology.excessClockOffset ?? {};
+  return mayBeAhead ? Math.max(leadMs, leadMs - Number(seconds) * 1000 - nanos / 1e6) : leadMs;
+}
 
 /** A lower bound of the cluster time. All times are milliseconds, and local times are those of performance.now. */
 export class ClusterClock {
@@ -27,11 +39,7 @@ export class ClusterClock {
     if (!topology?.ageClock) return;
     const sampledTime = Number(topology.ageClock) / 1e6;
     if (!this.#sampledTime && topology.ageExpiration) {
-      const { seconds = 0n, nanos = 0 } = topology.excessClockOffset ?? {};
-      // A pause adds to the lead over both the node's cluster time and its wall clock. The nearer one counts.
-      const clusterLeadMs = Date.now() - Number(topology.clock) / 1e6;
-      const nodeLeadMs = clusterLeadMs - Number(seconds) * 1000 - nanos / 1e6;
-      const wallLeadMs = Math.abs(nodeLeadMs) < Math.abs(clusterLeadMs) ? nodeLeadMs : clusterLeadMs;
+      const wallLeadMs = measureWallLeadMs(topology);
       if (wallLeadMs > toleranceMs) {
         [this.#sampledTime, this.#localTime] = [sampledTime + wallLeadMs, localTime];
         [this.#ageFloor, this.#wallLeadMs] = [topology.ageFloor, wallLeadMs];

@@ -73,14 +73,22 @@ void test("the wall clock is the first bound, until the node has a later heartbe
   }
 });
 
-void test("the nearer clock of a node counts", async (t) => {
+void test("a clock that is ahead hides no pause", async (t) => {
   const clockClass = (await connectClient(t)).clock.constructor as new () => ClusterClock;
-  for (const [clusterOffset, wallOffset, isExpectedRefusal] of [[0n, -10n, false], [-10n, 0n, false], [-10n, -20n, true], [3590n, -10n, true]] as const) {
+  for (const [clusterOffset, wallOffset, correctionAge, isExpectedRefusal] of [
+    [0n, -10n, 3600n, false],
+    [3600n, 0n, 0n, false],
+    [-10n, 0n, 3600n, true],
+    [-10n, -20n, 3600n, true],
+    [3590n, -10n, 3600n, true],
+    [2n, -10n, 3600n, true],
+    [0n, -10n, 60n, true],
+  ] as const) {
     const clock = new clockClass();
     const nodeTime = BigInt(Date.now()) * 10n ** 6n + clusterOffset * 10n ** 9n;
     const excessClockOffset = { seconds: wallOffset - clusterOffset, nanos: 0 };
     const topology = { nodeId: 1, clock: nodeTime, ageClock: nodeTime, ageFloor: 0n, ageExpiration: nodeTime + 3n * 10n ** 9n, excessClockOffset };
-    clock.recordSample({ topology, isOutdated: false }, 0);
+    clock.recordSample({ topology: { ...topology, timeOfDayFloor: nodeTime - correctionAge * 10n ** 9n }, isOutdated: false }, 0);
     const failure = clock.checkReply({ get: { readTimestamp: nodeTime - 3n * 10n ** 9n } }, 3000, 0);
     assert.equal(Boolean(failure), isExpectedRefusal, `offsets of ${clusterOffset} s and ${wallOffset} s`);
   }

@@ -91,13 +91,24 @@ def test_wall_clock_is_the_first_bound_until_the_node_has_a_later_heartbeat() ->
 
 
 @pytest.mark.parametrize(
-    ("cluster_offset", "wall_offset", "is_expected_refusal"),
-    [(0, -10, False), (-10, 0, False), (-10, -20, True), (3590, -10, True)],
+    ("cluster_offset", "wall_offset", "correction_age", "is_expected_refusal"),
+    [
+        (0, -10, 3600, False),
+        (3600, 0, 0, False),
+        (-10, 0, 3600, True),
+        (-10, -20, 3600, True),
+        (3590, -10, 3600, True),
+        (2, -10, 3600, True),
+        (0, -10, 60, True),
+    ],
 )
-def test_nearer_clock_of_a_node_counts(cluster_offset: int, wall_offset: int, is_expected_refusal: bool) -> None:
+def test_clock_that_is_ahead_hides_no_pause(
+    cluster_offset: int, wall_offset: int, correction_age: int, is_expected_refusal: bool
+) -> None:
     clock, node_time = ClusterClock(), time.time_ns() + cluster_offset * 10**9
     topology = types_pb2.Topology(clock=node_time, age_clock=node_time, age_expiration=node_time + 3 * 10**9)
     topology.excess_clock_offset.FromSeconds(wall_offset - cluster_offset)
+    topology.time_of_day_floor = node_time - correction_age * 10**9
     clock.record_sample(directory_pb2.GetTopologyResponse(topology=topology), 0)
     reply = kv_pb2.Reply(get=kv_pb2.GetResponse(read_timestamp=node_time - 3 * 10**9))
     assert bool(clock.check_reply(reply, 3, 0)) == is_expected_refusal

@@ -13,6 +13,9 @@ const pauseConfirmation = 4 * time.Second
 // minShortenedBound exceeds the usual lag of a follower, which must still be able to answer.
 const minShortenedBound = 4 * time.Second
 
+// maxCorrectionGap exceeds the interval in which time_of_day_floor rises during a correction: a new system leader first waits for a minute.
+const maxCorrectionGap = 2 * time.Minute
+
 // PossiblePause is the lead of a new client's time over a node's. Either clock is wrong, or a pause has stopped both clocks
 // of the node, which then measures a staleness from the start of that pause. The zero value is no lead.
 type PossiblePause struct {
@@ -26,10 +29,11 @@ func FindPossiblePause(topology *tidemarkv1.Topology, wall hlc.Timestamp) Possib
 	if topology.GetAgeExpiration() == 0 {
 		return PossiblePause{}
 	}
-	// A pause adds to the lead over both the node's cluster time and its wall clock. If they disagree, the nearer one counts.
+	// A pause adds to the lead over both the node's cluster time and its wall clock. The former follows most wall clocks,
+	// so one wrong wall clock does not count. If the cluster time may be ahead, which would hide a pause, the larger lead counts.
 	lead := wall.Sub(hlc.Timestamp(topology.GetClock()))
-	if wallLead := lead - topology.GetExcessClockOffset().AsDuration(); wallLead.Abs() < lead.Abs() {
-		lead = wallLead
+	if lead < -2*hlc.MaxSampleError || time.Duration(topology.GetAgeExpiration()-topology.GetTimeOfDayFloor()) < maxCorrectionGap {
+		lead = max(lead, lead-topology.GetExcessClockOffset().AsDuration())
 	}
 	return PossiblePause{}.AddLag(max(lead, 0), hlc.Timestamp(topology.GetAgeClock()))
 }

@@ -10,23 +10,28 @@ import (
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
-func TestPossiblePauseIsTheLeadOverTheNearerClock(t *testing.T) {
+func TestClockThatIsAheadShortensNoPossiblePause(t *testing.T) {
 	const wall, pause = hlc.Timestamp(1e18), 10 * time.Second
 	for _, test := range []struct {
 		description                         string
 		clusterOffset, wallOffset, expected time.Duration
+		correctionAge                       time.Duration
 	}{
-		{"a slow wall clock", 0, -pause, 0},
-		{"a cluster time that has yet to step", -pause, 0, 0},
-		{"a pause", -pause, -pause, pause},
-		{"a pause and a slow wall clock", -pause, -time.Hour, pause},
-		{"a pause while the cluster time is ahead", time.Hour, -pause, pause},
+		{"a slow wall clock", 0, -pause, 0, time.Hour},
+		{"a pause", -pause, -pause, pause, time.Hour},
+		{"a pause and a slow wall clock", -pause, -time.Hour, pause, time.Hour},
+		{"a pause and a wall clock that is as far ahead", -pause, 0, pause, time.Hour},
+		{"a cluster time that is ahead", time.Hour, 0, 0, 0},
+		{"a pause while the cluster time is far ahead", time.Hour, -pause, pause, time.Hour},
+		{"a pause while the cluster time is further ahead", 2 * time.Second, -pause, pause, time.Hour},
+		{"a pause while the cluster time is as far ahead", 0, -pause, pause, 0},
+		{"the same after an election", 0, -pause, pause, time.Minute},
 	} {
 		nodeTime := wall.Add(test.clusterOffset)
 		expiration := nodeTime.Add(3 * time.Second)
 		found := FindPossiblePause(&tidemarkv1.Topology{
 			Clock: int64(nodeTime), AgeClock: int64(nodeTime), AgeExpiration: int64(expiration),
-			ExcessClockOffset: durationpb.New(test.wallOffset - test.clusterOffset),
+			ExcessClockOffset: durationpb.New(test.wallOffset - test.clusterOffset), TimeOfDayFloor: int64(nodeTime.Add(-test.correctionAge)),
 		}, wall)
 		if actual := found.GetBoundReduction(time.Minute, expiration); actual != test.expected {
 			t.Errorf("%s: the reduction is %s, expected %s", test.description, actual, test.expected)

@@ -39,7 +39,7 @@ func ExportReachable(ctx context.Context, database *client.Client, output io.Wri
 	span, startedAt := meta.NewPrefixSpan(options.Prefix), time.Now()
 	topology := database.GetTopology()
 	options.Node.HasProgressTimeout = true
-	nodes := surveyNodes(ctx, options.Node, topology.GetClusterId(), span)
+	nodes := surveyNodes(ctx, options.Node, topology.GetClusterId(), span, options.MaxStaleness)
 	defer nodes.closeConnections()
 	if ctx.Err() != nil {
 		return ExportResult{}, context.Cause(ctx)

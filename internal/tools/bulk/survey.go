@@ -34,6 +34,9 @@ type surveyedNode struct {
 	// answeredAt is when topology arrived. isLive is true if the system group answered the node's heartbeats then.
 	answeredAt time.Time
 	isLive     bool
+	// possiblePause adds to an age on the node's clock. If isClockUnconfirmed, that clock measures none, but the replicas are valid.
+	possiblePause      time.Duration
+	isClockUnconfirmed bool
 	// hasFailedRead is true from a failed read until one succeeds.
 	hasFailedRead atomic.Bool
 }
@@ -49,7 +52,7 @@ type survey struct {
 
 // surveyNodes asks the node at first.Address, and every node that an answering node knows of, because any topology may be outdated.
 // The caller closes the result.
-func surveyNodes(ctx context.Context, first rpcclient.Config, clusterID string, span meta.Span) *survey {
+func surveyNodes(ctx context.Context, first rpcclient.Config, clusterID string, span meta.Span, maxStaleness time.Duration) *survey {
 	s := &survey{nodes: map[meta.NodeID]*surveyedNode{}, records: map[meta.NodeID]*tidemarkv1.Node{}, asked: map[string]*surveyedNode{}}
 	answers, pendingCount := make(chan *surveyedNode), 0
 	askNode := func(address string) {
@@ -58,7 +61,7 @@ func surveyNodes(ctx context.Context, first rpcclient.Config, clusterID string, 
 			s.asked[address], config.Address = node, address
 			pendingCount++
 			go func() {
-				node.err = node.listReplicas(ctx, config, clusterID, span)
+				node.err = node.listReplicas(ctx, config, clusterID, span, maxStaleness)
 				answers <- node
 			}()
 		}
@@ -87,16 +90,17 @@ func isRemoved(record *tidemarkv1.Node) bool {
 	return record.GetMembership() == tidemarkv1.Membership_MEMBERSHIP_REMOVED
 }
 
-func (n *surveyedNode) listReplicas(ctx context.Context, config rpcclient.Config, clusterID string, span meta.Span) (err error) {
+func (n *surveyedNode) listReplicas(ctx context.Context, config rpcclient.Config, clusterID string, span meta.Span, maxStaleness time.Duration) (err error) {
 	if n.connection, err = rpcclient.New(config); err != nil {
 		return err
 	}
 	topologyContext, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	response, err := n.connection.Directory.GetTopology(topologyContext, &tidemarkv1.GetTopologyRequest{})
-	if err != nil {
+	response, possiblePause, err := n.connection.WaitForConfirmedClock(topologyContext, maxStaleness, true)
+	if response == nil {
 		return err
 	}
+	n.possiblePause, n.isClockUnconfirmed = possiblePause, err != nil
 	if actualID := response.GetTopology().GetClusterId(); actualID != clusterID {
 		return fmt.Errorf("%s is in cluster %q, expected %q", n.address, actualID, clusterID)
 	}

@@ -59,7 +59,7 @@ func (f *readFlags) buildOptions(ctx context.Context, command *cobra.Command, no
 	}
 	maxStaleness := f.maxStaleness
 	if staleness := max(f.staleness, maxStaleness); staleness > 0 {
-		reduction, err := waitForConfirmedClock(ctx, node, staleness, maxStaleness > 0)
+		_, reduction, err := node.WaitForConfirmedClock(ctx, staleness, maxStaleness > 0)
 		if err != nil {
 			return nil, err
 		}

@@ -14,6 +14,17 @@ _TOLERANCE_SECONDS = 1
 _RATE_ERROR = 0.04
 # A node whose liveness lasts until this long after a sample has had the time from the system group since.
 _CONFIRMATION_SECONDS = 4
+# While the cluster time is being corrected, time_of_day_floor rises within this interval.
+_MAX_CORRECTION_GAP_SECONDS = 120
+
+
+def _measure_wall_lead(topology: types_pb2.Topology) -> float:
+    """Returns the lead over the cluster time. If that may be ahead, a larger one over the node's wall clock counts."""
+    lead = time.time() - topology.clock / 1e9
+    correction_age = (topology.age_expiration - topology.time_of_day_floor) / 1e9
+    if lead < -_TOLERANCE_SECONDS or correction_age < _MAX_CORRECTION_GAP_SECONDS:
+        return max(lead, lead - topology.excess_clock_offset.ToNanoseconds() / 1e9)
+    return lead
 
 
 class ClusterClock:
@@ -31,9 +42,7 @@ class ClusterClock:
         """Lowers the bound only if the cluster time itself has lost time, as in a downtime of all system voters."""
         topology, sampled_time = response.topology, response.topology.age_clock / 1e9
         if not self._sampled_time and topology.age_expiration:
-            # A pause adds to the lead over both the node's cluster time and its wall clock. The nearer one counts.
-            lead = time.time() - topology.clock / 1e9
-            wall_lead = min(lead, lead - topology.excess_clock_offset.ToNanoseconds() / 1e9, key=abs)
+            wall_lead = _measure_wall_lead(topology)
             if wall_lead > _TOLERANCE_SECONDS:
                 self._sampled_time, self._local_time = sampled_time + wall_lead, local_time
                 self._age_floor, self._wall_lead = topology.age_floor, wall_lead
