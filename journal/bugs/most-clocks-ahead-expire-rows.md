@@ -22,6 +22,6 @@ A lasting hold for every step would need no sum, but would leave a warning for t
 
 **Cost.** After outages that add up to more than the retention, and after each `recover` of rows with a TTL, that history and the warning stay until the hold is released, or the longest TTL has elapsed.
 
-**What remains.** The rows are absent until an operator imports them. By reading, a hold ends with the highest expiry that the leader knows when it creates the hold. A row from the last heartbeat interval before a power loss can exceed that, if its replicas return later than a majority of the nodes.
+**What remains.** The rows are absent until an operator imports them. A row from just before a power loss had [a shorter hold](step-hold-misses-last-rows.md).
 
 **Tests.** `TestClockStepKeepsARowThatOutlivesItUntilItsTTLHasElapsed`, `TestStepHoldKeepsEachRowUntilItsTTLHasElapsed`, `TestStepHoldLastsForLaterRowsOnceTheVersionAllowsIt`, those in `step_sum_test.go`, and `TestKnownIssueMostClocksAheadExpireRowsEarly`.

@@ -13,6 +13,7 @@ type CollectionReport struct {
 	// RequestedThreshold is the highest one that Retention allows.
 	RequestedThreshold hlc.Timestamp
 	// LastExpiry is at or above the expiry of each of the node's rows. It is zero if none has had one.
+	// Until a heartbeat of the process is answered, it covers only the rows that the process has started with, logged ones too.
 	LastExpiry hlc.Timestamp
 	// Retention is the cluster's, as far as the node knows it. FlagRetention is the node's --retention.
 	Retention, FlagRetention time.Duration

@@ -21,6 +21,10 @@ func (c Command) ToProto() *controlv1.CollectionCommand {
 		m.Operation = &controlv1.CollectionCommand_ObserveTime_{ObserveTime: &controlv1.CollectionCommand_ObserveTime{
 			Time: int64(o.Time), StepStart: int64(o.StepStart), LastExpiry: int64(o.LastExpiry), RetentionNanos: int64(o.Retention),
 		}}
+	case ExtendStepHold:
+		m.Operation = &controlv1.CollectionCommand_ExtendStepHold_{ExtendStepHold: &controlv1.CollectionCommand_ExtendStepHold{
+			From: int64(o.From), To: int64(o.To), LastExpiry: int64(o.LastExpiry), RetentionNanos: int64(o.Retention),
+		}}
 	case CreateHold:
 		m.Operation = &controlv1.CollectionCommand_CreateHold_{CreateHold: &controlv1.CollectionCommand_CreateHold{
 			Id: uint64(o.ID), Timestamp: int64(o.Timestamp), Label: o.Label, AllowsPartial: o.AllowsPartial, CanUseReserve: o.CanUseReserve,
@@ -49,6 +53,9 @@ func ParseCommand(v *wire.Validator, m *controlv1.CollectionCommand) Command {
 	case *controlv1.CollectionCommand_ObserveTime_:
 		o := m.GetObserveTime()
 		c.Operation = ObserveTime{hlc.Timestamp(o.GetTime()), hlc.Timestamp(o.GetStepStart()), hlc.Timestamp(o.GetLastExpiry()), time.Duration(o.GetRetentionNanos())}
+	case *controlv1.CollectionCommand_ExtendStepHold_:
+		o := m.GetExtendStepHold()
+		c.Operation = ExtendStepHold{hlc.Timestamp(o.GetFrom()), hlc.Timestamp(o.GetTo()), hlc.Timestamp(o.GetLastExpiry()), time.Duration(o.GetRetentionNanos())}
 	case *controlv1.CollectionCommand_CreateHold_:
 		o := m.GetCreateHold()
 		c.Operation = CreateHold{HoldID(o.GetId()), hlc.Timestamp(o.GetTimestamp()), o.GetLabel(), o.GetAllowsPartial(), o.GetCanUseReserve()}

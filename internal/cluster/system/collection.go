@@ -113,5 +113,26 @@ func (l *leader) enqueueCollectionBound() {
 	}
 }
 
+// enqueueStepHoldExtension precedes the heartbeat. The first one of a process reports the rows that the previous process has left.
+func (l *leader) enqueueStepHoldExtension(received *receivedHeartbeat) {
+	record, retention := l.state.getNode(received.command.nodeID).liveness, l.state.getSettings()[settings.Retention]
+	if received.command.heartbeat.Incarnation == record.Incarnation || retention == 0 || !l.config.Versions.IsActive(clusterversion.LastingStepHolds) {
+		return
+	}
+	reading, expiration := l.timekeeper.GetReading(0, l.Time.ReadMonotonic()), max(record.Expiration, record.EndedExpiration)
+	for _, restart := range l.state.restarts.AppendRestart(reading.GetRestart()) {
+		if restart.MinStalenessTimestamp > expiration {
+			// The node has missed this restart, and all later steps.
+			operation := collection.ExtendStepHold{
+				From: restart.MinStalenessTimestamp, To: hlc.Timestamp(reading.StepID), LastExpiry: received.lastExpiry, Retention: retention,
+			}
+			if expiration != 0 && l.state.collection.NeedsExtension(operation) {
+				l.proposals.enqueueCommand(l.createCollectionCommand(operation), func(error) {})
+			}
+			return
+		}
+	}
+}
+
 // GetPermittedThreshold implements store.Cluster.
 func (a *Agent) GetPermittedThreshold() hlc.Timestamp { return a.permittedThreshold }

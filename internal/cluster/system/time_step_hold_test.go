@@ -60,3 +60,45 @@ func TestStepHoldLastsForLaterRowsOnceTheVersionAllowsIt(t *testing.T) {
 		requireEqual(t, "the hold's TTL", hold.TTL.Round(time.Minute), expected)
 	}
 }
+
+func TestStepHoldCoversTheRowsOfANodeThatReturnsLate(t *testing.T) {
+	c := startTestCluster(t, 7, 1, func(config *Config) {
+		config.Versions = clusterversion.NewTracker(clusterversion.Range{Min: clusterversion.Latest, Max: clusterversion.Latest}, nil)
+	})
+	start, late := c.nodes[0].ReadWall(), c.listNonMembers()[0]
+	reportExpiry := func(node *testNode, ttl time.Duration) {
+		node.process.store.collectionReport = meta.CollectionReport{FlagRetention: 10 * time.Minute, LastExpiry: start.Add(ttl)}
+	}
+	restartNode := func(node *testNode, ttl time.Duration) {
+		node.killProcess()
+		node.clockOffset = time.Hour
+		node.startProcess()
+		reportExpiry(node, ttl)
+	}
+	requireHoldTTL := func(expected time.Duration) {
+		t.Helper()
+		c.runFor(10 * time.Second)
+		holds := c.getState().collection.ListTimeStepHolds()
+		requireEqual(t, "the number of holds", len(holds), 1)
+		requireEqual(t, "the hold's TTL", holds[0].TTL.Round(5*time.Minute), expected)
+	}
+	// As in a real cluster, the retention is known before the first row.
+	for _, ttl := range []time.Duration{-time.Hour, 5 * time.Minute} {
+		for _, node := range c.nodes {
+			reportExpiry(node, ttl)
+		}
+		c.runFor(10 * time.Second)
+	}
+	late.killProcess()
+	for _, node := range c.nodes {
+		if node != late {
+			restartNode(node, 5*time.Minute)
+		}
+	}
+	requireHoldTTL(5 * time.Minute)
+	restartNode(late, 5*time.Hour)
+	requireHoldTTL(5 * time.Hour)
+	// This row is from after the step.
+	restartNode(late, 9*time.Hour)
+	requireHoldTTL(5 * time.Hour)
+}

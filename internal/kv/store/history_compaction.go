@@ -47,6 +47,8 @@ type historyCompactor struct {
 	// It is zero after a complete one.
 	expiryBackoff time.Duration
 	common        commonSnapshot
+	// expiryAtOpen is the result of findLastLoggedExpiry.
+	expiryAtOpen hlc.Timestamp
 }
 
 // expiryPlan holds the thresholds that a checkpoint has saved.
@@ -82,7 +84,7 @@ func (s *Store) GetCollectionReport() meta.CollectionReport {
 	requested := min(s.getRetentionStart(), max(s.health.liveness.Expiration.Add(-s.getRetention()), 0))
 	return meta.CollectionReport{
 		HighestThreshold: s.highestThreshold, RequestedThreshold: requested, Retention: s.getRetention(), FlagRetention: s.config.Retention,
-		LastExpiry: s.storage.versions.GetLastExpiry(),
+		LastExpiry: s.getReportedExpiry(),
 	}
 }
 

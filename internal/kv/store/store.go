@@ -47,6 +47,7 @@ func Open(config Config, deps Dependencies) (*Store, error) {
 	if deps.BootMarker.ProvesRollback(deps.Log.GetCounter()) {
 		return nil, errors.Join(fmt.Errorf("%w: its disk counter %d is behind its boot marker", ErrStaleDisk, deps.Log.GetCounter()), s.Close())
 	}
+	s.merges.expiryAtOpen = s.findLastLoggedExpiry()
 	s.readClock()
 	s.health.openedAt, s.health.bootCounter, s.health.diskCounter = s.now, deps.Log.GetCounter(), deps.Log.GetCounter()
 	s.checks.isLogCurrent = deps.BootMarker.VerifyLog(s.health.bootCounter) || deps.IsGenerationNew

@@ -122,3 +122,31 @@ func TestClockStepKeepsARowThatOutlivesItUntilItsTTLHasElapsed(t *testing.T) {
 		s.requireEvent(15*time.Second, "the removal of the expired row", s.isStorageEmpty)
 	})
 }
+
+// Only one follower has logged the commit of the row's entry. The other replicas apply it once their range has a leader.
+func TestClockStepKeepsARowFromJustBeforeAPowerLoss(t *testing.T) {
+	t.Parallel()
+	const ttl, clockStep = 90 * time.Second, 24 * time.Hour
+	p := newParameters(3)
+	p.node.Store.Retention = 2 * time.Second
+	for lateIndex := range 3 {
+		runScenario(t, p, func(s *scenario) {
+			s.requireExpiringPut(20 * time.Second)
+			s.runFor(5 * time.Second)
+			s.requireExpiringPut(ttl)
+			elapsesAt, expiresAt := s.now+ttl, s.model.GetVersionTimestamp(0).Add(ttl)
+			s.stepAllClocks(clockStep)
+			for i, m := range s.machines {
+				downtime := time.Second
+				if i == lateIndex {
+					downtime = 10 * time.Second
+				}
+				m.restartAfter(downtime)
+			}
+			s.runFor(elapsesAt - s.now - time.Second)
+			s.requireClusterOffset(clockStep)
+			s.requireReadable(expiresAt - 1)
+			s.requireEvent(time.Minute, "the removal of the expired row", s.isStorageEmpty)
+		})
+	}
+}

@@ -545,6 +545,7 @@ type CollectionCommand struct {
 	//	*CollectionCommand_RenewHold_
 	//	*CollectionCommand_ReleaseHoldId
 	//	*CollectionCommand_AdoptBound
+	//	*CollectionCommand_ExtendStepHold_
 	Operation     isCollectionCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -648,6 +649,15 @@ func (x *CollectionCommand) GetAdoptBound() int64 {
 	return 0
 }
 
+func (x *CollectionCommand) GetExtendStepHold() *CollectionCommand_ExtendStepHold {
+	if x != nil {
+		if x, ok := x.Operation.(*CollectionCommand_ExtendStepHold_); ok {
+			return x.ExtendStepHold
+		}
+	}
+	return nil
+}
+
 type isCollectionCommand_Operation interface {
 	isCollectionCommand_Operation()
 }
@@ -676,6 +686,10 @@ type CollectionCommand_AdoptBound struct {
 	AdoptBound int64 `protobuf:"fixed64,7,opt,name=adopt_bound,json=adoptBound,proto3,oneof"`
 }
 
+type CollectionCommand_ExtendStepHold_ struct {
+	ExtendStepHold *CollectionCommand_ExtendStepHold `protobuf:"bytes,8,opt,name=extend_step_hold,json=extendStepHold,proto3,oneof"`
+}
+
 func (*CollectionCommand_RaiseBound_) isCollectionCommand_Operation() {}
 
 func (*CollectionCommand_ObserveTime_) isCollectionCommand_Operation() {}
@@ -687,6 +701,8 @@ func (*CollectionCommand_RenewHold_) isCollectionCommand_Operation() {}
 func (*CollectionCommand_ReleaseHoldId) isCollectionCommand_Operation() {}
 
 func (*CollectionCommand_AdoptBound) isCollectionCommand_Operation() {}
+
+func (*CollectionCommand_ExtendStepHold_) isCollectionCommand_Operation() {}
 
 // SystemCore is the system group's state without its ranges. A member refuses one with an unknown field.
 type SystemCore struct {
@@ -1655,6 +1671,75 @@ func (x *CollectionCommand_ObserveTime) GetRetentionNanos() int64 {
 	return 0
 }
 
+// From cluster version 8 on.
+type CollectionCommand_ExtendStepHold struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	From           int64                  `protobuf:"fixed64,1,opt,name=from,proto3" json:"from,omitempty"`
+	To             int64                  `protobuf:"fixed64,2,opt,name=to,proto3" json:"to,omitempty"`
+	LastExpiry     int64                  `protobuf:"fixed64,3,opt,name=last_expiry,json=lastExpiry,proto3" json:"last_expiry,omitempty"`
+	RetentionNanos int64                  `protobuf:"varint,4,opt,name=retention_nanos,json=retentionNanos,proto3" json:"retention_nanos,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CollectionCommand_ExtendStepHold) Reset() {
+	*x = CollectionCommand_ExtendStepHold{}
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CollectionCommand_ExtendStepHold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CollectionCommand_ExtendStepHold) ProtoMessage() {}
+
+func (x *CollectionCommand_ExtendStepHold) ProtoReflect() protoreflect.Message {
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CollectionCommand_ExtendStepHold.ProtoReflect.Descriptor instead.
+func (*CollectionCommand_ExtendStepHold) Descriptor() ([]byte, []int) {
+	return file_tidemark_control_v1_system_log_proto_rawDescGZIP(), []int{4, 2}
+}
+
+func (x *CollectionCommand_ExtendStepHold) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *CollectionCommand_ExtendStepHold) GetTo() int64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *CollectionCommand_ExtendStepHold) GetLastExpiry() int64 {
+	if x != nil {
+		return x.LastExpiry
+	}
+	return 0
+}
+
+func (x *CollectionCommand_ExtendStepHold) GetRetentionNanos() int64 {
+	if x != nil {
+		return x.RetentionNanos
+	}
+	return 0
+}
+
 type CollectionCommand_CreateHold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1668,7 +1753,7 @@ type CollectionCommand_CreateHold struct {
 
 func (x *CollectionCommand_CreateHold) Reset() {
 	*x = CollectionCommand_CreateHold{}
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[18]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1680,7 +1765,7 @@ func (x *CollectionCommand_CreateHold) String() string {
 func (*CollectionCommand_CreateHold) ProtoMessage() {}
 
 func (x *CollectionCommand_CreateHold) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[18]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1693,7 +1778,7 @@ func (x *CollectionCommand_CreateHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionCommand_CreateHold.ProtoReflect.Descriptor instead.
 func (*CollectionCommand_CreateHold) Descriptor() ([]byte, []int) {
-	return file_tidemark_control_v1_system_log_proto_rawDescGZIP(), []int{4, 2}
+	return file_tidemark_control_v1_system_log_proto_rawDescGZIP(), []int{4, 3}
 }
 
 func (x *CollectionCommand_CreateHold) GetId() uint64 {
@@ -1741,7 +1826,7 @@ type CollectionCommand_RenewHold struct {
 
 func (x *CollectionCommand_RenewHold) Reset() {
 	*x = CollectionCommand_RenewHold{}
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[19]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1838,7 @@ func (x *CollectionCommand_RenewHold) String() string {
 func (*CollectionCommand_RenewHold) ProtoMessage() {}
 
 func (x *CollectionCommand_RenewHold) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[19]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1851,7 @@ func (x *CollectionCommand_RenewHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionCommand_RenewHold.ProtoReflect.Descriptor instead.
 func (*CollectionCommand_RenewHold) Descriptor() ([]byte, []int) {
-	return file_tidemark_control_v1_system_log_proto_rawDescGZIP(), []int{4, 3}
+	return file_tidemark_control_v1_system_log_proto_rawDescGZIP(), []int{4, 4}
 }
 
 func (x *CollectionCommand_RenewHold) GetId() uint64 {
@@ -1851,7 +1936,7 @@ const file_tidemark_control_v1_system_log_proto_rawDesc = "" +
 	"\x04zone\x18\x05 \x01(\tR\x04zone\"A\n" +
 	"\x0fLeasePreference\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
-	"\x06region\x18\x02 \x01(\tR\x06region\"\xbf\a\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\"\xa2\t\n" +
 	"\x11CollectionCommand\x12#\n" +
 	"\relapsed_nanos\x18\x01 \x01(\x03R\felapsedNanos\x12T\n" +
 	"\vraise_bound\x18\x02 \x01(\v21.tidemark.control.v1.CollectionCommand.RaiseBoundH\x00R\n" +
@@ -1863,7 +1948,8 @@ const file_tidemark_control_v1_system_log_proto_rawDesc = "" +
 	"renew_hold\x18\x05 \x01(\v20.tidemark.control.v1.CollectionCommand.RenewHoldH\x00R\trenewHold\x12(\n" +
 	"\x0frelease_hold_id\x18\x06 \x01(\x04H\x00R\rreleaseHoldId\x12!\n" +
 	"\vadopt_bound\x18\a \x01(\x10H\x00R\n" +
-	"adoptBound\x1aj\n" +
+	"adoptBound\x12a\n" +
+	"\x10extend_step_hold\x18\b \x01(\v25.tidemark.control.v1.CollectionCommand.ExtendStepHoldH\x00R\x0eextendStepHold\x1aj\n" +
 	"\n" +
 	"RaiseBound\x12+\n" +
 	"\x11highest_threshold\x18\x01 \x01(\x10R\x10highestThreshold\x12/\n" +
@@ -1872,6 +1958,12 @@ const file_tidemark_control_v1_system_log_proto_rawDesc = "" +
 	"\x04time\x18\x01 \x01(\x10R\x04time\x12\x1d\n" +
 	"\n" +
 	"step_start\x18\x02 \x01(\x10R\tstepStart\x12\x1f\n" +
+	"\vlast_expiry\x18\x03 \x01(\x10R\n" +
+	"lastExpiry\x12'\n" +
+	"\x0fretention_nanos\x18\x04 \x01(\x03R\x0eretentionNanos\x1a~\n" +
+	"\x0eExtendStepHold\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x10R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x10R\x02to\x12\x1f\n" +
 	"\vlast_expiry\x18\x03 \x01(\x10R\n" +
 	"lastExpiry\x12'\n" +
 	"\x0fretention_nanos\x18\x04 \x01(\x03R\x0eretentionNanos\x1a\x9f\x01\n" +
@@ -1957,41 +2049,42 @@ func file_tidemark_control_v1_system_log_proto_rawDescGZIP() []byte {
 	return file_tidemark_control_v1_system_log_proto_rawDescData
 }
 
-var file_tidemark_control_v1_system_log_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_tidemark_control_v1_system_log_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_tidemark_control_v1_system_log_proto_goTypes = []any{
-	(*SystemEntry)(nil),                   // 0: tidemark.control.v1.SystemEntry
-	(*Command)(nil),                       // 1: tidemark.control.v1.Command
-	(*NodeIdentity)(nil),                  // 2: tidemark.control.v1.NodeIdentity
-	(*LeasePreference)(nil),               // 3: tidemark.control.v1.LeasePreference
-	(*CollectionCommand)(nil),             // 4: tidemark.control.v1.CollectionCommand
-	(*SystemCore)(nil),                    // 5: tidemark.control.v1.SystemCore
-	(*NodeState)(nil),                     // 6: tidemark.control.v1.NodeState
-	(*CollectionState)(nil),               // 7: tidemark.control.v1.CollectionState
-	(*Hold)(nil),                          // 8: tidemark.control.v1.Hold
-	(*Command_EndEpoch)(nil),              // 9: tidemark.control.v1.Command.EndEpoch
-	(*Command_SetMembership)(nil),         // 10: tidemark.control.v1.Command.SetMembership
-	(*Command_RevokeNode)(nil),            // 11: tidemark.control.v1.Command.RevokeNode
-	(*Command_RevokeLostNode)(nil),        // 12: tidemark.control.v1.Command.RevokeLostNode
-	(*Command_SetSetting)(nil),            // 13: tidemark.control.v1.Command.SetSetting
-	(*Command_SetReadOnlyRegion)(nil),     // 14: tidemark.control.v1.Command.SetReadOnlyRegion
-	(*Command_SetFlagSettings)(nil),       // 15: tidemark.control.v1.Command.SetFlagSettings
-	(*CollectionCommand_RaiseBound)(nil),  // 16: tidemark.control.v1.CollectionCommand.RaiseBound
-	(*CollectionCommand_ObserveTime)(nil), // 17: tidemark.control.v1.CollectionCommand.ObserveTime
-	(*CollectionCommand_CreateHold)(nil),  // 18: tidemark.control.v1.CollectionCommand.CreateHold
-	(*CollectionCommand_RenewHold)(nil),   // 19: tidemark.control.v1.CollectionCommand.RenewHold
-	(*Heartbeat)(nil),                     // 20: tidemark.control.v1.Heartbeat
-	(*DirectoryUpdate)(nil),               // 21: tidemark.control.v1.DirectoryUpdate
-	(*v1.TimeRestart)(nil),                // 22: tidemark.v1.TimeRestart
-	(*BackupCommand)(nil),                 // 23: tidemark.control.v1.BackupCommand
-	(*BackupState)(nil),                   // 24: tidemark.control.v1.BackupState
-	(*LivenessRecord)(nil),                // 25: tidemark.control.v1.LivenessRecord
-	(*v1.VersionRange)(nil),               // 26: tidemark.v1.VersionRange
+	(*SystemEntry)(nil),                      // 0: tidemark.control.v1.SystemEntry
+	(*Command)(nil),                          // 1: tidemark.control.v1.Command
+	(*NodeIdentity)(nil),                     // 2: tidemark.control.v1.NodeIdentity
+	(*LeasePreference)(nil),                  // 3: tidemark.control.v1.LeasePreference
+	(*CollectionCommand)(nil),                // 4: tidemark.control.v1.CollectionCommand
+	(*SystemCore)(nil),                       // 5: tidemark.control.v1.SystemCore
+	(*NodeState)(nil),                        // 6: tidemark.control.v1.NodeState
+	(*CollectionState)(nil),                  // 7: tidemark.control.v1.CollectionState
+	(*Hold)(nil),                             // 8: tidemark.control.v1.Hold
+	(*Command_EndEpoch)(nil),                 // 9: tidemark.control.v1.Command.EndEpoch
+	(*Command_SetMembership)(nil),            // 10: tidemark.control.v1.Command.SetMembership
+	(*Command_RevokeNode)(nil),               // 11: tidemark.control.v1.Command.RevokeNode
+	(*Command_RevokeLostNode)(nil),           // 12: tidemark.control.v1.Command.RevokeLostNode
+	(*Command_SetSetting)(nil),               // 13: tidemark.control.v1.Command.SetSetting
+	(*Command_SetReadOnlyRegion)(nil),        // 14: tidemark.control.v1.Command.SetReadOnlyRegion
+	(*Command_SetFlagSettings)(nil),          // 15: tidemark.control.v1.Command.SetFlagSettings
+	(*CollectionCommand_RaiseBound)(nil),     // 16: tidemark.control.v1.CollectionCommand.RaiseBound
+	(*CollectionCommand_ObserveTime)(nil),    // 17: tidemark.control.v1.CollectionCommand.ObserveTime
+	(*CollectionCommand_ExtendStepHold)(nil), // 18: tidemark.control.v1.CollectionCommand.ExtendStepHold
+	(*CollectionCommand_CreateHold)(nil),     // 19: tidemark.control.v1.CollectionCommand.CreateHold
+	(*CollectionCommand_RenewHold)(nil),      // 20: tidemark.control.v1.CollectionCommand.RenewHold
+	(*Heartbeat)(nil),                        // 21: tidemark.control.v1.Heartbeat
+	(*DirectoryUpdate)(nil),                  // 22: tidemark.control.v1.DirectoryUpdate
+	(*v1.TimeRestart)(nil),                   // 23: tidemark.v1.TimeRestart
+	(*BackupCommand)(nil),                    // 24: tidemark.control.v1.BackupCommand
+	(*BackupState)(nil),                      // 25: tidemark.control.v1.BackupState
+	(*LivenessRecord)(nil),                   // 26: tidemark.control.v1.LivenessRecord
+	(*v1.VersionRange)(nil),                  // 27: tidemark.v1.VersionRange
 }
 var file_tidemark_control_v1_system_log_proto_depIdxs = []int32{
 	1,  // 0: tidemark.control.v1.SystemEntry.commands:type_name -> tidemark.control.v1.Command
-	20, // 1: tidemark.control.v1.Command.heartbeat:type_name -> tidemark.control.v1.Heartbeat
+	21, // 1: tidemark.control.v1.Command.heartbeat:type_name -> tidemark.control.v1.Heartbeat
 	9,  // 2: tidemark.control.v1.Command.end_epoch:type_name -> tidemark.control.v1.Command.EndEpoch
-	21, // 3: tidemark.control.v1.Command.update_directory:type_name -> tidemark.control.v1.DirectoryUpdate
+	22, // 3: tidemark.control.v1.Command.update_directory:type_name -> tidemark.control.v1.DirectoryUpdate
 	2,  // 4: tidemark.control.v1.Command.join:type_name -> tidemark.control.v1.NodeIdentity
 	10, // 5: tidemark.control.v1.Command.set_membership:type_name -> tidemark.control.v1.Command.SetMembership
 	3,  // 6: tidemark.control.v1.Command.set_preference:type_name -> tidemark.control.v1.LeasePreference
@@ -2000,27 +2093,28 @@ var file_tidemark_control_v1_system_log_proto_depIdxs = []int32{
 	4,  // 9: tidemark.control.v1.Command.collection:type_name -> tidemark.control.v1.CollectionCommand
 	13, // 10: tidemark.control.v1.Command.set_setting:type_name -> tidemark.control.v1.Command.SetSetting
 	15, // 11: tidemark.control.v1.Command.set_flag_settings:type_name -> tidemark.control.v1.Command.SetFlagSettings
-	22, // 12: tidemark.control.v1.Command.record_restart:type_name -> tidemark.v1.TimeRestart
-	23, // 13: tidemark.control.v1.Command.backup:type_name -> tidemark.control.v1.BackupCommand
+	23, // 12: tidemark.control.v1.Command.record_restart:type_name -> tidemark.v1.TimeRestart
+	24, // 13: tidemark.control.v1.Command.backup:type_name -> tidemark.control.v1.BackupCommand
 	14, // 14: tidemark.control.v1.Command.set_read_only_region:type_name -> tidemark.control.v1.Command.SetReadOnlyRegion
 	16, // 15: tidemark.control.v1.CollectionCommand.raise_bound:type_name -> tidemark.control.v1.CollectionCommand.RaiseBound
 	17, // 16: tidemark.control.v1.CollectionCommand.observe_time:type_name -> tidemark.control.v1.CollectionCommand.ObserveTime
-	18, // 17: tidemark.control.v1.CollectionCommand.create_hold:type_name -> tidemark.control.v1.CollectionCommand.CreateHold
-	19, // 18: tidemark.control.v1.CollectionCommand.renew_hold:type_name -> tidemark.control.v1.CollectionCommand.RenewHold
-	6,  // 19: tidemark.control.v1.SystemCore.nodes:type_name -> tidemark.control.v1.NodeState
-	3,  // 20: tidemark.control.v1.SystemCore.preferences:type_name -> tidemark.control.v1.LeasePreference
-	7,  // 21: tidemark.control.v1.SystemCore.collection:type_name -> tidemark.control.v1.CollectionState
-	22, // 22: tidemark.control.v1.SystemCore.restarts:type_name -> tidemark.v1.TimeRestart
-	24, // 23: tidemark.control.v1.SystemCore.backup:type_name -> tidemark.control.v1.BackupState
-	2,  // 24: tidemark.control.v1.NodeState.identity:type_name -> tidemark.control.v1.NodeIdentity
-	25, // 25: tidemark.control.v1.NodeState.liveness:type_name -> tidemark.control.v1.LivenessRecord
-	26, // 26: tidemark.control.v1.NodeState.versions:type_name -> tidemark.v1.VersionRange
-	8,  // 27: tidemark.control.v1.CollectionState.holds:type_name -> tidemark.control.v1.Hold
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	19, // 17: tidemark.control.v1.CollectionCommand.create_hold:type_name -> tidemark.control.v1.CollectionCommand.CreateHold
+	20, // 18: tidemark.control.v1.CollectionCommand.renew_hold:type_name -> tidemark.control.v1.CollectionCommand.RenewHold
+	18, // 19: tidemark.control.v1.CollectionCommand.extend_step_hold:type_name -> tidemark.control.v1.CollectionCommand.ExtendStepHold
+	6,  // 20: tidemark.control.v1.SystemCore.nodes:type_name -> tidemark.control.v1.NodeState
+	3,  // 21: tidemark.control.v1.SystemCore.preferences:type_name -> tidemark.control.v1.LeasePreference
+	7,  // 22: tidemark.control.v1.SystemCore.collection:type_name -> tidemark.control.v1.CollectionState
+	23, // 23: tidemark.control.v1.SystemCore.restarts:type_name -> tidemark.v1.TimeRestart
+	25, // 24: tidemark.control.v1.SystemCore.backup:type_name -> tidemark.control.v1.BackupState
+	2,  // 25: tidemark.control.v1.NodeState.identity:type_name -> tidemark.control.v1.NodeIdentity
+	26, // 26: tidemark.control.v1.NodeState.liveness:type_name -> tidemark.control.v1.LivenessRecord
+	27, // 27: tidemark.control.v1.NodeState.versions:type_name -> tidemark.v1.VersionRange
+	8,  // 28: tidemark.control.v1.CollectionState.holds:type_name -> tidemark.control.v1.Hold
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_tidemark_control_v1_system_log_proto_init() }
@@ -2057,6 +2151,7 @@ func file_tidemark_control_v1_system_log_proto_init() {
 		(*CollectionCommand_RenewHold_)(nil),
 		(*CollectionCommand_ReleaseHoldId)(nil),
 		(*CollectionCommand_AdoptBound)(nil),
+		(*CollectionCommand_ExtendStepHold_)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2064,7 +2159,7 @@ func file_tidemark_control_v1_system_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidemark_control_v1_system_log_proto_rawDesc), len(file_tidemark_control_v1_system_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

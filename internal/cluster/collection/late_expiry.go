@@ -1,0 +1,41 @@
+package collection
+
+import (
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+)
+
+// ExtendStepHold covers a row that a node reports only after the step from From to To, because a crash has preceded its next heartbeat.
+// It needs clusterversion.LastingStepHolds, and follows an ObserveTime of that step.
+type ExtendStepHold struct {
+	// From is above every write before the step. LastExpiry is the highest expiry that the node had then.
+	From, To, LastExpiry hlc.Timestamp
+	Retention            time.Duration
+}
+
+// NeedsExtension reports whether the step has shortened the TTL of the row, and no hold has known of it. So a released hold does not return.
+func (s *State) NeedsExtension(o ExtendStepHold) bool {
+	return min(o.To, o.LastExpiry) > o.From && o.LastExpiry > s.time.stepSumExpiry
+}
+
+// applyTo counts no earlier step, because the row is from the last heartbeat interval before this one.
+func (o ExtendStepHold) applyTo(s *State) error {
+	if !s.NeedsExtension(o) {
+		return nil
+	}
+	t, id, step := &s.time, deriveHoldID(o.To), min(o.To, o.LastExpiry).Sub(o.From)
+	t.lastExpiry, t.stepSumExpiry = max(t.lastExpiry, o.LastExpiry), o.LastExpiry
+	switch index := s.findHoldIndex(id); {
+	case index >= 0 && s.holds[index].Period != 0:
+		hold := &s.holds[index]
+		extension := max(o.LastExpiry.Sub(hold.LastExpiry), 0)
+		hold.TTL, hold.LastExpiry = hold.TTL+extension, hold.LastExpiry.Add(extension)
+	case step > o.Retention:
+		s.mergeHolds(Hold{ID: id, Timestamp: o.From, TTL: o.LastExpiry.Sub(o.From), Label: timeStepLabel, Period: step, LastExpiry: o.LastExpiry})
+	default:
+		t.stepSum = max(t.stepSum, step)
+		s.mergeHolds(Hold{ID: id, Timestamp: o.From, TTL: step, Label: timeStepLabel})
+	}
+	return nil
+}
