@@ -11,6 +11,22 @@ The range returns the first result, or records the refusal. Both are decided in 
 
 **Tests.** `TestNextWriteRevokesACanceledWrite`, `TestRevocationFindsTheCommitOfACanceledWrite` and `TestRefusedRevocationKeepsItsFence`.
 
+## Commits
+
+Case: `canceled-commit-blocks-its-keys-after-a-failover`. When a leaseholder died with the attempts of canceled commits, 32 of their keys' next puts failed after 20 s.
+
+**Cause.** Only the range of a commit's lowest key records its result, and the fences of the other keys did not have that key.
+
+**Fix.** The fences of a commit are settled together with that of its lowest key, and a write that finds any of them revokes the commit there.
+The revocation waits for the lock of a prepared part, and a later part finds the refusal. A result under a `request_id` likewise settles all keys. No message changes.
+In three runs, and one with nodes of 27f54bb7, no put failed, took 2 s or was overwritten.
+
+**Tests.** `TestNextWriteRevokesACanceledCommitAtItsLowestKey`, `TestResultOfARequestIDSettlesAllKeysOfItsCommit`, and on real stores `TestRevocationAtTheLowestKeyReturnsTheOutcomeOfACommit`.
+The earlier tests of a commit's fences now refuse its revocations, because their fake nodes have no locks.
+
+**A slow upload.** A review suspected that a node of 27f54bb7, by refusing the query of a canceled commit, leaves its fences for most of a minute. The router repeats that query, and no such case was found.
+With an upload of 18 s, the next put took up to 27 s, with and without this fix. It probably waits behind the parts that the client has already queued on its connection. Case: `canceled-slow-commit-blocks-its-keys`.
+
 ## What remains
 
 `TestKnownIssueCanceledWriteBlocksItsKey` shows the first row.
@@ -19,4 +35,9 @@ The range returns the first result, or records the refusal. Both are decided in 
 |---|---|
 | With a `request_id` | The refusal would be recorded under that ID for a day. On a gateway the next write can be another caller's, and the first caller's repeat would then fail. The caller can settle the fence by repeating the ID |
 | With `SkipRequestID` | The replicas record nothing by which to recognize a delayed attempt |
-| A commit | Not tried. Only the range of its lowest key records the nonce, and the fences of the other keys do not have that key |
+
+**Rejected without a trial.**
+
+- Finishing the canceled write would settle it, but could overwrite another client's later write.
+- A refusal under a nonce derived from the request ID and the expiration would spare the caller's repeat. But every future leaseholder would have to look for it, and nodes that already run cluster version 8 do not. One of them would commit the delayed attempt over the next write.
+- A short expiration for each attempt would only shorten the wait, and would make writes expire in the queue of a slow disk.

@@ -292,22 +292,17 @@ func (c *commitCall) updateFences(timestamp Timestamp, err *Error) {
 	switch {
 	case err == nil:
 		c.client.lastCommit.Raise(timestamp)
-		for i := 0; i < len(c.whole.Writes) && c.header.HasRequestID(); i++ {
-			c.client.fences.settleFences(c.whole.Writes[i].Key, func(fence *writeFence) bool { return fence.requestID == c.header.RequestID })
-		}
+		c.client.settleRepeatedWrites(&c.header)
 	case err.Code == meta.CodeOutcomeUnknown && err.Timestamp != 0:
-		fences := make([]*writeFence, len(c.whole.Writes))
-		for i := range c.whole.Writes {
-			fences[i] = c.client.fences.addFence(c.whole.Writes[i].Key, c.lifetime)
-		}
+		fence := c.client.fences.addCommitFences(c.header.Key, c.whole.Writes, c.lifetime)
 		if c.canceledAttempt != nil {
-			go c.settleCanceledCommit(fences)
+			go c.settleCanceledCommit(fence)
 		}
 	}
 }
 
-// settleCanceledCommit waits for canceledAttempt, and settles fences unless that attempt or an earlier one can still commit.
-func (c *commitCall) settleCanceledCommit(fences []*writeFence) {
+// settleCanceledCommit waits for canceledAttempt, and settles fence unless that attempt or an earlier one can still commit.
+func (c *commitCall) settleCanceledCommit(fence *writeFence) {
 	<-c.canceledAttempt.finished
 	c.coordinator.Abandon(errCanceled)
 	timestamp, err := c.coordinator.GetResult()
@@ -315,7 +310,5 @@ func (c *commitCall) settleCanceledCommit(fences []*writeFence) {
 		return
 	}
 	c.updateFences(timestamp, err) // lastCommit must cover timestamp before a waiting write resumes.
-	for _, fence := range fences {
-		c.client.fences.settleFence(fence)
-	}
+	c.client.fences.settleFence(fence)
 }

@@ -15,9 +15,15 @@ const lateReplyDelay = 100 * time.Millisecond
 
 var errLeaderChanged = meta.NewError(meta.CodeOutcomeUnknown, "the leader has changed")
 
-// cancelCommit returns the expiration of a commit of keys that is canceled during an attempt.
+// cancelCommit returns the expiration of a commit of keys that is canceled during an attempt. Its revocations are refused.
 func (c *commitTest) cancelCommit(t *testing.T, keys ...string) router.Timestamp {
 	t.Helper()
+	c.cluster.GetNode(1).InterceptWrites(func(write *meta.Write, apply applyFunc) (router.Timestamp, *meta.Error) {
+		if write.IsDelete {
+			return 0, meta.NewError(meta.CodeOverloaded, "the revocation is not admitted")
+		}
+		return apply()
+	})
 	var request router.CommitRequest
 	for _, key := range keys {
 		request.Writes = append(request.Writes, router.CommitWrite{Key: []byte(key)})
@@ -94,5 +100,53 @@ func TestRefusalOfACanceledCommitKeepsTheFenceOfAnEarlierAttempt(t *testing.T) {
 		expiration := test.cancelCommit(t, "a")
 		expectEqual(t, "the next write commits above the expiration", putKey(t, test.db, "a", "next") > expiration, true)
 		expectEqual(t, "attemptCount", attemptCount.Load(), 2)
+	})
+}
+
+// cancelUnansweredCommit returns the header of the home part of a commit of "z" and "a" whose outcome stays unknown.
+func (c *commitTest) cancelUnansweredCommit(t *testing.T, requestID string) meta.Write {
+	t.Helper()
+	headers := make(chan meta.Write, 1)
+	c.cluster.GetNode(1).HandleSteps(func(request *meta.StepRequest) (meta.Vote, *meta.Error) {
+		if request.HasPart() {
+			headers <- request.Header
+		}
+		time.Sleep(lateReplyDelay)
+		return meta.Vote{}, errLeaderChanged
+	})
+	_, err := c.db.Commit(newCanceledContext(t), router.CommitRequest{RequestID: requestID, Writes: []router.CommitWrite{{Key: []byte("z")}, {Key: []byte("a")}}})
+	expectError(t, err, router.ErrOutcomeUnknown)
+	return <-headers
+}
+
+func TestNextWriteRevokesACanceledCommitAtItsLowestKey(t *testing.T) {
+	for _, keys := range [][]string{{"a", "z"}, {"z", "a"}} {
+		runCommitTest(t, func(t *testing.T, test *commitTest) {
+			header := test.cancelUnansweredCommit(t, "")
+			var revocationCount atomic.Int64
+			test.cluster.GetNode(1).InterceptWrites(func(write *meta.Write, apply applyFunc) (router.Timestamp, *meta.Error) {
+				if string(write.Key) == "a" && write.IsRetry && write.Nonce == header.Nonce && write.Expiration == header.Expiration {
+					time.Sleep(lateReplyDelay)
+					revocationCount.Add(1)
+				}
+				return apply()
+			})
+			for _, key := range keys {
+				expectEqual(t, "the next write commits below the expiration", putKey(t, test.db, key, "next") < header.Expiration, true)
+				expectEqual(t, "revocationCount", revocationCount.Load(), 1)
+			}
+		})
+	}
+}
+
+// The delete is how the Python and Node.js clients cancel a request ID.
+func TestResultOfARequestIDSettlesAllKeysOfItsCommit(t *testing.T) {
+	runCommitTest(t, func(t *testing.T, test *commitTest) {
+		header := test.cancelUnansweredCommit(t, "1")
+		_, err := test.db.Put(router.WithTimeout(t.Context(), time.Second), []byte("z"), nil, router.WriteOptions{})
+		expectError(t, err, router.ErrUnavailable)
+		_, err = test.db.Delete(t.Context(), []byte("a"), router.WriteOptions{RequestID: "1", MaxTimestamp: 1})
+		expectError(t, err, router.ErrTimestampRefused)
+		expectEqual(t, "the next write commits below the expiration", putKey(t, test.db, "z", "next") < header.Expiration, true)
 	})
 }

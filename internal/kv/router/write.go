@@ -198,7 +198,6 @@ func (w *writeCall) appendRequest(buffer []byte, callID dataprotocol.CallID) []b
 	if w.request.IsRetry = w.retry.IsAmbiguous; !w.retry.IsAmbiguous {
 		w.request.PreviousCommit = max(w.request.PreviousCommit, w.client.getEarlierCommitBound())
 		w.lifetime, _ = w.chooseLifetime(&w.request.Write, w.request.GetMaxLifetime())
-		w.lifetime.isRevocable = w.request.Nonce != 0
 		if w.group != nil && !w.group.recordAttempt(w.groupIndex, w.lifetime) {
 			w.lifetime.expiration = 1 // The caller has canceled the call, so this attempt must not commit.
 		}
@@ -213,7 +212,7 @@ func (w *writeCall) handleSuccess(frame dataprotocol.Frame) error {
 		return err
 	}
 	w.client.lastCommit.Raise(timestamp)
-	w.settleRepeatedWrites()
+	w.client.settleRepeatedWrites(&w.request.Write)
 	w.deliverResult(WriteResult{Timestamp: timestamp, Value: value, NodeID: w.target.id, Region: w.target.location.Load().region}, true)
 	return nil
 }
@@ -222,7 +221,7 @@ func (w *writeCall) failCall(cause *Error) {
 	switch {
 	case !w.retry.IsOutcomeUnknown(cause):
 		if retrypolicy.IsRecordedFailure(cause) {
-			w.settleRepeatedWrites()
+			w.client.settleRepeatedWrites(&w.request.Write)
 		}
 		w.deliverResult(WriteResult{Err: exportError(cause)}, true)
 	case !w.retry.IsAmbiguous:

@@ -30,8 +30,6 @@ type writeLifetime struct {
 	maxTimestamp Timestamp
 	requestID    meta.RequestID
 	nonce        meta.Nonce
-	// isRevocable is true for a write, but not a commit, that has a nonce. A request ID belongs to its caller, who may repeat it.
-	isRevocable bool
 	// deletedSpan is nil unless the write deletes an interval.
 	deletedSpan *meta.Span
 }

@@ -24,6 +24,8 @@ type writeFence struct {
 	writeLifetime
 	// settled is closed once the outcome is known.
 	settled chan struct{}
+	// commitFences is nil for a single write. For a commit it has the fences of all its keys, and first that of the key that records its result.
+	commitFences []*writeFence
 	// isRevoking is true while a call of startRevocations is in progress. It is the only mutable field.
 	isRevoking atomic.Bool
 }
@@ -130,6 +132,14 @@ func (c *call) waitForFences(write *meta.Write, fences []*writeFence) *Error {
 	return nil
 }
 
+// getHomeFence returns the fence of the key that records the result of f's write or commit.
+func (f *writeFence) getHomeFence() *writeFence {
+	if f.commitFences != nil {
+		return f.commitFences[0]
+	}
+	return f
+}
+
 func (f *writeFence) isSettled() bool {
 	select {
 	case <-f.settled:
@@ -140,9 +150,9 @@ func (f *writeFence) isSettled() bool {
 }
 
 // settleRepeatedWrites runs once the replicas have recorded a result under the write's request ID.
-func (w *writeCall) settleRepeatedWrites() {
-	if w.request.HasRequestID() {
-		w.client.fences.settleFences(w.key, func(fence *writeFence) bool { return fence.requestID == w.request.RequestID })
+func (c *Client) settleRepeatedWrites(write *meta.Write) {
+	if write.HasRequestID() {
+		c.fences.settleFences(write.Key, func(fence *writeFence) bool { return fence.requestID == write.RequestID })
 	}
 }
 

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"sync"
@@ -34,12 +35,32 @@ func (f *writeFence) newSpanEntry() *spantree.Entry[*writeFence] {
 
 // addFence ends the fence at the write's MaxTimestamp, if that precedes its expiration.
 func (t *fenceTable) addFence(key []byte, lifetime writeLifetime) *writeFence {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.addFenceLocked(key, lifetime)
+}
+
+// addCommitFences returns the fence of homeKey, which is the lowest key of writes. The others are settled with it.
+func (t *fenceTable) addCommitFences(homeKey []byte, writes []meta.Mutation, lifetime writeLifetime) *writeFence {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	fences := append(make([]*writeFence, 0, len(writes)), t.addFenceLocked(homeKey, lifetime))
+	for i := range writes {
+		if !bytes.Equal(writes[i].Key, homeKey) {
+			fences = append(fences, t.addFenceLocked(writes[i].Key, lifetime))
+		}
+	}
+	for _, fence := range fences {
+		fence.commitFences = fences
+	}
+	return fences[0]
+}
+
+func (t *fenceTable) addFenceLocked(key []byte, lifetime writeLifetime) *writeFence {
 	if bound := lifetime.maxTimestamp; bound != 0 && bound < lifetime.expiration {
 		lifetime.expiration, lifetime.expiresAt = bound, lifetime.expiresAt.Add(bound.Sub(lifetime.expiration))
 	}
 	fence := &writeFence{key: string(key), writeLifetime: lifetime, settled: make(chan struct{})}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	if t.isInUse.Store(true); t.keyFences == nil {
 		t.keyFences = btree.NewG(fenceTreeDegree, func(a, b *writeFence) bool { return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.id, b.id)) < 0 })
 	}
@@ -86,6 +107,11 @@ func (t *fenceTable) settleFenceLocked(fence *writeFence) {
 	if !fence.isSettled() {
 		t.removeFenceLocked(fence)
 		close(fence.settled)
+		if fence == fence.getHomeFence() {
+			for _, other := range fence.commitFences {
+				t.settleFenceLocked(other)
+			}
+		}
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 // that cannot commit. The range returns the result of an earlier attempt with that nonce, or records the refusal,
 // which any delayed attempt then gets. A deletion of an interval is revoked when it fails, since its fence delays
 // every writer of the interval. Any other write is revoked when a later one finds its fence.
+// For a commit, the revocation is a write of its lowest key. It waits for the lock of a prepared part, and so for its decision.
 
 // unsatisfiableMaxTimestamp is below every commit timestamp.
 const unsatisfiableMaxTimestamp = 1
@@ -35,7 +36,8 @@ func (c *Client) settleRevokedWrite(fence *writeFence, result WriteResult) bool 
 // startRevocations starts one revocation for each unexpired fence that has none in progress. It does not block.
 func (c *Client) startRevocations(fences []*writeFence, now hlc.Instant) {
 	for _, fence := range fences {
-		if !fence.isRevocable || now >= fence.expiresAt || fence.isRevoking.Swap(true) {
+		// A request ID belongs to its caller, whose repeat would get the recorded refusal.
+		if fence = fence.getHomeFence(); fence.nonce == 0 || now >= fence.expiresAt || fence.isRevoking.Swap(true) {
 			continue
 		}
 		pending := c.writeCalls.Get().(*writeCall)
