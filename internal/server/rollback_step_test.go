@@ -135,20 +135,38 @@ func TestGoClientStopsAfterARollbackToBeforeFinalizeAndASecondReboot(t *testing.
 	})
 }
 
-func TestKnownIssueSecondRebootHidesARollbackFromAGoClientWithoutFinalize(t *testing.T) {
+func TestGoClientStopsAfterARollbackAndASecondRebootWithoutFinalize(t *testing.T) {
 	var database *client.Client
-	n, _ := rollBackToBeforeFinalize(t, func(n *testNode) {
+	rollBackToBeforeFinalize(t, func(n *testNode) {
 		database = n.dialClient()
 		requireValue(database.Put(newContext(t), []byte("c"), []byte("delivered"), client.WriteOptions{}))
 	})
-	var err, violation error
+	testkit.WaitUntil(t, testTimeout, "the client stops", func() bool {
+		_, err := database.Get(newContext(t), []byte("c"), client.ReadOptions{})
+		return errors.Is(err, client.ErrHistoryCollected)
+	})
+}
+
+func TestGoClientContinuesAfterTwoRebootsWithoutFinalize(t *testing.T) {
+	n := startNodeBeforeFinalize(t)
+	database := n.dialClient()
+	requireValue(database.Put(newContext(t), []byte("c"), []byte("delivered"), client.WriteOptions{}))
+	n.rebootTwiceOn(n.config.DataDirectory)
 	for range 3 {
-		_, err = database.Get(newContext(t), []byte("c"), client.ReadOptions{})
+		requireValue(database.Get(newContext(t), []byte("c"), client.ReadOptions{}))
 		n.waitForHeartbeats(1)
 	}
-	if !errors.Is(err, client.ErrHistoryCollected) {
+}
+
+// A node of the previous release would refuse a cursor with a mark.
+func TestKnownIssueCursorFromBeforeFinalizeExposesNoRollback(t *testing.T) {
+	var lostCursor string
+	n, _ := rollBackToBeforeFinalize(t, func(n *testNode) { lostCursor = n.readScanCursor() })
+	var violation error
+	request := client.ScanRequest{Cursor: requireValue(url.QueryUnescape(lostCursor))}
+	if _, err := n.dialClient().ScanPage(newContext(t), request, client.ReadOptions{}); !errors.Is(err, client.ErrHistoryCollected) {
 		testkit.RequireNoError(t, err)
-		violation = errors.New("the client still reads after the loss of its write, expected history_collected")
+		violation = errors.New("the scan continues after the loss of its rows, expected history_collected")
 	}
 	testkit.RequireKnownIssue(t, violation)
 }

@@ -22,9 +22,14 @@ The active version alone was rejected as proof: a repeated `finalize` hides the 
 That hold, or a later backup of another chain, now counts only if the time has not restarted since the run, or the list begins before the run. Otherwise the chain needs the run's own hold or time, at any cluster version.
 So a chain whose last run has lost both ends at a restart before `finalize`, even without a rollback. That takes two failures to store a manifest, or a run later than `backup_hold`.
 
+**Before `finalize`.** The previous release stops at an unknown command, so the system group records nothing, and a second restart hid a rollback from a Go client. Case: `second-reboot-hides-rollback-before-finalize`.
+Each node now keeps the restarts of its own samples in its stored view, whose unknown fields that release ignores, and adds them to a topology. Every snapshot has that file, so a restore in place replaces it too, unlike a new file.
+A sample drops the restarts that it cannot have followed. The list may have gaps, so it only proves a rollback, and never its absence. It costs one write of the view per restart.
+
 **Cost.** One byte in a cursor and in a pong. One command per restart, and up to 700 bytes in each update of a view and each topology. A Go client fetches one topology after each restart, and a backup run one more.
 
 **What remains.** The 32nd later restart drops a rollback from the list. Cursors rarely last that long, because they need the history of their timestamp.
-A mark from before `finalize`, or from the two heartbeats after it, has no record, because the previous release cannot store one. `TestKnownIssueSecondRebootHidesARollbackFromAGoClientWithoutFinalize` shows that.
+A node that was down for the first restart, or ran an earlier release, has no record of it. A gateway does not compare the cursors from the two heartbeats after `finalize` with its own list.
+A cursor from before `finalize` has no mark, because a node of the previous release refuses any further byte: `TestKnownIssueCursorFromBeforeFinalizeExposesNoRollback`. A Go client that only watches gets no pongs, and depends on its cursor.
 
-**Tests.** `TestCursorExposesARollbackAfterAClockStep`, `TestCursorExposesARollbackAfterASecondReboot`, `TestCursorExposesARollbackToBeforeFinalizeAfterASecondReboot`, `TestGoClientStopsAfterARollbackToBeforeFinalizeAndASecondReboot`, `TestRestartsExposeARollbackToBeforeTheFirstRecord`, `TestGoClientStopsAfterARollbackAndASecondReboot`, `TestHoldOfAFailedBackupHidesNoRollback`, `TestHoldOfAFailedBackupHidesNoRollbackToBeforeFinalize`, `TestChainContinuesOnTheHoldOfAnEarlierAttempt` and `TestRestartsExposeARollbackUntilTheListIsFull`.
+**Tests.** `TestCursorExposesARollbackAfterAClockStep`, `TestCursorExposesARollbackAfterASecondReboot`, `TestCursorExposesARollbackToBeforeFinalizeAfterASecondReboot`, `TestGoClientStopsAfterARollbackToBeforeFinalizeAndASecondReboot`, `TestRestartsExposeARollbackToBeforeTheFirstRecord`, `TestGoClientStopsAfterARollbackAndASecondReboot`, `TestGoClientStopsAfterARollbackAndASecondRebootWithoutFinalize`, `TestGoClientContinuesAfterTwoRebootsWithoutFinalize`, `TestHoldOfAFailedBackupHidesNoRollback`, `TestHoldOfAFailedBackupHidesNoRollbackToBeforeFinalize`, `TestChainContinuesOnTheHoldOfAnEarlierAttempt` and `TestRestartsExposeARollbackUntilTheListIsFull`.

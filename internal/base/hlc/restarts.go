@@ -45,6 +45,16 @@ func (list Restarts) AppendReading(reading Reading) Restarts {
 	return list.AppendRestart(reading.GetRestart())
 }
 
+// ListBefore returns the restarts that next can have followed. Its floor is above the heartbeats of those.
+// Any other has the same floor, or belongs to disks that were rolled back.
+func (list Restarts) ListBefore(next Restart) Restarts {
+	count := 0
+	for count < len(list) && Timestamp(list[count].StepID) < next.MinStalenessTimestamp {
+		count++
+	}
+	return list[:count:count]
+}
+
 // CoversMark reports whether the list begins at or before the restart of mark.
 func (list Restarts) CoversMark(mark TimeMark) bool {
 	return len(list) > 0 && list[0].MinStalenessTimestamp <= mark.MinStalenessTimestamp
@@ -56,6 +66,11 @@ func (list Restarts) IsRolledBackFrom(mark TimeMark) bool {
 	if mark.IsRecorded && 0 < len(list) && len(list) < maxRestartCount && !list.CoversMark(mark) {
 		return true
 	}
+	return list.HasRestartBelow(mark)
+}
+
+// HasRestartBelow is Reading.IsRolledBackFrom for each restart of a list that may have gaps.
+func (list Restarts) HasRestartBelow(mark TimeMark) bool {
 	return slices.ContainsFunc(list, func(restart Restart) bool {
 		return Reading{MinStalenessTimestamp: restart.MinStalenessTimestamp, StepID: restart.StepID}.IsRolledBackFrom(mark)
 	})

@@ -35,3 +35,12 @@ func TestRestartsExposeARollbackToBeforeTheFirstRecord(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartOfAnotherHistoryIsNotBeforeTheNext(t *testing.T) {
+	list := Restarts{{100e9, 200e9}, {300e9 + 1, 400e9}}
+	for next, expectedCount := range map[Restart]int{{500e9, 600e9}: 2, {300e9 + 1, 450e9}: 1, {300e9 + 2, 450e9}: 1, {300e9, 350e9}: 1, {7, 600e9}: 0} {
+		if count := len(list.ListBefore(next)); count != expectedCount {
+			t.Errorf("%d restarts precede %v, expected %d", count, next, expectedCount)
+		}
+	}
+}

@@ -29,3 +29,23 @@ func (c recordRestartCommand) applyTo(s *state) error {
 func (c recordRestartCommand) toCommandProto() *controlv1.Command {
 	return &controlv1.Command{Kind: &controlv1.Command_RecordRestart{RecordRestart: apiconvert.EncodeRestart(c.restart)}}
 }
+
+// storeObservedRestart takes a sample before the node's clock does. Like recordRestartCommand, it ignores a restart without a heartbeat.
+func (a *Agent) storeObservedRestart(sample hlc.Reading) {
+	view, restart := *a.GetView(), sample.GetRestart()
+	if restart == view.ObservedRestarts.GetLast() || sample.Expiration <= hlc.Timestamp(restart.StepID) {
+		return
+	}
+	view.ObservedRestarts = view.ObservedRestarts.ListBefore(restart).AppendRestart(restart)
+	if a.view.Store(&view); a.dependencies.OnViewChange != nil {
+		a.dependencies.OnViewChange(&view, true)
+	}
+}
+
+// ListUnrecordedRestarts returns the observed restarts before the first recorded one. The view must have been loaded after reading.
+func (v *View) ListUnrecordedRestarts(reading hlc.Reading) hlc.Restarts {
+	if !reading.HasSample() {
+		return nil
+	}
+	return v.ObservedRestarts.ListBefore(v.Restarts.AppendReading(reading)[0])
+}

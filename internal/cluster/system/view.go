@@ -21,6 +21,8 @@ type View struct {
 	HistoryHold hlc.Timestamp
 	Settings    settings.Values
 	Restarts    hlc.Restarts
+	// ObservedRestarts is not replicated. It has those of the node's own samples, because an earlier cluster version records none.
+	ObservedRestarts hlc.Restarts
 }
 
 // GetNode returns the record of a node.
@@ -61,6 +63,7 @@ func (v *View) applyUpdate(update viewUpdate) (*View, bool) {
 		return nil, false
 	}
 	next := &View{Version: update.version, Nodes: slices.Clone(v.Nodes), HistoryHold: update.historyHold, Settings: update.settings, Restarts: update.restarts}
+	next.ObservedRestarts = v.ObservedRestarts
 	for _, record := range update.nodes {
 		switch cmp.Compare(int(record.ID), len(next.Nodes)+1) {
 		case -1:

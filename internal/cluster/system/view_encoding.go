@@ -35,7 +35,9 @@ func (v *View) ToProto() *controlv1.ViewUpdate {
 	if v == nil {
 		return nil
 	}
-	return v.getFullUpdate().toProto()
+	m := v.getFullUpdate().toProto()
+	m.ObservedRestarts = apiconvert.EncodeRestarts(v.ObservedRestarts)
+	return m
 }
 
 // ParseView is the inverse of View.ToProto.
@@ -45,7 +47,10 @@ func ParseView(v *wire.Validator, m *controlv1.ViewUpdate) *View {
 	}
 	update := parseViewUpdate(v, m)
 	v.Require(update.baseVersion == 0 && areConsecutive(update.nodes))
-	return &View{Version: update.version, Nodes: update.nodes, HistoryHold: update.historyHold, Settings: update.settings, Restarts: update.restarts}
+	return &View{
+		Version: update.version, Nodes: update.nodes, HistoryHold: update.historyHold, Settings: update.settings, Restarts: update.restarts,
+		ObservedRestarts: apiconvert.DecodeRestarts(m.GetObservedRestarts()),
+	}
 }
 
 // areConsecutive reports whether records has the IDs 1 to len(records), in that order.

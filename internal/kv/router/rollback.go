@@ -105,9 +105,10 @@ func (c *Client) confirmRollback(reading hlc.Reading, mark hlc.TimeMark) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	restarts, isSameGeneration := apiconvert.DecodeRestarts(topology.GetRestarts()), topology.GetGeneration() == d.generation
+	unrecorded := apiconvert.DecodeRestarts(topology.GetUnrecordedRestarts())
 	switch d.isConfirming = false; {
 	case err != nil:
-	case isSameGeneration && (reading.IsRolledBackFrom(d.mark) || restarts.IsRolledBackFrom(d.mark)):
+	case isSameGeneration && (reading.IsRolledBackFrom(d.mark) || restarts.IsRolledBackFrom(d.mark) || unrecorded.HasRestartBelow(d.mark)):
 		c.endLifetime(newRollbackError("this client may have used them, and has stopped; dial again to accept the loss"))
 	case !isSameGeneration || hlc.Timestamp(topology.GetAgeFloor()) >= reading.MinStalenessTimestamp:
 		d.mark, d.generation, d.restarts = mark, topology.GetGeneration(), restarts

@@ -39,7 +39,9 @@ func (s *Service) GetTopology(context.Context, *tidemarkv1.GetTopologyRequest) (
 	if topology.AgeFloor = int64(reading.MinStalenessTimestamp); reading.IsTrusted() {
 		topology.AgeClock, topology.AgeExpiration = int64(reading.Time), int64(reading.Expiration)
 	}
-	topology.Restarts = apiconvert.EncodeRestarts(s.config.Node.GetView().Restarts.AppendReading(reading))
+	view := s.config.Node.GetView()
+	topology.Restarts = apiconvert.EncodeRestarts(view.Restarts.AppendReading(reading))
+	topology.UnrecordedRestarts = apiconvert.EncodeRestarts(view.ListUnrecordedRestarts(reading))
 	if offset := s.config.GetExcessClockOffset(); offset != 0 {
 		topology.ExcessClockOffset = durationpb.New(offset)
 	}

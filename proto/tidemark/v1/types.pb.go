@@ -526,9 +526,11 @@ type Topology struct {
 	// The end of that node's liveness, a few seconds after the last time that it had from the system group. Zero if age_clock is.
 	AgeExpiration int64 `protobuf:"varint,14,opt,name=age_expiration,json=ageExpiration,proto3" json:"age_expiration,omitempty"`
 	// The last restarts of the cluster time, oldest first. They expose a rollback to old disks.
-	Restarts      []*TimeRestart `protobuf:"bytes,15,rep,name=restarts,proto3" json:"restarts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Restarts []*TimeRestart `protobuf:"bytes,15,rep,name=restarts,proto3" json:"restarts,omitempty"`
+	// The earlier restarts that this node has seen, such as those before "tidemark upgrade finalize". It may have missed some.
+	UnrecordedRestarts []*TimeRestart `protobuf:"bytes,16,rep,name=unrecorded_restarts,json=unrecordedRestarts,proto3" json:"unrecorded_restarts,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -648,6 +650,13 @@ func (x *Topology) GetAgeExpiration() int64 {
 func (x *Topology) GetRestarts() []*TimeRestart {
 	if x != nil {
 		return x.Restarts
+	}
+	return nil
+}
+
+func (x *Topology) GetUnrecordedRestarts() []*TimeRestart {
+	if x != nil {
+		return x.UnrecordedRestarts
 	}
 	return nil
 }
@@ -886,7 +895,7 @@ const file_tidemark_v1_types_proto_rawDesc = "" +
 	"\tRoundTrip\x12!\n" +
 	"\ffirst_region\x18\x01 \x01(\tR\vfirstRegion\x12#\n" +
 	"\rsecond_region\x18\x02 \x01(\tR\fsecondRegion\x125\n" +
-	"\bduration\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bduration\"\xd1\x04\n" +
+	"\bduration\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bduration\"\x9c\x05\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -904,7 +913,8 @@ const file_tidemark_v1_types_proto_rawDesc = "" +
 	" \x01(\x03R\bageFloor\x12,\n" +
 	"\x12is_clock_estimated\x18\r \x01(\bR\x10isClockEstimated\x12%\n" +
 	"\x0eage_expiration\x18\x0e \x01(\x03R\rageExpiration\x124\n" +
-	"\brestarts\x18\x0f \x03(\v2\x18.tidemark.v1.TimeRestartR\brestartsJ\x04\b\v\x10\fJ\x04\b\f\x10\rR\vpause_floorR\x0epause_duration\"I\n" +
+	"\brestarts\x18\x0f \x03(\v2\x18.tidemark.v1.TimeRestartR\brestarts\x12I\n" +
+	"\x13unrecorded_restarts\x18\x10 \x03(\v2\x18.tidemark.v1.TimeRestartR\x12unrecordedRestartsJ\x04\b\v\x10\fJ\x04\b\f\x10\rR\vpause_floorR\x0epause_duration\"I\n" +
 	"\vTimeRestart\x12\x1b\n" +
 	"\tage_floor\x18\x01 \x01(\x03R\bageFloor\x12\x1d\n" +
 	"\n" +
@@ -962,12 +972,13 @@ var file_tidemark_v1_types_proto_depIdxs = []int32{
 	5,  // 4: tidemark.v1.Topology.simulated_round_trips:type_name -> tidemark.v1.RoundTrip
 	10, // 5: tidemark.v1.Topology.excess_clock_offset:type_name -> google.protobuf.Duration
 	7,  // 6: tidemark.v1.Topology.restarts:type_name -> tidemark.v1.TimeRestart
-	10, // 7: tidemark.v1.Hold.ttl:type_name -> google.protobuf.Duration
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	7,  // 7: tidemark.v1.Topology.unrecorded_restarts:type_name -> tidemark.v1.TimeRestart
+	10, // 8: tidemark.v1.Hold.ttl:type_name -> google.protobuf.Duration
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_tidemark_v1_types_proto_init() }

@@ -414,6 +414,20 @@ func (m *Topology) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnrecordedRestarts) > 0 {
+		for iNdEx := len(m.UnrecordedRestarts) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.UnrecordedRestarts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if len(m.Restarts) > 0 {
 		for iNdEx := len(m.Restarts) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Restarts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -874,6 +888,12 @@ func (m *Topology) SizeVT() (n int) {
 		for _, e := range m.Restarts {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.UnrecordedRestarts) > 0 {
+		for _, e := range m.UnrecordedRestarts {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -2261,6 +2281,40 @@ func (m *Topology) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Restarts = append(m.Restarts, &TimeRestart{})
 			if err := m.Restarts[len(m.Restarts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnrecordedRestarts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnrecordedRestarts = append(m.UnrecordedRestarts, &TimeRestart{})
+			if err := m.UnrecordedRestarts[len(m.UnrecordedRestarts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -1157,10 +1157,12 @@ type ViewUpdate struct {
 	// Absent if no history is held.
 	HistoryHold *int64 `protobuf:"fixed64,4,opt,name=history_hold,json=historyHold,proto3,oneof" json:"history_hold,omitempty"`
 	// Indexed by settings.ID.
-	Settings      []int64           `protobuf:"varint,5,rep,packed,name=settings,proto3" json:"settings,omitempty"`
-	Restarts      []*v1.TimeRestart `protobuf:"bytes,6,rep,name=restarts,proto3" json:"restarts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Settings []int64           `protobuf:"varint,5,rep,packed,name=settings,proto3" json:"settings,omitempty"`
+	Restarts []*v1.TimeRestart `protobuf:"bytes,6,rep,name=restarts,proto3" json:"restarts,omitempty"`
+	// Only in the view of a node, which has seen them itself.
+	ObservedRestarts []*v1.TimeRestart `protobuf:"bytes,7,rep,name=observed_restarts,json=observedRestarts,proto3" json:"observed_restarts,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ViewUpdate) Reset() {
@@ -1231,6 +1233,13 @@ func (x *ViewUpdate) GetSettings() []int64 {
 func (x *ViewUpdate) GetRestarts() []*v1.TimeRestart {
 	if x != nil {
 		return x.Restarts
+	}
+	return nil
+}
+
+func (x *ViewUpdate) GetObservedRestarts() []*v1.TimeRestart {
+	if x != nil {
+		return x.ObservedRestarts
 	}
 	return nil
 }
@@ -2014,7 +2023,7 @@ const file_tidemark_control_v1_agent_proto_rawDesc = "" +
 	"\vkey_entries\x18\x10 \x01(\fR\n" +
 	"keyEntries\x12A\n" +
 	"\vassignments\x18\x11 \x03(\v2\x1f.tidemark.control.v1.AssignmentR\vassignments\x12B\n" +
-	"\fmerge_orders\x18\x12 \x03(\v2\x1f.tidemark.control.v1.MergeOrderR\vmergeOrders\"\x8b\x02\n" +
+	"\fmerge_orders\x18\x12 \x03(\v2\x1f.tidemark.control.v1.MergeOrderR\vmergeOrders\"\xd2\x02\n" +
 	"\n" +
 	"ViewUpdate\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x18\n" +
@@ -2022,7 +2031,8 @@ const file_tidemark_control_v1_agent_proto_rawDesc = "" +
 	"\x05nodes\x18\x03 \x03(\v2\x1f.tidemark.control.v1.NodeRecordR\x05nodes\x12&\n" +
 	"\fhistory_hold\x18\x04 \x01(\x10H\x00R\vhistoryHold\x88\x01\x01\x12\x1a\n" +
 	"\bsettings\x18\x05 \x03(\x03R\bsettings\x124\n" +
-	"\brestarts\x18\x06 \x03(\v2\x18.tidemark.v1.TimeRestartR\brestartsB\x0f\n" +
+	"\brestarts\x18\x06 \x03(\v2\x18.tidemark.v1.TimeRestartR\brestarts\x12E\n" +
+	"\x11observed_restarts\x18\a \x03(\v2\x18.tidemark.v1.TimeRestartR\x10observedRestartsB\x0f\n" +
 	"\r_history_hold\"\x8f\x03\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
@@ -2148,11 +2158,12 @@ var file_tidemark_control_v1_agent_proto_depIdxs = []int32{
 	18, // 19: tidemark.control.v1.AgentReply.merge_orders:type_name -> tidemark.control.v1.MergeOrder
 	13, // 20: tidemark.control.v1.ViewUpdate.nodes:type_name -> tidemark.control.v1.NodeRecord
 	22, // 21: tidemark.control.v1.ViewUpdate.restarts:type_name -> tidemark.v1.TimeRestart
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	22, // 22: tidemark.control.v1.ViewUpdate.observed_restarts:type_name -> tidemark.v1.TimeRestart
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_tidemark_control_v1_agent_proto_init() }

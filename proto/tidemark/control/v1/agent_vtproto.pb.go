@@ -1246,6 +1246,30 @@ func (m *ViewUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ObservedRestarts) > 0 {
+		for iNdEx := len(m.ObservedRestarts) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.ObservedRestarts[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.ObservedRestarts[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x3a
+		}
+	}
 	if len(m.Restarts) > 0 {
 		for iNdEx := len(m.Restarts) - 1; iNdEx >= 0; iNdEx-- {
 			if vtmsg, ok := interface{}(m.Restarts[iNdEx]).(interface {
@@ -2333,6 +2357,18 @@ func (m *ViewUpdate) SizeVT() (n int) {
 	}
 	if len(m.Restarts) > 0 {
 		for _, e := range m.Restarts {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.ObservedRestarts) > 0 {
+		for _, e := range m.ObservedRestarts {
 			if size, ok := interface{}(e).(interface {
 				SizeVT() int
 			}); ok {
@@ -5771,6 +5807,48 @@ func (m *ViewUpdate) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Restarts[len(m.Restarts)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObservedRestarts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ObservedRestarts = append(m.ObservedRestarts, &v1.TimeRestart{})
+			if unmarshal, ok := interface{}(m.ObservedRestarts[len(m.ObservedRestarts)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ObservedRestarts[len(m.ObservedRestarts)-1]); err != nil {
 					return err
 				}
 			}

@@ -75,6 +75,7 @@ export interface Topology {
   isClockEstimated: boolean;
   ageExpiration: bigint;
   restarts: TimeRestart[];
+  unrecordedRestarts: TimeRestart[];
 }
 
 export interface TimeRestart {
@@ -630,6 +631,7 @@ function createBaseTopology(): Topology {
     isClockEstimated: false,
     ageExpiration: 0n,
     restarts: [],
+    unrecordedRestarts: [],
   };
 }
 
@@ -688,6 +690,9 @@ export const Topology: MessageFns<Topology> = {
     }
     for (const v of message.restarts) {
       TimeRestart.encode(v!, writer.uint32(122).fork()).join();
+    }
+    for (const v of message.unrecordedRestarts) {
+      TimeRestart.encode(v!, writer.uint32(130).fork()).join();
     }
     return writer;
   },
@@ -807,6 +812,14 @@ export const Topology: MessageFns<Topology> = {
             }
 
             message.restarts.push(TimeRestart.decode(reader, reader.uint32()));
+            continue;
+          }
+          case 16: {
+            if (tag !== 130) {
+              break;
+            }
+
+            message.unrecordedRestarts.push(TimeRestart.decode(reader, reader.uint32()));
             continue;
           }
         }
