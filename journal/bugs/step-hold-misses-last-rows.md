@@ -10,11 +10,12 @@ It also lacked a row that the returning replicas had logged, but could not apply
 
 **Fix.** Until a heartbeat is answered, a process reports the highest expiry that it has started with, of stored, prepared and logged rows.
 If its node has missed a restart of the cluster time, and no hold has known of that expiry, the leader proposes `ExtendStepHold`. That extends the step's hold, or creates it again.
+A node that has missed several restarts gets one hold for their sum. The first version extended only the hold of the last, which lacks the rows that the first has expired.
 Extending the hold by every later report was rejected: rows from after the step would keep it for the whole step, or forever.
 
-**Cost.** One new command in the system log, from cluster version 8 on. A start decodes the unapplied entries once more. A released hold can return if a late node has a later expiry than any known.
+**Cost.** One new command in the system log, from cluster version 8 on. A start decodes the unapplied entries once more. A released hold can return if a late node has a later expiry than any known, or has missed several restarts.
 
-**What remains.** By reading: if the time restarts twice before such a node returns, and a row from between the two has a later expiry, the first hold is not extended.
-If the node returns after the retention, the new hold keeps only the ranges that have not collected its timestamp, so the export needs `--prefix`.
+**What remains.** By reading, two cases. The record of restarts merges a restart with the later steps toward the wall clocks, so if both are long and the node misses both, only the later hold is extended.
+And if the node returns after the retention, the new hold keeps only the ranges that have not collected its timestamp, so the export needs `--prefix`.
 
-**Tests.** `TestClockStepKeepsARowFromJustBeforeAPowerLoss`, `TestStepHoldCoversTheRowsOfANodeThatReturnsLate` and those in `late_expiry_test.go`.
+**Tests.** `TestClockStepKeepsARowFromJustBeforeAPowerLoss`, `TestStepHoldCoversTheRowsOfANodeThatReturnsLate`, `TestStepHoldCoversTheRowsOfANodeThatMissesTwoRestarts` and those in `late_expiry_test.go`.

@@ -16,7 +16,17 @@ A 3 s read still waits until 6 s after the step, so those of the first second re
 In 14 further faults of the audit, `step all clocks` had no late write or strong read. If the system leader fails too, its ranges take writes after about 5.1 s:
 its successor waits 3 s for the missing voter's clock, and ends no epoch for 1.1 s after the step.
 
-These options were argued, and none was built:
+Two prototypes changed the leader's step. In the simulation, a step of 2 s refuses 3 s reads for 5.4 to 6.0 s. Both made `TestKnownIssueForwardClockStepRefusesRecentReads` miss its bug, and both were dropped:
+
+| Prototype | Refused for | What broke |
+|---|---|---|
+| The floor is 500 ms above the leader's stop, if every node has since reported the leader's time | 3.5 s | In 5 of 5 seeds, a `TimeMark` from before the step showed a rollback, on which cursors and Go clients fail |
+| The step includes the jump of most wall clocks, up to 3 s | 3.4 to 3.8 s | A brief jump left the cluster time 2.4 s ahead after a minute, and refused earlier RFC 3339 times: `TestBriefStepOfAllClocksLeavesNoTrace` and `TestWrongClocksThatDoNotMoveTheClusterTimeAreNoCorrection` failed |
+
+The first could work with a second floor, only for a staleness, in heartbeats, pongs and the saved clock. Each report would also have to echo a reply from after the stop, to prove that it follows the pause.
+That was not built. It would not help while any node is down, as when the system leader fails too.
+
+The options, as argued before:
 
 | Option | Why not |
 |---|---|

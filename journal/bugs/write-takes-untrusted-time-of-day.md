@@ -17,3 +17,4 @@ With a `request_id` the error is `unavailable`, because `timestamp_refused` woul
 **What remains.** The repeat of a committed `request_id` gets that `unavailable` too, and not its first result (`TestKnownIssueWrongWallClockHidesTheResultOfARequestID`).
 Sending the write with an unsatisfiable `max_timestamp` would return that result. It was rejected on paper: for a first attempt it records a refusal, so the retry through a healthy node would fail for 24 hours.
 A fix needs a lookup of a request ID that records nothing, which is a new operation.
+By reading, the state machine has such a lookup: an ID with a negative `IssuedAt` returns its record or counts as expired. That was not tried. The router would have to keep it out of its fences, and the commands would need a new gRPC field.

@@ -13,5 +13,6 @@ Lowering the bound would let the repeat apply twice.
 Keeping the intervals of deleted issue times instead of one bound would only postpone the rejections until the time of day reaches them.
 
 **Not tried.** A client that has made the ID in this call could repeat the write under a new ID above the bound. It needs an error that differs from other unknown outcomes, and that carries the bound.
+Clients could instead take the time of their IDs from the cluster time, which stays ahead. But each record would then stay for the error of that time, also where no ID is rejected. Neither helps a caller's own IDs.
 
 **Test.** `TestKnownIssueClocksAheadForOverADayRejectNewUUIDs`.

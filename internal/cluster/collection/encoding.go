@@ -23,7 +23,7 @@ func (c Command) ToProto() *controlv1.CollectionCommand {
 		}}
 	case ExtendStepHold:
 		m.Operation = &controlv1.CollectionCommand_ExtendStepHold_{ExtendStepHold: &controlv1.CollectionCommand_ExtendStepHold{
-			From: int64(o.From), To: int64(o.To), LastExpiry: int64(o.LastExpiry), RetentionNanos: int64(o.Retention),
+			From: int64(o.From), To: int64(o.To), LastExpiry: int64(o.LastExpiry), RetentionNanos: int64(o.Retention), HasSeveralSteps: o.HasSeveralSteps,
 		}}
 	case CreateHold:
 		m.Operation = &controlv1.CollectionCommand_CreateHold_{CreateHold: &controlv1.CollectionCommand_CreateHold{
@@ -55,7 +55,9 @@ func ParseCommand(v *wire.Validator, m *controlv1.CollectionCommand) Command {
 		c.Operation = ObserveTime{hlc.Timestamp(o.GetTime()), hlc.Timestamp(o.GetStepStart()), hlc.Timestamp(o.GetLastExpiry()), time.Duration(o.GetRetentionNanos())}
 	case *controlv1.CollectionCommand_ExtendStepHold_:
 		o := m.GetExtendStepHold()
-		c.Operation = ExtendStepHold{hlc.Timestamp(o.GetFrom()), hlc.Timestamp(o.GetTo()), hlc.Timestamp(o.GetLastExpiry()), time.Duration(o.GetRetentionNanos())}
+		c.Operation = ExtendStepHold{
+			hlc.Timestamp(o.GetFrom()), hlc.Timestamp(o.GetTo()), hlc.Timestamp(o.GetLastExpiry()), time.Duration(o.GetRetentionNanos()), o.GetHasSeveralSteps(),
+		}
 	case *controlv1.CollectionCommand_CreateHold_:
 		o := m.GetCreateHold()
 		c.Operation = CreateHold{HoldID(o.GetId()), hlc.Timestamp(o.GetTimestamp()), o.GetLabel(), o.GetAllowsPartial(), o.GetCanUseReserve()}

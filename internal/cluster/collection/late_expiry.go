@@ -12,11 +12,13 @@ type ExtendStepHold struct {
 	// From is above every write before the step. LastExpiry is the highest expiry that the node had then.
 	From, To, LastExpiry hlc.Timestamp
 	Retention            time.Duration
+	// HasSeveralSteps is true if To is From plus the sum of several steps. The state knows only which rows the hold of the last one covers.
+	HasSeveralSteps bool
 }
 
-// NeedsExtension reports whether the step has shortened the TTL of the row, and no hold has known of it. So a released hold does not return.
+// NeedsExtension reports whether the step has shortened the TTL of the row, and its hold may not have known of that row.
 func (s *State) NeedsExtension(o ExtendStepHold) bool {
-	return min(o.To, o.LastExpiry) > o.From && o.LastExpiry > s.time.stepSumExpiry
+	return min(o.To, o.LastExpiry) > o.From && (o.HasSeveralSteps || o.LastExpiry > s.time.stepSumExpiry)
 }
 
 // applyTo counts no earlier step, because the row is from the last heartbeat interval before this one.
@@ -25,7 +27,7 @@ func (o ExtendStepHold) applyTo(s *State) error {
 		return nil
 	}
 	t, id, step := &s.time, deriveHoldID(o.To), min(o.To, o.LastExpiry).Sub(o.From)
-	t.lastExpiry, t.stepSumExpiry = max(t.lastExpiry, o.LastExpiry), o.LastExpiry
+	t.lastExpiry, t.stepSumExpiry = max(t.lastExpiry, o.LastExpiry), max(t.stepSumExpiry, o.LastExpiry)
 	switch index := s.findHoldIndex(id); {
 	case index >= 0 && s.holds[index].Period != 0:
 		hold := &s.holds[index]

@@ -10,7 +10,7 @@ import (
 )
 
 func (c *steppedCluster) reportLateExpiry(stepSize, lastExpiry hlc.Timestamp) {
-	operation := ExtendStepHold{(c.stepStart - stepSize) * minute, c.stepStart * minute, lastExpiry * minute, testRetention * time.Minute}
+	operation := ExtendStepHold{(c.stepStart - stepSize) * minute, c.stepStart * minute, lastExpiry * minute, testRetention * time.Minute, false}
 	testkit.RequireNoError(c.t, c.state.ApplyCommand(ParseCommand(new(wire.Validator), Command{Operation: operation}.ToProto())))
 	c.lastExpiry = lastExpiry
 }

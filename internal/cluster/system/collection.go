@@ -120,17 +120,18 @@ func (l *leader) enqueueStepHoldExtension(received *receivedHeartbeat) {
 		return
 	}
 	reading, expiration := l.timekeeper.GetReading(0, l.Time.ReadMonotonic()), max(record.Expiration, record.EndedExpiration)
+	operation := collection.ExtendStepHold{LastExpiry: received.lastExpiry, Retention: retention}
 	for _, restart := range l.state.restarts.AppendRestart(reading.GetRestart()) {
-		if restart.MinStalenessTimestamp > expiration {
-			// The node has missed this restart, and all later steps.
-			operation := collection.ExtendStepHold{
-				From: restart.MinStalenessTimestamp, To: hlc.Timestamp(reading.StepID), LastExpiry: received.lastExpiry, Retention: retention,
-			}
-			if expiration != 0 && l.state.collection.NeedsExtension(operation) {
-				l.proposals.enqueueCommand(l.createCollectionCommand(operation), func(error) {})
-			}
-			return
+		switch from, to := restart.MinStalenessTimestamp, hlc.Timestamp(restart.StepID); {
+		case from <= expiration: // The node has had a heartbeat since.
+		case operation.From == 0:
+			operation.From, operation.To = from, to
+		default:
+			operation.To, operation.HasSeveralSteps = operation.To.Add(to.Sub(from)), true
 		}
+	}
+	if expiration != 0 && l.state.collection.NeedsExtension(operation) {
+		l.proposals.enqueueCommand(l.createCollectionCommand(operation), func(error) {})
 	}
 }
 

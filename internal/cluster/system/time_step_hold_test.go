@@ -1,6 +1,7 @@
 package system
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -101,4 +102,32 @@ func TestStepHoldCoversTheRowsOfANodeThatReturnsLate(t *testing.T) {
 	// This row is from after the step.
 	restartNode(late, 9*time.Hour)
 	requireHoldTTL(5 * time.Hour)
+}
+
+// A row from between the steps has a later expiry, but the hold of the second step lacks the rows that the first has expired.
+func TestStepHoldCoversTheRowsOfANodeThatMissesTwoRestarts(t *testing.T) {
+	c := startTestCluster(t, 7, 1, func(config *Config) {
+		config.Versions = clusterversion.NewTracker(clusterversion.Range{Min: clusterversion.Latest, Max: clusterversion.Latest}, nil)
+	})
+	start, late := c.nodes[0].ReadWall(), c.listNonMembers()[0]
+	restartNodes := func(nodes []*testNode, clockOffset, ttl time.Duration) {
+		for _, node := range nodes {
+			node.killProcess()
+			node.clockOffset = clockOffset
+			node.startProcess()
+			node.process.store.collectionReport = meta.CollectionReport{FlagRetention: 10 * time.Minute, LastExpiry: start.Add(ttl)}
+		}
+		c.runFor(15 * time.Second)
+	}
+	late.killProcess()
+	others := slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node == late })
+	restartNodes(others, time.Hour, 5*time.Minute)
+	restartNodes(others, 2*time.Hour, 9*time.Hour)
+	restartNodes([]*testNode{late}, 2*time.Hour, 45*time.Minute)
+	holds := c.getState().collection.ListTimeStepHolds()
+	if !slices.ContainsFunc(holds, func(hold collection.Hold) bool {
+		return hold.Timestamp < start.Add(time.Minute) && hold.TTL > 44*time.Minute
+	}) {
+		t.Errorf("the holds are %+v, expected one from before the first step with a TTL of 45m", holds)
+	}
 }

@@ -1673,13 +1673,14 @@ func (x *CollectionCommand_ObserveTime) GetRetentionNanos() int64 {
 
 // From cluster version 8 on.
 type CollectionCommand_ExtendStepHold struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	From           int64                  `protobuf:"fixed64,1,opt,name=from,proto3" json:"from,omitempty"`
-	To             int64                  `protobuf:"fixed64,2,opt,name=to,proto3" json:"to,omitempty"`
-	LastExpiry     int64                  `protobuf:"fixed64,3,opt,name=last_expiry,json=lastExpiry,proto3" json:"last_expiry,omitempty"`
-	RetentionNanos int64                  `protobuf:"varint,4,opt,name=retention_nanos,json=retentionNanos,proto3" json:"retention_nanos,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	From            int64                  `protobuf:"fixed64,1,opt,name=from,proto3" json:"from,omitempty"`
+	To              int64                  `protobuf:"fixed64,2,opt,name=to,proto3" json:"to,omitempty"`
+	LastExpiry      int64                  `protobuf:"fixed64,3,opt,name=last_expiry,json=lastExpiry,proto3" json:"last_expiry,omitempty"`
+	RetentionNanos  int64                  `protobuf:"varint,4,opt,name=retention_nanos,json=retentionNanos,proto3" json:"retention_nanos,omitempty"`
+	HasSeveralSteps bool                   `protobuf:"varint,5,opt,name=has_several_steps,json=hasSeveralSteps,proto3" json:"has_several_steps,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CollectionCommand_ExtendStepHold) Reset() {
@@ -1738,6 +1739,13 @@ func (x *CollectionCommand_ExtendStepHold) GetRetentionNanos() int64 {
 		return x.RetentionNanos
 	}
 	return 0
+}
+
+func (x *CollectionCommand_ExtendStepHold) GetHasSeveralSteps() bool {
+	if x != nil {
+		return x.HasSeveralSteps
+	}
+	return false
 }
 
 type CollectionCommand_CreateHold struct {
@@ -1936,7 +1944,7 @@ const file_tidemark_control_v1_system_log_proto_rawDesc = "" +
 	"\x04zone\x18\x05 \x01(\tR\x04zone\"A\n" +
 	"\x0fLeasePreference\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
-	"\x06region\x18\x02 \x01(\tR\x06region\"\xa2\t\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\"\xcf\t\n" +
 	"\x11CollectionCommand\x12#\n" +
 	"\relapsed_nanos\x18\x01 \x01(\x03R\felapsedNanos\x12T\n" +
 	"\vraise_bound\x18\x02 \x01(\v21.tidemark.control.v1.CollectionCommand.RaiseBoundH\x00R\n" +
@@ -1960,13 +1968,14 @@ const file_tidemark_control_v1_system_log_proto_rawDesc = "" +
 	"step_start\x18\x02 \x01(\x10R\tstepStart\x12\x1f\n" +
 	"\vlast_expiry\x18\x03 \x01(\x10R\n" +
 	"lastExpiry\x12'\n" +
-	"\x0fretention_nanos\x18\x04 \x01(\x03R\x0eretentionNanos\x1a~\n" +
+	"\x0fretention_nanos\x18\x04 \x01(\x03R\x0eretentionNanos\x1a\xaa\x01\n" +
 	"\x0eExtendStepHold\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x10R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x10R\x02to\x12\x1f\n" +
 	"\vlast_expiry\x18\x03 \x01(\x10R\n" +
 	"lastExpiry\x12'\n" +
-	"\x0fretention_nanos\x18\x04 \x01(\x03R\x0eretentionNanos\x1a\x9f\x01\n" +
+	"\x0fretention_nanos\x18\x04 \x01(\x03R\x0eretentionNanos\x12*\n" +
+	"\x11has_several_steps\x18\x05 \x01(\bR\x0fhasSeveralSteps\x1a\x9f\x01\n" +
 	"\n" +
 	"CreateHold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +

@@ -1020,6 +1020,16 @@ func (m *CollectionCommand_ExtendStepHold) MarshalToSizedBufferVT(dAtA []byte) (
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasSeveralSteps {
+		i--
+		if m.HasSeveralSteps {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.RetentionNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionNanos))
 		i--
@@ -2266,6 +2276,9 @@ func (m *CollectionCommand_ExtendStepHold) SizeVT() (n int) {
 	}
 	if m.RetentionNanos != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetentionNanos))
+	}
+	if m.HasSeveralSteps {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4711,6 +4724,26 @@ func (m *CollectionCommand_ExtendStepHold) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSeveralSteps", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasSeveralSteps = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
