@@ -14,5 +14,6 @@ A client does not know the active version. If a node refuses a shortened anchor,
 **Cost.** One aborted attempt for such a commit before version 8 is active. The preview of `recover` lists the prefixes in place of its keys.
 
 **What remains.** A prefix cannot be shorter than what a key shares with its range's start. Naming parts by range ID would lose them after a split or merge, so that was not tried.
+Nor was encoding each anchor relative to the part's own: it changes the log, snapshots and the client protocol, and saves nothing where each range has another long prefix.
 
 **Tests.** `partition_test.go`, `anchors_test.go`, `TestSplitBetweenAShortAnchorAndItsKeyDividesThePart`, `TestShortAnchorNeedsItsClusterVersion`, `TestCommitIsChargedForWhatItsPartsRepeat`. `TestKnownIssueWideCommitRepeatsLongCommonPrefixes` shows the rest.

@@ -8,7 +8,16 @@ The fault suite, the benchmarks and the audit found several cases. These have th
 
 A node admits as much as its memory holds until it has measured a growing queue. If that is more than it can finish within the timeout, the rest gets `outcome_unknown`.
 Three nodes in one process, on five cores, answered 200 simultaneous commits of 10,000 keys with success or `overloaded` within 3.4 s, in four runs. With disks of 2 MB/s, 19 had an unknown outcome in one of two runs.
-A lower initial limit would refuse bursts that a faster node finishes, and was not tried. `TestKnownIssueBurstOfLargeCommitsTimesOut` shows it.
+`TestKnownIssueBurstOfLargeCommitsTimesOut` shows it, on a disk that takes one such commit a second. Several share a sync, which then counts as stalled and abandons them. Lower limits were tried on it:
+
+| Change | Unknown outcomes of 200, by run |
+|---|---|
+| None | 3, 11, 8 |
+| A window of 256 KiB | 40, 40, 41, because throttled writes wait until their timeout |
+| Also one commit per entry | 36, 36, 1 |
+| Also `overloaded` after one second in the queue | 1, 0, 0, 1, 0, 0 |
+
+The last still lets a sync stall. Its limits would have to apply before the node has measured its disk, so they would [refuse batches](lone-batch-refused.md) that a faster node finishes. None was kept.
 
 ## Not reproduced
 
