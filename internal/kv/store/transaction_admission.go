@@ -160,6 +160,7 @@ func (lm *lockManager) createLock(locks *rangeLocks, pending *pendingWrite) *ran
 	if step == nil {
 		lock := locks.newLock(hlc.ReadTime(lm.deps.Time), lm.now)
 		lock.SetWrite(pending.write)
+		lock.Owner.isPlainWrite = true
 		return lock
 	}
 	lock := locks.newLock(step.Priority, lm.now)
@@ -230,7 +231,7 @@ func (lm *lockManager) recordProposal(r *localReplica, pending *pendingWrite, st
 	pending.releaseLock()
 }
 
-// resumeBlocked returns the blocked writes to the front of the queue, oldest first.
+// resumeBlocked returns the blocked writes to the front of the queue: the plain writes and then the steps, each oldest first.
 func (lm *lockManager) resumeBlocked(r *localReplica) {
 	waiting := r.waiting
 	if len(waiting.blocked) == 0 || r.isPersisting() || !lm.availability.isWritable(r) {
@@ -240,7 +241,7 @@ func (lm *lockManager) resumeBlocked(r *localReplica) {
 		return // Otherwise the oldest could take each lockBudget, only to be blocked again.
 	}
 	lm.getLocks(r)
-	var resumed []pendingWrite
+	var resumed, resumedPlain []pendingWrite
 	waiting.blocked = slices.DeleteFunc(waiting.blocked, func(pending pendingWrite) bool {
 		owner := &pending.lock.Owner
 		isAborted := pending.step != nil && r.machine.Transactions.FindVote(pending.step.ID) != nil
@@ -248,15 +249,19 @@ func (lm *lockManager) resumeBlocked(r *localReplica) {
 		if isCurrent && r.waitsForValidation(owner) {
 			return false
 		}
-		if isCurrent && owner.blocker != nil && r.isBlocking(owner.blocker, pending.lock) && len(resumed) == 0 {
+		if isCurrent && owner.blocker != nil && r.isBlocking(owner.blocker, pending.lock) && len(resumed)+len(resumedPlain) == 0 {
 			lm.acquireLock(r, &pending) // The blocker may have become a prepared part.
 			return false
 		}
 		pending.admittedAt = lm.now // The wait is no sign of an overload.
-		resumed = append(resumed, pending)
+		if owner.isPlainWrite {
+			resumedPlain = append(resumedPlain, pending)
+		} else {
+			resumed = append(resumed, pending)
+		}
 		return true
 	})
-	waiting.writes = slices.Insert(waiting.writes, 0, resumed...)
+	waiting.writes = slices.Insert(waiting.writes, 0, append(resumedPlain, resumed...)...)
 }
 
 // expireBlocked fails the blocked writes that have waited too long.

@@ -16,7 +16,7 @@ type lockState uint8
 const (
 	// lockUnlisted is in no table, because it is new or has ended.
 	lockUnlisted lockState = iota
-	// lockQueued waits for other locks, or is a reservation. It delays only the requests of a higher priority value.
+	// lockQueued waits for other locks, or is a reservation. It delays only requests of a higher priority value.
 	lockQueued
 	// lockValidating belongs to a step that is not proposed yet.
 	lockValidating
@@ -33,6 +33,8 @@ type lockOwner struct {
 	createdAt hlc.Instant
 	// blocker is the lock for which a queued one was last found to wait.
 	blocker *rangeLock
+	// isPlainWrite is true for a write outside a transaction.
+	isPlainWrite bool
 	// reservedUntil is the end of a reservation.
 	reservedUntil hlc.Instant
 	// index is the entry that must apply before the validation, or the last entry of a prepared part.
@@ -197,7 +199,9 @@ func (l *rangeLocks) refreshPart(r *localReplica, lock *rangeLock) {
 func (r *localReplica) isBlocking(other, lock *rangeLock) bool {
 	switch other.Owner.state {
 	case lockQueued:
-		return other.Priority < lock.Priority
+		// A plain write keeps no lock, so it delays no step that it passes. Each of those could lock its keys for a meta.RecoveryDelay.
+		isQueuedStep := !other.Owner.isPlainWrite && other.Owner.reservedUntil == 0
+		return other.Priority < lock.Priority && (!lock.Owner.isPlainWrite || !isQueuedStep)
 	case lockPrepared:
 		return other.Owner.decisionLease == 0 || other.Owner.decisionLease != r.getProposalLease().Sequence
 	default:
@@ -216,7 +220,9 @@ func (l *rangeLocks) findBlocker(r *localReplica, lock *rangeLock) *rangeLock {
 		}
 	}
 	for other := range l.queued.VisitConflicts(lock, lock.Priority) {
-		return other
+		if r.isBlocking(other, lock) {
+			return other
+		}
 	}
 	return nil
 }
