@@ -2,9 +2,11 @@
 
 import asyncio
 import os
+import socket
 from collections.abc import AsyncGenerator
 from contextlib import aclosing, closing
 from dataclasses import replace
+from unittest import mock
 
 import grpc
 import pytest
@@ -140,3 +142,36 @@ def test_receive_timeout_returns_to_its_minimum_after_a_pause(monkeypatch: pytes
     with Client.connect(ADDRESSES, tls=TLS, timeout=30) as client, pytest.raises(TidemarkError, match="invalid_arg"):
         list(client.watch())
     assert timeouts == [3] * 4
+
+
+def test_idle_watch_starts_no_task_for_each_message() -> None:
+    async def run_test() -> None:
+        client = await AsyncClient.connect([os.environ["PLAINTEXT_ADDRESS"]], timeout=30)
+        async with client, aclosing(client.watch(prefix="idle/")) as batches:
+            await anext(batches)
+            loop, batch_count = asyncio.get_running_loop(), 10
+            with mock.patch.object(loop, "create_task", wraps=loop.create_task) as create_task:
+                for _ in range(batch_count):
+                    await anext(batches)
+            assert create_task.call_count < batch_count
+
+    asyncio.run(run_test())
+
+
+@pytest.mark.parametrize("is_gateway_closed", [False, True])
+def test_unanswered_watch_ends_and_keeps_its_receive_timeout(is_gateway_closed: bool) -> None:
+    async def run_test(address: str) -> None:
+        async with await AsyncClient.connect([os.environ["PLAINTEXT_ADDRESS"]]) as client, asyncio.timeout(60):
+            gateway, receive_timeout = Gateway(client._router, address, None), ReceiveTimeout()
+            gateway.round_trip = 0
+            receive_timeout.seconds = expected_seconds = 300 if is_gateway_closed else 0.1
+            response = asyncio.ensure_future(anext(gateway.receive_changes(WatchRequest(), receive_timeout)))
+            await asyncio.wait([response], timeout=0.1 if is_gateway_closed else None)
+            gateway.fail_calls(TidemarkError("unavailable", "the node is unresponsive"))
+            await gateway.close_channel()
+            with pytest.raises(TidemarkError, match="stopped sending changes"):
+                await response
+            assert receive_timeout.seconds == expected_seconds
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        asyncio.run(run_test(f"127.0.0.1:{listener.getsockname()[1]}"))

@@ -94,6 +94,7 @@ class Gateway:
         self._outbox: asyncio.Queue[tuple[bytes, float]] = asyncio.Queue()
         self._channel = open_channel(address, tls)
         self._watch_channels = WatchChannels(address, tls)
+        self._watch_rpcs: set[grpc.aio.UnaryStreamCall] = set()
 
     async def call_directory(
         self,
@@ -134,15 +135,19 @@ class Gateway:
     ) -> AsyncGenerator[watch_pb2.WatchResponse, None]:
         stub = channel.unary_stream("/tidemark.v1.Changes/Watch")
         rpc = stub(request.SerializeToString(), metadata=self._owner.metadata)
-        headers = asyncio.ensure_future(rpc.initial_metadata())
+        headers = asyncio.ensure_future(_wait_for_headers(rpc))
+        self._watch_rpcs.add(rpc)
         try:
             while not self.closed.done():  # On a closed channel, a read neither ends nor can be cancelled.
-                read, start_time = asyncio.ensure_future(rpc.read()), time.monotonic()
+                encoded, start_time = None, time.monotonic()
                 handshake_seconds = 0 if headers.done() else HANDSHAKE_ROUND_TRIPS * self.round_trip
-                await asyncio.wait([read], timeout=receive_timeout.seconds + handshake_seconds)
-                if read.done() or headers.done():
+                # A task for each read would add half to the CPU time of an idle watch.
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(receive_timeout.seconds + handshake_seconds):
+                        encoded = await rpc.read()
+                if encoded is not None or (headers.done() and headers.result()):
                     receive_timeout.record_wait(time.monotonic() - start_time)
-                if not read.done() or not isinstance(encoded := read.result(), bytes):
+                if not isinstance(encoded, bytes):
                     break
                 yield watch_pb2.WatchResponse.FromString(encoded)
         except grpc.aio.AioRpcError as error:
@@ -151,6 +156,7 @@ class Gateway:
             if (task := asyncio.current_task()) and task.cancelling():
                 raise
         finally:
+            self._watch_rpcs.discard(rpc)
             rpc.cancel()
             headers.cancel()
         raise TidemarkError("unavailable", f"{self.address} has stopped sending changes")
@@ -228,6 +234,8 @@ class Gateway:
         self._outbox.put_nowait((b"", math.inf))
         for stream in self._list_streams():
             stream.rpc.cancel()
+        for rpc in self._watch_rpcs:  # A channel finds only the RPCs whose method is the coroutine of a task.
+            rpc.cancel()
         await self._channel.close()
         await self._watch_channels.close_channels()
 
@@ -434,6 +442,12 @@ class Gateway:
                     call.record_lost_reply()
                 self._owner.retry_call(call, self.address, error)
         self._end_idle_input()
+
+
+async def _wait_for_headers(rpc: grpc.aio.UnaryStreamCall) -> bool:
+    """Returns False if a cancellation of rpc has ended the wait."""
+    await rpc.initial_metadata()
+    return not rpc.cancelled()
 
 
 async def _wait_for_status(rpc: grpc.aio.StreamStreamCall) -> grpc.aio.AioRpcError:
