@@ -1,12 +1,16 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net"
 	"net/http"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -31,6 +35,60 @@ func (p delayingProxy) SetSetting(_ context.Context, request *v1.SetSettingReque
 	return nil, status.Error(codes.DeadlineExceeded, "the proxy has not delivered the request yet")
 }
 
+// repeatSetSetting repeats request after a timeout of the node.
+func (n *testNode) repeatSetSetting(ctx context.Context, request *v1.SetSettingRequest) (err error) {
+	n.t.Helper()
+	testkit.WaitUntil(n.t, testTimeout, "the setting has a definite outcome", func() bool {
+		_, err = v1.NewAdminClient(n.dialNode()).SetSetting(ctx, request)
+		return err == nil || apiconvert.FromStatus(err).Code != meta.CodeUnavailable && apiconvert.FromStatus(err).Code != meta.CodeOutcomeUnknown
+	})
+	return err
+}
+
+// heldUplink keeps what the client writes while isHeld is true, for a later delivery.
+type heldUplink struct {
+	net.Conn
+	isHeld atomic.Bool
+	chunks chan []byte
+}
+
+func (c *heldUplink) Write(data []byte) (int, error) {
+	if !c.isHeld.Load() {
+		return c.Conn.Write(data)
+	}
+	c.chunks <- bytes.Clone(data)
+	return len(data), nil
+}
+
+// The request arrives after the later command, and its cancellation has yet to arrive.
+func TestGRPCRequestOnADelayedConnectionDoesNotUndoALaterOne(t *testing.T) {
+	testkit.SkipInQuickRun(t)
+	node, ctx := startCluster(t, 1)[0], newContext(t)
+	uplink := &heldUplink{chunks: make(chan []byte, 100)}
+	connection := limitedNode{testNode: node}.dialGRPC(grpc.WithContextDialer(func(ctx context.Context, address string) (_ net.Conn, err error) {
+		uplink.Conn, err = new(net.Dialer).DialContext(ctx, "tcp", address)
+		return uplink, err
+	}))
+	requireValue(v1.NewDirectoryClient(connection).GetTopology(ctx, &v1.GetTopologyRequest{}))
+	uplink.isHeld.Store(true)
+	abandoned, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	group.Go(func() {
+		_, _ = v1.NewAdminClient(connection).SetSetting(abandoned, &v1.SetSettingRequest{Name: "retention", Value: "30m"})
+	})
+	var request []byte
+	for !bytes.Contains(request, []byte("30m")) {
+		request = append(request, <-uplink.chunks...)
+	}
+	cancel()
+	group.Wait()
+
+	testkit.RequireNoError(t, node.repeatSetSetting(ctx, &v1.SetSettingRequest{Name: "retention", Value: "2h"}))
+	requireValue(uplink.Conn.Write(request))
+	testkit.SleepExcludingStalls(time.Second)
+	node.expectHTTP("/v1/status/settings", "", http.StatusOK, "2h")
+}
+
 // A request without a ticket has nothing by which a node could distinguish it from a new one.
 func TestKnownIssueRequestDelayedBeforeItsGatewayUndoesALaterOne(t *testing.T) {
 	node, ctx := startCluster(t, 1)[0], newContext(t)
@@ -44,17 +102,9 @@ func TestKnownIssueRequestDelayedBeforeItsGatewayUndoesALaterOne(t *testing.T) {
 	if _, err := v1.NewAdminClient(connection).SetSetting(ctx, &v1.SetSettingRequest{Name: "retention", Value: "30m"}); status.Code(err) != codes.DeadlineExceeded {
 		t.Fatalf("the call through the proxy returns %v, expected a timeout", err)
 	}
-	// setSetting repeats request after a timeout of the node.
-	setSetting := func(request *v1.SetSettingRequest) (err error) {
-		testkit.WaitUntil(t, testTimeout, "the setting has a definite outcome", func() bool {
-			_, err = v1.NewAdminClient(node.dialNode()).SetSetting(ctx, request)
-			return err == nil || apiconvert.FromStatus(err).Code != meta.CodeUnavailable && apiconvert.FromStatus(err).Code != meta.CodeOutcomeUnknown
-		})
-		return err
-	}
-	testkit.RequireNoError(t, setSetting(&v1.SetSettingRequest{Name: "retention", Value: "1h"}))
+	testkit.RequireNoError(t, node.repeatSetSetting(ctx, &v1.SetSettingRequest{Name: "retention", Value: "1h"}))
 	var violation error
-	if delayed := <-proxy.requests; setSetting(delayed) == nil {
+	if delayed := <-proxy.requests; node.repeatSetSetting(ctx, delayed) == nil {
 		violation = fmt.Errorf("the delayed retention %s has replaced the acknowledged 1h", delayed.GetValue())
 	}
 	testkit.RequireKnownIssue(t, violation)

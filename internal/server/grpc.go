@@ -21,6 +21,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/cluster/discovery"
 	"github.com/tidemark-db/tidemark/internal/net/admission"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
+	"github.com/tidemark-db/tidemark/internal/net/commandticket"
 	"github.com/tidemark-db/tidemark/internal/net/inlinegrpc"
 	"github.com/tidemark-db/tidemark/internal/net/security"
 	"github.com/tidemark-db/tidemark/internal/server/dataservice"
@@ -175,8 +176,11 @@ func (f *frontend) interceptUnary(ctx context.Context, request any, info *grpc.U
 			return nil, apiconvert.ToStatus(requestErr)
 		}
 	}
-	if isAdministrativeAction(info.FullMethod, request) && inlinegrpc.IsCanceled(ctx) {
-		return nil, apiconvert.ToStatus(meta.NewError(meta.CodeUnavailable, "the call was canceled or timed out before the command began"))
+	if isAdministrativeAction(info.FullMethod, request) {
+		if inlinegrpc.IsCanceled(ctx) {
+			return nil, apiconvert.ToStatus(meta.NewError(meta.CodeUnavailable, "the call was canceled or timed out before the command began"))
+		}
+		ctx = commandticket.WithCallerCheck(ctx, inlinegrpc.ConfirmCaller)
 	}
 	response, err := handler(ctx, request)
 	if reply, isTopology := response.(*tidemarkv1.GetTopologyResponse); isTopology && err == nil && apiconvert.HasSendTimestamp(ctx) {

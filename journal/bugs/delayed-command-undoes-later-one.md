@@ -15,6 +15,10 @@ The command line obtains the ticket itself, and a node does so for HTTP and gRPC
 Only something in the request can tell them apart, as `max_timestamp` does for a write or `delete-range`. Demanding a second round trip, by a redirect or a mandatory ticket, would break every `curl` and gRPC call that follows the manual of commit 27f54bb7.
 So HTTP callers can now send tickets too, and the manual describes them. `TestKnownIssueRequestDelayedBeforeItsGatewayUndoesALaterOne` shows the rest.
 
-**Tests.** `TestDelayedCommandDoesNotUndoALaterOne`, `TestDelayedHTTPRequestWithTicketsDoesNotUndoALaterOne`, and those of `commandticket`.
+**A gap in that argument,** found in a review. Case: `delayed-grpc-command-undoes-later-one`. It holds only if whatever delays the request also answers for the caller. On a delayed link or behind a TCP proxy, `grpcurl`'s 30m replaced a later 2h.
+HTTP/2 has a second round trip that every client makes by itself. So after obtaining a ticket for a gRPC caller, a node pings it, and uses the ticket only if no cancellation precedes the answer. That costs such a command one round trip.
+HTTP/1.1 has no message that a client must answer, and a gRPC proxy answers pings itself.
+
+**Tests.** `TestGRPCRequestOnADelayedConnectionDoesNotUndoALaterOne`, `TestDelayedCommandDoesNotUndoALaterOne`, `TestDelayedHTTPRequestWithTicketsDoesNotUndoALaterOne`, and those of `commandticket`.
 
 **Rejected.** An expiration in cluster time depends on clocks, and misses an interrupted command. A version of the state misses a later command that changes nothing, such as that `--cancel`.

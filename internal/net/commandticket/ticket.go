@@ -58,13 +58,26 @@ func FindTicket(err error) (ticket string, isFound bool) {
 	return string(encoded), isFound
 }
 
+type callerCheckKey struct{}
+
+// WithCallerCheck returns a server's context in which RunCall uses a ticket only if isWaiting, called after its issue, returns true.
+// Any command that the caller begins after giving up then gets a later ticket, as if the caller had obtained this one itself.
+func WithCallerCheck(ctx context.Context, isWaiting func(context.Context) bool) context.Context {
+	return context.WithValue(ctx, callerCheckKey{}, isWaiting)
+}
+
+func isCallerWaiting(ctx context.Context) bool {
+	isWaiting, hasCheck := ctx.Value(callerCheckKey{}).(func(context.Context) bool)
+	return ctx.Err() == nil && (!hasCheck || isWaiting(ctx))
+}
+
 // RunCall repeats attempt until it is not refused with a ticket. attempt sends tickets as the values of Header.
 // Once a ticket has been sent, the command may take effect, so a call without a definite answer fails with meta.CodeOutcomeUnknown.
 func RunCall(ctx context.Context, attempt func(tickets []string) error) error {
 	for tickets := []string{noTicket}; ; {
 		err := attempt(tickets)
 		ticket, isRefused := FindTicket(err)
-		if isRefused && ctx.Err() == nil {
+		if isRefused && isCallerWaiting(ctx) {
 			issuer, _, _ := strings.Cut(ticket, separator)
 			isOutdated := func(other string) bool { return strings.HasPrefix(other, issuer+separator) }
 			tickets = append(slices.DeleteFunc(slices.Clone(tickets), isOutdated), ticket)

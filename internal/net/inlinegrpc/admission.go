@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -68,6 +69,9 @@ type callTable struct {
 	client  *admission.Conn
 	share   *budget.Share
 	barrier pingBarrier
+	// confirmations counts each call of ConfirmCaller as a backlog.
+	confirmations     pingBarrier
+	confirmationCount atomic.Uint64
 
 	mutex sync.Mutex
 	// calls is nil once the connection is closed.

@@ -12,8 +12,11 @@ import (
 	"github.com/tidemark-db/tidemark/internal/net/socket"
 )
 
-// barrierTag is the first byte of a barrier's ping. The other seven are a backlog count.
-const barrierTag = 'b'
+// The first byte of a barrier's ping is its tag. The other seven are a count of backlogs, or of the calls of ConfirmCaller.
+const (
+	barrierTag      = 'b'
+	confirmationTag = 'c'
+)
 
 // CancellationField is the field with which a message of a Stream starts if it cancels requests of that stream.
 // The handler must cancel their contexts before it releases the message.
@@ -32,6 +35,14 @@ func IsCanceled(ctx context.Context) bool {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	return call.isEnded || ctx.Err() != nil
+}
+
+// ConfirmCaller reports whether the client of a handler's context still waited for the reply after this function had begun.
+// It takes a round trip, and so also covers a cancellation that a delayed network has yet to deliver.
+func ConfirmCaller(ctx context.Context) bool {
+	table := GetCall(ctx).table
+	table.confirmations.waitForClient(ctx, socket.BacklogCount(table.confirmationCount.Add(1)))
+	return !IsCanceled(ctx)
 }
 
 // inspectFirstByte takes the first byte of the newest message.
@@ -65,6 +76,7 @@ func (s *Stream) waitForCancellations(ctx context.Context) {
 // It is safe for concurrent use.
 type pingBarrier struct {
 	output *output
+	tag    uint64
 
 	mutex sync.Mutex
 	// sent and acknowledged are the highest backlog counts in a ping and in an acknowledgement.
@@ -81,7 +93,7 @@ func (b *pingBarrier) waitForClient(ctx context.Context, count socket.BacklogCou
 		}
 		if needsPing {
 			var frame bytes.Buffer
-			_ = http2.NewFramer(&frame, nil).WritePing(false, [8]byte(binary.BigEndian.AppendUint64(nil, barrierTag<<56|uint64(count))))
+			_ = http2.NewFramer(&frame, nil).WritePing(false, [8]byte(binary.BigEndian.AppendUint64(nil, b.tag<<56|uint64(count))))
 			_ = b.output.writeFrames(frame.Bytes()) // A failed connection ends ctx.
 		}
 		select {
@@ -108,7 +120,7 @@ func (b *pingBarrier) addWaiter(count socket.BacklogCount) (changed <-chan struc
 func (b *pingBarrier) handleAcknowledgement(payload []byte) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.acknowledged = max(b.acknowledged, socket.BacklogCount(binary.BigEndian.Uint64(payload)^barrierTag<<56))
+	b.acknowledged = max(b.acknowledged, socket.BacklogCount(binary.BigEndian.Uint64(payload)^b.tag<<56))
 	if b.changed != nil {
 		close(b.changed)
 		b.changed = nil

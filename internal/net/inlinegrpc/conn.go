@@ -91,7 +91,8 @@ func NewConn(client net.Conn, config Config) net.Conn {
 	tracked := admission.FindConn(client)
 	calls := &callTable{Addr: client.RemoteAddr(), client: tracked, share: tracked.OpenShare(config.Memory), calls: map[uint32]*Call{}}
 	c := &conn{Conn: client, output: newOutput(client, calls), calls: calls, config: config, input: bufio.NewReaderSize(client, inputBufferBytes)}
-	calls.barrier.output, c.output.queue.memory = c.output, calls.share.NewReservation()
+	calls.barrier, calls.confirmations = pingBarrier{output: c.output, tag: barrierTag}, pingBarrier{output: c.output, tag: confirmationTag}
+	c.output.queue.memory = calls.share.NewReservation()
 	c.clientFrames = http2.NewFramer(nil, c.input)
 	c.clientFrames.SetMaxReadFrameSize(maxFramePayloadBytes)
 	c.headers = newHeaderDecoder()
@@ -220,6 +221,9 @@ func (c *conn) handleConnectionFrame(header http2.FrameHeader, payload []byte) (
 		return true
 	case header.Type == http2.FramePing && header.Flags == http2.FlagPingAck && len(payload) == pingBytes && payload[0] == barrierTag:
 		c.calls.barrier.handleAcknowledgement(payload)
+		return true
+	case header.Type == http2.FramePing && header.Flags == http2.FlagPingAck && len(payload) == pingBytes && payload[0] == confirmationTag:
+		c.calls.confirmations.handleAcknowledgement(payload)
 		return true
 	case header.Type == http2.FrameSettings:
 		for ; len(payload) >= settingBytes; payload = payload[settingBytes:] {
