@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/retry"
@@ -38,6 +39,8 @@ type fakeNode struct {
 	isOutdated func(stream *fakeStream) bool
 	// readClock returns the cluster time. Without it, the topology has none.
 	readClock func() int64
+	// getTopologyFields returns fields to add to a topology.
+	getTopologyFields func() *v1.Topology
 	// isAdvertised makes address that of the node, and not that of a load balancer.
 	isAdvertised bool
 
@@ -73,6 +76,9 @@ func (n *fakeNode) newTopology(stream *fakeStream) *v1.GetTopologyResponse {
 		node.Address = n.address
 	}
 	topology := &v1.Topology{ClusterId: "fake", NodeId: node.GetId(), Nodes: []*v1.Node{node}}
+	if n.getTopologyFields != nil {
+		proto.Merge(topology, n.getTopologyFields())
+	}
 	if n.readClock != nil {
 		topology.AgeClock = n.readClock()
 	}

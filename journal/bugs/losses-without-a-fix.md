@@ -4,7 +4,7 @@ Found by a review of the documented limits. Each argument gives two executions i
 Other files have the arguments for [a second `init`](second-init.md), [a pause that no clock shows](resumed-clock.md#what-cannot-be-detected), [rows that expire early](most-clocks-ahead-expire-rows.md), [a delayed command](delayed-command-undoes-later-one.md) and [a missing copy](restore-commits-refused-write.md).
 
 **Sealed snapshots of all nodes.** In one execution, all machines lose power at time t, and boot at u. In the other, their disks are copied block by block at t, the cluster runs on, and the machines boot on those copies at u.
-The first must serve again. Only a witness of the time between differs: a disk, cursor, client or backup chain, and [each of those exposes it](rollback-with-seals-goes-unnoticed.md). A counter outside the disks, as in a TPM, would be restored with a virtual machine.
+The first must serve again. Only a witness of the time between differs: a disk, cursor, client or backup chain, and [each of those exposes it](rollback-with-seals-goes-unnoticed.md), also the [Python and Node.js clients](python-and-nodejs-clients-miss-a-rollback.md), which this argument had overlooked. A counter outside the disks, as in a TPM, would be restored with a virtual machine.
 `TestKnownIssueSealedSnapshotsOfAllNodesServeOldValues`.
 
 **`recover` from a minority.** A write is acknowledged by A and B while C is cut off, and A and B are destroyed. No remaining bit depends on the write.

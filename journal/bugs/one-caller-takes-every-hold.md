@@ -10,5 +10,10 @@ The last 500 of the 2,000 holds are for administrators. A lower limit per caller
 **Cost.** The system group's state can have twice as many holds.
 
 **What remains.** A hold has no interval, so it stops the collection of every team's keys (`TestKnownIssueHoldOfAReaderCoversTheKeysOfAllTeams`).
+Limiting it to its caller's prefixes was examined in the code, and not implemented:
+
+- A hold is complete if it is at or above one replicated bound, which the lowest hold stops. A bound that passes a team's hold would refuse that team's next hold of the same timestamp, which succeeds today. So the bound, each heartbeat's permitted threshold and the view's hold would all need intervals, as would merges of ranges, snapshots and `recover`.
+- An identity's prefixes can be widened, or its token replaced, while its hold lasts. The hold would then protect less than its caller can read, without becoming partial.
+- A range can have the keys of several teams, and has one collection threshold.
 
 **Tests.** `TestOneReaderCannotTakeTheHoldsOfOthers`, `TestReserveAdmitsOtherAccountsUpToItsLimits`.

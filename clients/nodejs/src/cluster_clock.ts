@@ -6,6 +6,7 @@ import { createUnavailable, type Failure } from "./errors.js";
 import type { GetTopologyResponse } from "./generated/tidemark/v1/directory.js";
 import type { Reply } from "./generated/tidemark/v1/kv.js";
 import type { Topology } from "./generated/tidemark/v1/types.js";
+import { RollbackDetector } from "./rollback.js";
 
 // Two nodes' clocks can differ by this much, and the cluster time can run this much slower or faster than the client's.
 const toleranceMs = 1000;
@@ -26,6 +27,7 @@ function measureWallLeadMs(topology: Topology): number {
 
 /** A lower bound of the cluster time. All times are milliseconds, and local times are those of performance.now. */
 export class ClusterClock {
+  readonly rollback = new RollbackDetector();
   #sampledTime = 0;
   #localTime = 0;
   #ageFloor = -1n;
@@ -36,6 +38,7 @@ export class ClusterClock {
 
   /** Lowers the bound only if the cluster time itself has lost time, as in a downtime of all system voters. */
   recordSample({ topology, isOutdated }: GetTopologyResponse, localTime: number): void {
+    if (topology) this.rollback.recordTopology(topology);
     if (!topology?.ageClock) return;
     const sampledTime = Number(topology.ageClock) / 1e6;
     if (!this.#sampledTime && topology.ageExpiration) {

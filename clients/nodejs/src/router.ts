@@ -148,6 +148,7 @@ export class Router implements GatewayOwner {
 
   /** Returns the best gateway that has not failed, or else the one that failed longest ago. */
   chooseWatchGateway(failureTimes: ReadonlyMap<string, number>): Gateway | undefined {
+    if (this.clock.rollback.failure) throw createError(this.clock.rollback.failure);
     if (this.#isDenied()) throw createError(this.#connectionFailure);
     if (this.#ranked.length === 0 && this.#refusal && performance.now() >= this.#refusal.time + this.#timeoutMs) {
       throw createError(this.#refusal);
@@ -184,6 +185,8 @@ export class Router implements GatewayOwner {
       let gateway: Gateway | undefined;
       if (isClosed) {
         call.setFailure(closedFailure);
+      } else if (this.clock.rollback.failure) {
+        call.setFailure(this.clock.rollback.failure);
       } else if (now >= call.deadline) {
         call.setFailure(call.lastFailure ?? createUnavailable("the call timed out before it was sent"));
       } else if ((gateway = this.#chooseGateway(call))) {

@@ -11,6 +11,8 @@ interface ClusterClock {
   checkReply(reply: object, stalenessMs: number, startTime: number): object | undefined;
 }
 
+const noRestarts = { restarts: [], unrecordedRestarts: [] };
+
 async function connectClient(t: TestContext): Promise<{ client: Client; clock: ClusterClock }> {
   const client = await Client.connect([process.env.PLAINTEXT_ADDRESS!], { timeoutMs: 30_000 });
   t.after(() => client.close());
@@ -24,7 +26,7 @@ void test("an answer from before a pause is refused, but a cursor continues", as
   const first = await session.scanPage({ prefix: "aged/", pageSize: 1, stalenessMs: 100 });
   // The node now seems to have lost an hour. No further sample corrects that.
   const ageClock = first.readTimestamp + 3600n * 10n ** 9n;
-  clock.recordSample({ topology: { nodeId: 9, ageClock, ageFloor: 0n, ageExpiration: 0n }, isOutdated: false }, performance.now());
+  clock.recordSample({ topology: { ...noRestarts, nodeId: 9, ageClock, ageFloor: 0n, ageExpiration: 0n }, isOutdated: false }, performance.now());
   t.mock.method(clock, "recordSample", () => undefined);
   for (const options of [{ stalenessMs: 100, timeoutMs: 300 }, { maxStalenessMs: 100, timeoutMs: 300 }]) {
     await assert.rejects(client.get("aged/1", options), { code: "unavailable" });
@@ -49,7 +51,7 @@ void test("the bound falls only with the cluster time", async (t) => {
     ["a step after a downtime", 200, 1, 1020n, 1n, false, false],
     ["a resumed node that has missed the step", 210, 2, 1015n, 0n, false, true],
   ] as const) {
-    clock.recordSample({ topology: { nodeId, ageClock: sampledSeconds * 10n ** 9n, ageFloor, ageExpiration: 0n }, isOutdated }, localSeconds * 1000);
+    clock.recordSample({ topology: { ...noRestarts, nodeId, ageClock: sampledSeconds * 10n ** 9n, ageFloor, ageExpiration: 0n }, isOutdated }, localSeconds * 1000);
     const failure = clock.checkReply({ get: { readTimestamp: (sampledSeconds - 3n) * 10n ** 9n } }, 3000, localSeconds * 1000);
     assert.equal(Boolean(failure), isExpectedRefusal, description);
   }
@@ -65,7 +67,7 @@ void test("the wall clock is the first bound, until the node has a later heartbe
     ["a later heartbeat", 2, 6n, false, false],
   ] as const) {
     const nodeTime = (startSeconds + BigInt(elapsedSeconds)) * 10n ** 9n;
-    const topology = { nodeId: 1, clock: nodeTime, ageClock: nodeTime, ageFloor: 0n, ageExpiration: (startSeconds + expirationSeconds) * 10n ** 9n };
+    const topology = { ...noRestarts, nodeId: 1, clock: nodeTime, ageClock: nodeTime, ageFloor: 0n, ageExpiration: (startSeconds + expirationSeconds) * 10n ** 9n };
     clock.recordSample({ topology, isOutdated }, elapsedSeconds * 1000);
     const failure = clock.checkReply({ get: { readTimestamp: nodeTime - 3n * 10n ** 9n } }, 3000, elapsedSeconds * 1000);
     assert.equal(Boolean(failure), isExpectedRefusal, description);
@@ -87,7 +89,7 @@ void test("a clock that is ahead hides no pause", async (t) => {
     const clock = new clockClass();
     const nodeTime = BigInt(Date.now()) * 10n ** 6n + clusterOffset * 10n ** 9n;
     const excessClockOffset = { seconds: wallOffset - clusterOffset, nanos: 0 };
-    const topology = { nodeId: 1, clock: nodeTime, ageClock: nodeTime, ageFloor: 0n, ageExpiration: nodeTime + 3n * 10n ** 9n, excessClockOffset };
+    const topology = { ...noRestarts, nodeId: 1, clock: nodeTime, ageClock: nodeTime, ageFloor: 0n, ageExpiration: nodeTime + 3n * 10n ** 9n, excessClockOffset };
     clock.recordSample({ topology: { ...topology, timeOfDayFloor: nodeTime - correctionAge * 10n ** 9n }, isOutdated: false }, 0);
     const failure = clock.checkReply({ get: { readTimestamp: nodeTime - 3n * 10n ** 9n } }, 3000, 0);
     assert.equal(Boolean(failure), isExpectedRefusal, `offsets of ${clusterOffset} s and ${wallOffset} s`);

@@ -7,6 +7,7 @@ The client's monotonic clock has run on, so it refuses such an answer. A new cli
 import time
 
 from ._call import Call
+from ._rollback import RollbackDetector
 from .v1 import directory_pb2, kv_pb2, types_pb2
 
 # Two nodes' clocks can differ by this much, and the cluster time can run this much slower or faster than the client's.
@@ -31,6 +32,7 @@ class ClusterClock:
     """A lower bound of the cluster time. All times are seconds, and local times are those of time.monotonic."""
 
     def __init__(self) -> None:
+        self.rollback = RollbackDetector()
         self._sampled_time = self._local_time = 0.0
         self._age_floor = -1
         self._wall_lead = 0.0
@@ -41,6 +43,7 @@ class ClusterClock:
     def record_sample(self, response: directory_pb2.GetTopologyResponse, local_time: float) -> None:
         """Lowers the bound only if the cluster time itself has lost time, as in a downtime of all system voters."""
         topology, sampled_time = response.topology, response.topology.age_clock / 1e9
+        self.rollback.record_topology(topology)
         if not self._sampled_time and topology.age_expiration:
             wall_lead = _measure_wall_lead(topology)
             if wall_lead > _TOLERANCE_SECONDS:

@@ -149,8 +149,8 @@ class Router:
         """Returns the best gateway that has not failed, or else the one that failed longest ago."""
         if self._is_closed:
             raise TidemarkError(_CLOSED_ERROR.code, _CLOSED_ERROR.message)
-        if denial := self._get_denial():
-            raise denial
+        if error := self.clock.rollback.get_error() or self._get_denial():
+            raise error
         if not self._ranked and self._refusal and time.monotonic() >= self._refusal[0] + self.timeout:
             raise TidemarkError(self._refusal[1].code, self._refusal[1].message)
         candidates = random.sample(list(self._preferred.values()), len(self._preferred)) + self._ranked
@@ -176,12 +176,14 @@ class Router:
     def _flush_calls(self) -> None:
         calls, self._queued = self._queued, []
         batches: defaultdict[Gateway, list[Call]] = defaultdict(list)
-        now = time.monotonic()
+        now, rollback_error = time.monotonic(), self.clock.rollback.get_error()
         for call in calls:
             if call.future.done():
                 continue
             if self._is_closed:
                 call.set_error(_CLOSED_ERROR)
+            elif rollback_error:
+                call.set_error(rollback_error)
             elif now >= call.deadline:
                 call.set_error(call.last_error or TidemarkError("unavailable", "the call timed out before it was sent"))
             elif gateway := self._choose_gateway(call):

@@ -1,0 +1,48 @@
+package clients
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	v1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+// The client has seen the floor 100 s and the expiration 500 s.
+func TestClientStopsAfterARollback(t *testing.T) {
+	first := &v1.TimeRestart{AgeFloor: 100e9, StepStart: 200e9}
+	rollback, later := &v1.TimeRestart{AgeFloor: 499e9, StepStart: 600e9}, &v1.TimeRestart{AgeFloor: 700e9, StepStart: 800e9}
+	rolledBack := &v1.Topology{Restarts: []*v1.TimeRestart{first, rollback}}
+	runConnectionCases(t, map[string]connectionCase{
+		"a rollback":                   {"get", "history_collected 0", restartAtFirstCall(rolledBack)},
+		"a rollback during a put":      {"put-large", "outcome_unknown 0", restartAtFirstCall(rolledBack)},
+		"a rollback and a reboot":      {"get", "history_collected 0", restartAtFirstCall(&v1.Topology{Restarts: []*v1.TimeRestart{first, rollback, later}})},
+		"a rollback before finalize":   {"get", "history_collected 0", restartAtFirstCall(&v1.Topology{UnrecordedRestarts: []*v1.TimeRestart{rollback}})},
+		"a reboot on current disks":    {"get", "ok", restartAtFirstCall(&v1.Topology{Restarts: []*v1.TimeRestart{first, {AgeFloor: 500e9, StepStart: 600e9}}})},
+		"an earlier restart":           {"get", "ok", restartAtFirstCall(&v1.Topology{Restarts: []*v1.TimeRestart{{AgeFloor: 40e9, StepStart: 50e9}, first}})},
+		"a recovery":                   {"get", "ok", restartAtFirstCall(&v1.Topology{Generation: 1, Restarts: []*v1.TimeRestart{rollback}})},
+		"a node of an earlier release": {"get", "ok", restartAtFirstCall(&v1.Topology{})},
+	})
+}
+
+// restartAtFirstCall ends the pipeline of the first get, and of every put. Later topologies have the fields of restarted.
+func restartAtFirstCall(restarted *v1.Topology) func(*fakeNode) {
+	return func(n *fakeNode) {
+		var hasRestarted atomic.Bool
+		n.getTopologyFields = func() *v1.Topology {
+			if hasRestarted.Load() {
+				return restarted
+			}
+			return &v1.Topology{Clock: time.Now().UnixNano(), AgeFloor: 100e9, AgeExpiration: 500e9}
+		}
+		n.interceptCall = func(_ *fakeStream, call *v1.Call) (bool, error) {
+			if call.GetGetTopology() == nil && (!hasRestarted.Swap(true) || call.GetPut() != nil) {
+				return false, status.Error(codes.Unavailable, "the fake node restarts")
+			}
+			return false, nil
+		}
+	}
+}
