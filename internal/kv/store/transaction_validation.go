@@ -16,6 +16,8 @@ const maxInlineValidationItems = 64
 type validation struct {
 	transaction.Verdict
 	isDone bool
+	// descriptorVersion is the range's at the start. The lock covers no write to keys that a split and a merge have taken and returned.
+	descriptorVersion meta.DescriptorVersion
 }
 
 // validateStep reports whether the step of pending, whose lock has no blocker, has its verdict. Otherwise it holds the lock meanwhile.
@@ -25,12 +27,17 @@ func (lm *lockManager) validateStep(r *localReplica, pending *pendingWrite) bool
 		step.ValidUntil = hlc.MaxTimestamp
 		return true
 	}
+	if owner.validation != nil && owner.validation.isDone && owner.validation.descriptorVersion != r.state.Descriptor.Version {
+		owner.validation = nil
+	}
 	if owner.state != lockValidating {
 		owner.index = r.findLastConflictingEntry(lock)
 		setLockState(lock, lockValidating)
 	}
 	if owner.validation == nil && owner.index <= r.state.AppliedIndex {
-		owner.validation = lm.startValidation(r, lock, &step.Part)
+		if owner.validation = lm.startValidation(r, lock, &step.Part); owner.validation != nil {
+			owner.validation.descriptorVersion = r.state.Descriptor.Version
+		}
 	}
 	if owner.validation == nil || !owner.validation.isDone {
 		return false
@@ -102,7 +109,7 @@ func (lm *lockManager) startValidation(r *localReplica, lock *rangeLock, part *m
 		})
 		return func() {
 			lm.recordFatalError(err)
-			*result = validation{Verdict: verdict, isDone: err == nil}
+			result.Verdict, result.isDone = verdict, err == nil
 			lm.scheduler.enqueueReplica(r)
 		}
 	})

@@ -217,6 +217,36 @@ func TestTransactionBehindAMergeIsValidated(t *testing.T) {
 	})
 }
 
+// The commit's lock stays in the left range, and so does not cover a write to the right one.
+func TestValidationIsRepeatedAfterASplitAndAMerge(t *testing.T) {
+	t.Parallel()
+	const validationDuration = 1500 * time.Millisecond
+	p := newMergeParameters(3)
+	p.initialRangeCount, p.regionLatency = 1, time.Millisecond
+	runScenario(t, p, func(s *scenario) {
+		s.writeKeys(0)
+		request := &meta.StepRequest{Header: s.makeTransactionHeader(), Step: meta.Step{Kind: meta.StepCommit, Part: meta.Transaction{
+			Writes: []meta.Mutation{s.makeMutation(0)}, ReadTimestamp: s.readClusterTime(), ReadSpans: []meta.Span{{Start: splitKey.GetKey()}},
+		}}}
+		request.Header.Key = request.Part.Writes[0].Key
+		var votes []meta.Vote
+		s.minBackgroundDelay = validationDuration
+		s.holder.process.node.Store.ExecuteStep(0, request, func(vote meta.Vote, _ *meta.Error) { votes = append(votes, vote) })
+		s.runFor(10 * time.Millisecond)
+		s.minBackgroundDelay = 0
+
+		s.holder.startSplit(splitKey)
+		s.requireRangeCount(time.Second, 2)
+		s.requireEvent(time.Second, "the split on the leaseholder", func() bool { return s.holder.getReplicaStatus(0).Range.Descriptor.Version > 1 })
+		s.writeKeys(splitKey)
+		s.beginMerge()
+		s.requireRangeCount(mergeDuration, 1)
+		oracle.Require(len(votes) == 0, "the commit has ended before the merge: %+v", votes)
+		s.requireEvent(validationDuration, "the vote", func() bool { return len(votes) > 0 })
+		oracle.Require(votes[0].Failure != nil && votes[0].Failure.Kind == meta.FailureConflict, "the vote is %+v, expected a conflict", votes[0])
+	})
+}
+
 func TestMergeKeepsTheHigherCollectionThreshold(t *testing.T) {
 	t.Parallel()
 	p := newMergeParameters(3)

@@ -41,7 +41,7 @@ func (t *thread) Go(task func()) {
 	if s.isInjectingFaults {
 		delay = s.random.drawSkewedDuration(s.parameters.backgroundLatency, 10)
 	}
-	t.owner.scheduleTask(delay, task)
+	t.owner.scheduleTask(max(delay, s.minBackgroundDelay), task)
 }
 
 // runIteration is one iteration of the event loop.
