@@ -4,19 +4,14 @@
 
 **Cause.** The memory for upcoming expirations was divided equally, which left 200 keys, and each refill reads the watch's whole interval.
 
-**Fix.** Half of that memory is divided among only the subscriptions that need more than their equal share.
+**Fix.** Half of that memory is divided among only the subscriptions that need more than their equal share. Hundreds of watches that each follow a mass expiry still have small shares (`TestKnownIssueManyWatchesOfAMassExpiryRepeatTheirSearches`).
 
 **Cost.** None. **Test:** `TestIdleSubscriptionsLeaveMemoryForTheExpirationsOfAnother`.
 
-## Many watches of one mass expiry
+## Many watches of one mass expiry (open)
 
-Case: `many-watches-of-a-mass-expiry`. Hundreds of watches that each needed more still had small shares, and read their intervals dozens of times.
+Case: `many-watches-of-a-mass-expiry`. At `--memory 256MiB`, 100 watches have all of 100,000 expirations after 87 s.
 
-**Fix.** Expirations that are due leave with the next batch. So a subscription that lags borrows an eighth of a write buffer for that one batch, and two do so at a time.
-At `--memory 256MiB`, 100 watches had all of 100,000 expirations after 22 s instead of 87, in one run each on a busy machine.
-
-**Cost.** Up to a further quarter of a write buffer, which is 1/128 of `--memory`.
-
-**What keeps a small share.** A subscription that reads its changes from storage, and rows that all expire at one timestamp. Their schedule outlasts a batch.
-
-**Tests.** `TestManyWatchesOfAMassExpiryNeedFewSearches`. `TestSessionMatchesModel` runs with loans too.
+**An attempt that was undone.** Commit ba10f20e lent a lagging subscription an eighth of a write buffer for one batch, which reduced that to 22 s.
+An independent tester (a model) then showed, in the case `expiry-loans-delay-a-fast-watch`, that such a batch has about 12,000 expirations. A dozen of them fill the memory of all streams until slow consumers have read them.
+A fast watch of other keys lagged by over 20 s, instead of 0.4 s, which is worse than the old bug. A loan would have to outlast a batch, so that batches stay at 64 KiB; that was not built.

@@ -59,11 +59,6 @@ func (e *expirySchedule) addCandidate(added candidate) {
 	if _, exists := e.candidates.ReplaceOrInsert(candidate{added.at, bytes.Clone(added.key)}); !exists {
 		e.sizeBytes += candidateBytes + len(added.key)
 	}
-	e.trimCandidates()
-}
-
-// trimCandidates lowers the limit until the candidates fit in maxBytes.
-func (e *expirySchedule) trimCandidates() {
 	for e.sizeBytes > e.maxBytes && e.candidates.Len() > 1 {
 		e.limit, _ = e.candidates.DeleteMax()
 		e.hasOverflowed = true

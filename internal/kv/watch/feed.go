@@ -43,8 +43,7 @@ type Config struct {
 	// ListReplicas returns the first readable replicas that overlap span, in key order, up to any positive number.
 	ListReplicas func(span meta.Span) []Replica
 	Time         hlc.ClusterSource
-	// MemoryBytes bounds the buffers of all subscriptions together. The intake, and their upcoming expirations, each take up to half as much,
-	// and the expirations that lagging subscriptions are reading take up to a quarter.
+	// MemoryBytes bounds the buffers of all subscriptions together. The intake, and their upcoming expirations, each take up to half as much.
 	MemoryBytes int
 	// BatchBytes is the size at which a batch ends.
 	BatchBytes int
@@ -55,8 +54,6 @@ type Feed struct {
 	Intake
 	config                    Config
 	changeCount, catchUpCount atomic.Uint64
-	// expiryLoans has an element for each call of borrowExpiryMemory in effect.
-	expiryLoans chan struct{}
 
 	// mutex guards the rest, and the buffer and the tracker of each subscription. The store's thread never takes it.
 	mutex         sync.Mutex
@@ -75,10 +72,7 @@ type Feed struct {
 
 // NewFeed returns a feed without subscriptions.
 func NewFeed(config Config) *Feed {
-	return &Feed{
-		Intake: Intake{maxBytes: config.MemoryBytes / 2}, config: config, streams: map[*closedts.Stream]hlc.Timestamp{},
-		expiryLoans: make(chan struct{}, MaxConcurrentScans),
-	}
+	return &Feed{Intake: Intake{maxBytes: config.MemoryBytes / 2}, config: config, streams: map[*closedts.Stream]hlc.Timestamp{}}
 }
 
 // Stats describes a feed.

@@ -195,10 +195,6 @@ func TestSessionMatchesModel(t *testing.T) {
 			node:    newTestNode(t, sizes.Draw(t, "memoryBytes"), sizes.Draw(t, "batchBytes")),
 			session: NewSession(meta.Span{}, 1), subscriptions: map[*Source]*Subscription{},
 		}
-		// Other subscriptions that need the expiry pool make the shares small enough for loans.
-		for range rapid.SampledFrom([]int{0, 40}).Draw(t, "otherCount") {
-			m.node.feed.Subscribe([]Piece{{Span: meta.NewPrefixSpan([]byte("z")), After: 1}}).setNeedsExpiryPoolLocked(true)
-		}
 		m.assignPieces(nil)
 		t.Repeat(rapid.StateMachineActions(m))
 		m.node.now += 100

@@ -33,10 +33,8 @@ type Subscription struct {
 	expiries expirySchedule
 	// formerExpiries is what the batch in progress has replaced, or nil.
 	formerExpiries *expirySchedule
-	// borrowedBytes is the part of expiries.maxBytes that lasts only for the batch in progress.
-	borrowedBytes int
-	windowLength  time.Duration
-	windowBytes   int
+	windowLength   time.Duration
+	windowBytes    int
 	// hasReadStorage is true if the batch in progress depends on storage.
 	hasReadStorage bool
 	// hasAdvanced is true once a batch has had progress.
@@ -60,7 +58,6 @@ func (s *Subscription) pollIfAdmitted(admit func(*Batch) bool) (*Batch, *meta.Er
 		return batch, requestErr
 	}
 	windowLength, windowBytes := s.windowLength, s.windowBytes
-	defer s.returnExpiryMemory()
 	batch, err := s.readBatch(closed)
 	if err != nil {
 		return nil, meta.NewError(meta.CodeUnavailable, "reading changes from storage: %v", err)
@@ -129,7 +126,6 @@ func (s *Subscription) readBatch(closed hlc.Timestamp) (*Batch, error) {
 		return s.readStoredPage(s.Through, closed)
 	}
 	if s.expiries.limit.at <= s.Resolved+1 || s.expiries.completeThrough < s.Resolved {
-		s.borrowExpiryMemory(closed)
 		if err := s.loadExpiries(candidate{at: s.Resolved + 1}, closed); err != nil {
 			return nil, err
 		}
@@ -137,7 +133,6 @@ func (s *Subscription) readBatch(closed hlc.Timestamp) (*Batch, error) {
 	if batch, err := s.readBuffer(closed); batch != nil || err != nil {
 		return batch, err
 	}
-	s.returnExpiryMemory() // The schedule must not shrink within a window, which outlasts the batch.
 	through := min(closed, s.Resolved.Add(s.windowLength))
 	if s.expiries.completeThrough < through {
 		if err := s.loadExpiries(candidate{at: s.Resolved + 1}, closed); err != nil {
