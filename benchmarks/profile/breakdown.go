@@ -38,6 +38,7 @@ func (s *session) measureBreakdown(ctx context.Context) error {
 	s.Table.Columns = []string{"Phase", "Result"}
 	processes := s.cluster.ListProcesses()
 	survivors, target := processes[:len(processes)-1], processes[len(processes)-1]
+	s.Table.AddCells("Killed", fmt.Sprint("n", target.GetNode().ID))
 	if err := s.measurePhase(ctx, phase{name: "Load", metric: "tidemark_write_duration_seconds_count", processes: processes, run: func() error { return s.loadSample(ctx) }}); err != nil {
 		return err
 	}
@@ -101,8 +102,8 @@ func (s *session) measureLoadedPhase(ctx context.Context, p phase, readsPerSecon
 	if err != nil {
 		return err
 	}
-	s.Table.AddCells(p.name, fmt.Sprintf("%s, %d and %d failed; ms p50/p99: read %.1f/%.1f, write %.0f/%.0f; generator %.1f cores", formatRates(report),
-		report.FailedReadCount, report.FailedWriteCount, report.ReadLatency.P50, report.ReadLatency.P99, report.WriteLatency.P50, report.WriteLatency.P99,
+	s.Table.AddCells(p.name, fmt.Sprintf("%s, failed %v and %v; ms p50/p99: read %.1f/%.1f, write %.0f/%.0f; generator %.1f cores", formatRates(report),
+		report.ReadFailures, report.WriteFailures, report.ReadLatency.P50, report.ReadLatency.P99, report.WriteLatency.P50, report.WriteLatency.P99,
 		report.GeneratorCPUSeconds/report.DurationSeconds))
 	return nil
 }
@@ -157,12 +158,12 @@ func (s *session) addPhase(ctx context.Context, name string, elapsed time.Durati
 	percent := 100 / (total.runnableCount + total.blockedCount + total.idleCount)
 	describeNode := func(t *timeline) string {
 		usage := t.sumUsage(last.getFinishTime())
-		return fmt.Sprintf("%.3g/%.1f/%.1f", t.getWork(), usage.cpuSeconds, usage.runQueueSeconds)
+		return fmt.Sprintf("n%d %.3g/%.1f/%.1f", t.process.GetNode().ID, t.getWork(), usage.cpuSeconds, usage.runQueueSeconds)
 	}
-	result := fmt.Sprintf("%.1f s; %d nodes, 50/90/100%%: %.1f/%.1f/%.1f s; runnable/blocked/idle %.0f/%.0f/%.0f%%; cores %.1f, queued %.1f; sockets %s%%, files %s%%; work/CPU/queued s: median %s, last %s",
+	result := fmt.Sprintf("%.1f s; %d nodes, 50/90/100%%: %.1f/%.1f/%.1f s; runnable/blocked/idle %.0f/%.0f/%.0f%%; cores %.1f, queued %.1f; %.0f MB/s; sockets %s%%, files %s%%; work/CPU/queued s: median %s, last %s",
 		elapsed.Seconds(), len(timelines), median.getFinishTime().Seconds(), end.Seconds(), last.getFinishTime().Seconds(),
 		total.runnableCount*percent, total.blockedCount*percent, total.idleCount*percent, total.cpuSeconds/end.Seconds(), total.runQueueSeconds/end.Seconds(),
-		socketShare, fileShare, describeNode(median), describeNode(last))
+		total.writtenBytes/1e6/end.Seconds(), socketShare, fileShare, describeNode(median), describeNode(last))
 	log.Print(name, ": ", result)
 	s.Table.AddCells(name, result)
 	return errors.Join(socketError, fileError)

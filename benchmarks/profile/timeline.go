@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/tidemark-db/tidemark/benchmarks/internal/harness"
 	"github.com/tidemark-db/tidemark/internal/base/retry"
 	"github.com/tidemark-db/tidemark/internal/tools/localcluster"
 )
@@ -23,6 +24,8 @@ type threadUsage struct {
 	// A sample is runnable if any thread is, otherwise blocked if any is in an uninterruptible wait, otherwise idle.
 	runnableCount, blockedCount, idleCount float64
 	cpuSeconds, runQueueSeconds            float64
+	// writtenBytes is what the process has sent to its disk.
+	writtenBytes float64
 }
 
 func (u *threadUsage) add(other threadUsage) {
@@ -31,6 +34,7 @@ func (u *threadUsage) add(other threadUsage) {
 	u.idleCount += other.idleCount
 	u.cpuSeconds += other.cpuSeconds
 	u.runQueueSeconds += other.runQueueSeconds
+	u.writtenBytes += other.writtenBytes
 }
 
 type timedValue[T any] struct {
@@ -70,12 +74,17 @@ func (t *timeline) recordProgress(ctx context.Context, metric string, start time
 // recordUsage samples the threads until ctx ends. It needs Linux, and skips threads that end meanwhile.
 func (t *timeline) recordUsage(ctx context.Context, start time.Time, interval time.Duration) {
 	previous := map[int]procfs.ProcSchedstat{}
+	var previousBytes float64
 	for retry.SleepFor(ctx, interval) == nil {
-		threads, err := procfs.AllThreads(t.process.GetNode().PID)
+		node := harness.Node(t.process.GetNode())
+		threads, err := procfs.AllThreads(node.PID)
 		if err != nil {
 			continue
 		}
 		var usage threadUsage
+		if totalBytes, err := node.ReadIOCounter("write_bytes"); err == nil {
+			usage.writtenBytes, previousBytes = totalBytes-cmp.Or(previousBytes, totalBytes), totalBytes
+		}
 		states := map[string]bool{}
 		for _, thread := range threads {
 			status, statusError := thread.Stat()
