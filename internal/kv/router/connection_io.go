@@ -272,6 +272,7 @@ func (c *connection) matchReplies(reader *dataprotocol.FrameReader, replies []re
 		if !isComplete {
 			break
 		}
+		c.health.frameInput = frameInput{}
 		switch {
 		case frame.Kind == dataprotocol.KindPong:
 			if err := c.handlePongLocked(frame, now); err != nil {

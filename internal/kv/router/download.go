@@ -30,6 +30,10 @@ const (
 	starvationTimeout = 2 * time.Second
 	// maxDownloadGap is how long after the last progress a read of WithProgressTimeout may expire.
 	maxDownloadGap = 10 * time.Second
+	// A frame that has been arriving for minSlowFrameDuration, at less than maxSlowLinkRate bytes per second, indicates a link
+	// on which the replies to a read and its hedges starve each other for seconds (journal/bugs/hedges-on-slow-link.md).
+	minSlowFrameDuration = 200 * time.Millisecond
+	maxSlowLinkRate      = 32 << 10
 )
 
 type progressTimeoutKey struct{}
@@ -48,6 +52,8 @@ type linkState struct {
 	progressAt, busyUntil atomic.Int64
 	// Only the monitor uses these. nextTrialAt is zero until a read has waited for a download.
 	nextTrialAt, rateLoweredAt hlc.Instant
+	// slowUntil is maxDownloadGap after the last input below maxSlowLinkRate, or zero. Only the monitor uses it.
+	slowUntil hlc.Instant
 }
 
 func (l *linkState) getRate() int64 { return cmp.Or(l.rate.Load(), assumedLinkRate) }
@@ -165,6 +171,8 @@ func (l *linkState) startTrial(current *download, waiting *slot, now hlc.Instant
 // If the node counted as down, its reads would be repeated although their replies still arrive.
 func (c *connection) getStarvationTimeoutLocked(now hlc.Instant) time.Duration {
 	switch current := &c.health.download; {
+	case now < c.node.client.monitor.link.slowUntil && c.hasOnlyFollowerReadsLocked():
+		return maxDownloadGap
 	case current.missingBytes == 0:
 	case int(current.callID) < len(c.slots) && c.slots[current.callID].hasProgressTimeout:
 		return maxDownloadGap
@@ -172,4 +180,30 @@ func (c *connection) getStarvationTimeoutLocked(now hlc.Instant) time.Duration {
 		return starvationTimeout
 	}
 	return 0
+}
+
+// hasOnlyFollowerReadsLocked reports whether hedges cover all calls in flight, so that none depends on a prompt outage.
+func (c *connection) hasOnlyFollowerReadsLocked() bool {
+	readCount := int(c.followerReadCount.Load())
+	return readCount > 0 && readCount == c.countInFlightLocked()
+}
+
+// frameInput describes the monitor's checks that have seen input since a connection's last complete frame.
+// Unlike download, it follows the socket, and so sees the parts of a TLS record.
+type frameInput struct {
+	checkCount int
+	// startedAt is the time of the second check, because the first may have seen the previous frame.
+	startedAt hlc.Instant
+}
+
+// detectSlowLinkLocked follows each check that has seen input. A gateway is exempt, because an outage also starts its search for a relay.
+func (c *connection) detectSlowLinkLocked(now hlc.Instant) {
+	input, client := &c.health.frameInput, c.node.client
+	if input.checkCount++; input.checkCount <= 2 {
+		input.startedAt = now
+	}
+	rate := computeRate(c.health.download.receivedBytes, now.Sub(c.health.download.startedAt))
+	if now.Sub(input.startedAt) >= minSlowFrameDuration && rate < maxSlowLinkRate && client.gateway == nil {
+		client.monitor.link.slowUntil = now.Add(maxDownloadGap)
+	}
 }

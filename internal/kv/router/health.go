@@ -49,6 +49,7 @@ type health struct {
 	// uploadCount is the number of large requests that are encoded and have no reply.
 	uploadCount int
 	download    download
+	frameInput  frameInput
 	// answerCount covers the successful replies since the last check.
 	answerCount int
 	// degradedNodes is from the last dataprotocol.KindDegradedNodes.
@@ -222,6 +223,9 @@ func (c *connection) checkHealth(current *check) {
 func (c *connection) measureIdleDurationLocked(current *check) time.Duration {
 	state, congestion, roundTrip := &c.health, &c.node.client.congestion, c.node.getRoundTrip()
 	hasReceived := state.hasReceived.Swap(false)
+	if hasReceived {
+		c.detectSlowLinkLocked(current.now)
+	}
 	if hasReceived || !c.isEstablished.Load() {
 		state.idleDuration, state.isMarkedDown = 0, false
 	} else {

@@ -2,7 +2,6 @@ package router_test
 
 import (
 	"net"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -68,7 +67,8 @@ func (c *sharedLinkConn) Read(buffer []byte) (int, error) {
 	return size, nil
 }
 
-func TestKnownIssueHedgesOnASlowLinkMakeNodesSeemUnreachable(t *testing.T) {
+func TestHedgedReadsSucceedOnASlowLink(t *testing.T) {
+	testkit.SkipIfShort(t)
 	link := &sharedLink{}
 	config := fakecluster.Config{WrapDialed: func(conn net.Conn) net.Conn {
 		return &sharedLinkConn{Conn: conn, link: link, closed: make(chan struct{})}
@@ -86,13 +86,32 @@ func TestKnownIssueHedgesOnASlowLinkMakeNodesSeemUnreachable(t *testing.T) {
 			return err
 		}
 		testkit.RequireNoError(t, repeatGet(strong))
-		// Retry delays are random, and about one client in 40 sees no failure.
-		var violation error
-		for count := 0; count < 20 && violation == nil; count++ {
-			if err := repeatGet(stale); err != nil && strings.Contains(err.Error(), "is unreachable") {
-				violation = err
-			}
+		// Retry delays are random, so it takes several clients.
+		for range 20 {
+			testkit.RequireNoError(t, repeatGet(stale))
 		}
-		testkit.RequireKnownIssue(t, violation)
+	})
+}
+
+// One slow node looks like a slow link, which must not delay the calls that no hedge covers.
+func TestSlowReplyDoesNotDelayTheFailoverOfAWrite(t *testing.T) {
+	config := fakecluster.Config{WrapDialed: func(conn net.Conn) net.Conn {
+		return &sharedLinkConn{Conn: conn, link: &sharedLink{}, closed: make(chan struct{})}
+	}}
+	runInVirtualTime(t, config, func(t *testing.T, cluster *fakecluster.Cluster) {
+		cluster.Load("a", string(make([]byte, 20_000)))
+		cluster.MoveLease("a", 2)
+		db := dialNode(t, cluster, 1)
+		putKey(t, db, "b", "")
+		time.Sleep(3 * time.Second)
+		_, err := db.Get(t.Context(), []byte("a"), stale)
+		testkit.RequireNoError(t, err)
+		time.Sleep(time.Second)
+
+		cluster.GetNode(2).SetPaused(true)
+		defer cluster.GetNode(2).SetPaused(false)
+		cluster.MoveLease("a", 3)
+		_, err = db.Put(router.WithTimeout(t.Context(), 3*time.Second), []byte("b"), nil, router.WriteOptions{})
+		testkit.RequireNoError(t, err)
 	})
 }
