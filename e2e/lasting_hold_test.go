@@ -235,3 +235,22 @@ func TestRestoreAdvisesNoDeletionBeforeItHasCheckedTheBackup(t *testing.T) {
 	c.cli.requireFailure(exitUsage, "gap", "restore", "--from", directory)
 	c.requireNoLastingHold()
 }
+
+func TestRestoreAfterItsAdvisedDeletionIgnoresALaterRun(t *testing.T) {
+	testkit.SkipIfShort(t)
+	t.Parallel()
+	c, directory := startBackupCluster(t, 1), t.TempDir()
+	c.putRows("a/", 10, 10)
+	expected, timestamp := c.readRows("", 0), fmt.Sprint(c.runBackup(directory).Timestamp)
+	arguments := []string{"restore", "--from", directory, "--prefix", "a/"}
+	c.cli.requireFailure(exitConditionFailed, "add --timestamp "+timestamp, arguments...)
+	c.cli.requireSuccess("delete-range", "a/")
+	lastTimestamp := fmt.Sprint(c.runBackup(directory).Timestamp)
+
+	c.cli.requireFailure(exitConditionFailed, "no row was restored", arguments...)
+	c.requireNoLastingHold()
+	c.cli.requireSuccess(append(arguments, "--timestamp", lastTimestamp)...)
+	startBackupCluster(t, 1).cli.requireSuccess(arguments...)
+	c.cli.requireSuccess(append(arguments, "--timestamp", timestamp)...)
+	c.requireRows(expected)
+}

@@ -87,7 +87,7 @@ func (c *Cluster) RunRestore(ctx context.Context, options RestoreOptions) (Resto
 			return r.result, r.handleFailedStep(ctx, err)
 		}
 	}
-	return r.result, cmp.Or(r.finishRestore(ctx), r.checkMostRowsRestored())
+	return r.result, cmp.Or(r.finishRestore(ctx), r.checkMostRowsRestored(), r.checkLastRunHasRows())
 }
 
 // checkCancellation follows beginRecord. Before that, CancelRestore could only release the start hold.
@@ -130,6 +130,20 @@ func (r *restoreRun) checkMostRowsRestored() error {
 		r.result.SupersededRowCount, r.result.SupersededRowCount+r.result.RowCount, formatTime(r.startTimestamp))
 }
 
+// checkLastRunHasRows fails if the default timestamp has selected no row in the cluster that the chain backs up.
+// A run of that chain has then probably followed the deletion that the operator wants to undo.
+func (r *restoreRun) checkLastRunHasRows() error {
+	s, identity := r.snapshot, r.cluster.identity
+	isOwnChain := s.Chain.GetClusterId() == identity.GetClusterId() && s.Chain.GetGeneration() == identity.GetGeneration()
+	hasRows := r.result.RowCount+r.result.ExpiredRowCount+r.result.SupersededRowCount > 0
+	if hasRows || r.options.Timestamp != 0 || !isOwnChain || s.RunCount == 1 || len(s.segments) == 0 {
+		return nil
+	}
+	return meta.NewError(meta.CodeConditionFailed, "no row was restored, because %s was empty in this cluster at the backup's last run, at %s (%s); "+
+		"to restore deleted rows, pass a --timestamp before their deletion, from %s (%s) on",
+		r.options.Keys, s.Timestamp, formatTime(s.Timestamp), s.FirstTimestamp, formatTime(s.FirstTimestamp))
+}
+
 // beginAttempt finds or chooses the start timestamp, and holds it. It precedes the reads of the manifests, which can take long.
 func (r *restoreRun) beginAttempt(ctx context.Context) (err error) {
 	switch record, options := r.record, r.options; {
@@ -152,7 +166,7 @@ func (r *restoreRun) beginAttempt(ctx context.Context) (err error) {
 		return r.maintainHold(ctx, r.record.GetHoldLabel())
 	case r.result.IsResumed:
 	case r.record.ID != 0:
-		return cmp.Or(r.checkBackup(ctx), newMissingHoldError(r.options.Keys))
+		return cmp.Or(r.checkBackup(ctx), r.newMissingHoldError())
 	default:
 		if r.startTimestamp, err = r.checkEmpty(ctx); err != nil {
 			return err
@@ -235,9 +249,17 @@ func (r *restoreRun) checkEmpty(ctx context.Context) (hlc.Timestamp, error) {
 	}
 	return 0, meta.NewError(meta.CodeConditionFailed, "%s is not empty, because it has key %.64q; "+
 		"restore into another cluster, select absent keys with --start and --end, or undo recent changes with 'tidemark revert'. "+
-		"To replace all its rows by those of timestamp %s (%s), "+
+		"To replace all its rows by those of timestamp %s (%s), %s"+
 		"first verify the backup by adding --dry-run to this command, and only then clear the interval with 'tidemark delete-range'",
-		r.options.Keys, first.Items[0].Key, r.snapshot.Timestamp, formatTime(r.snapshot.Timestamp))
+		r.options.Keys, first.Items[0].Key, r.snapshot.Timestamp, formatTime(r.snapshot.Timestamp), r.formatTimestampAdvice())
+}
+
+// formatTimestampAdvice is part of any advice to delete rows. It needs r.snapshot.Timestamp.
+func (r *restoreRun) formatTimestampAdvice() string {
+	if r.options.Timestamp != 0 {
+		return ""
+	}
+	return fmt.Sprintf("add --timestamp %s to this command, because a later run of the backup can include the deletion; ", r.snapshot.Timestamp)
 }
 
 // checkBackup precedes any advice to delete rows. It finds each obstacle to the restore except a damaged part, which would take long.

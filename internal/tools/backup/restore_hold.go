@@ -61,9 +61,9 @@ func (r *restoreRun) findStartTimestamp(ctx context.Context) error {
 	return nil
 }
 
-func newMissingHoldError(keys KeySelection) error {
+func (r *restoreRun) newMissingHoldError() error {
 	return meta.NewError(meta.CodeConditionFailed, "the unfinished restore of %s has no history hold, so it could restore deleted rows; "+
-		"run 'tidemark restore --cancel' and 'tidemark delete-range' with the same keys, and repeat the command", keys)
+		"%srun 'tidemark restore --cancel' and 'tidemark delete-range' with the same keys, and repeat the command", r.options.Keys, r.formatTimestampAdvice())
 }
 
 // maintainHold replaces the hold that the command renews by one with label.
