@@ -47,7 +47,7 @@ func (c *Cluster) RunBackup(ctx context.Context, location objectstore.Location) 
 		return Run{}, err
 	}
 	heldTimestamp := hlc.Timestamp(cmp.Or(manifest.GetAfter(), manifest.GetThrough()))
-	release, err := c.holdHistory(ctx, heldTimestamp, "running backup")
+	release, err := c.holdHistory(ctx, heldTimestamp, router.HoldOptions{Label: "running backup"})
 	if errors.Is(err, router.ErrHistoryCollected) {
 		// A run that has completed since planManifest has released the chain's hold of heldTimestamp.
 		switch runs, err := countRuns(ctx, archive); {
@@ -169,7 +169,7 @@ func (c *Cluster) completeRun(ctx context.Context, archive backupformat.Archive,
 	if run.HoldDuration, err = c.fetchHoldDuration(ctx); err != nil {
 		return Run{}, err
 	}
-	if run.HoldID, err = c.createLastingHold(ctx, run.Timestamp, run.getHoldLabel(), run.HoldDuration); err != nil {
+	if run.HoldID, err = c.createLastingHold(ctx, run.Timestamp, router.HoldOptions{Label: run.getHoldLabel(), MinTTL: run.HoldDuration}); err != nil {
 		return Run{}, err
 	}
 	err = retry.RepeatAttempt(ctx, IsTransient, func() error { return archive.CreateManifest(ctx, manifest) })

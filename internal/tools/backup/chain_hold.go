@@ -21,13 +21,16 @@ import (
 func (r Run) getHoldLabel() string { return backupstate.ChainHoldPrefix + r.ChainID }
 
 func (c *Cluster) fetchHoldDuration(ctx context.Context) (time.Duration, error) {
+	return c.fetchDurationSetting(ctx, settings.BackupHold.GetDefinition().Name)
+}
+
+func (c *Cluster) fetchDurationSetting(ctx context.Context, name string) (time.Duration, error) {
 	response, err := callAnyNode(ctx, c, func(ctx context.Context, node *rpcclient.Client) (*tidemarkv1.ListSettingsResponse, error) {
 		return node.ListSettings(ctx, &tidemarkv1.ListSettingsRequest{})
 	})
 	if err != nil {
 		return 0, err
 	}
-	name := settings.BackupHold.GetDefinition().Name
 	index := slices.IndexFunc(response.GetSettings(), func(setting *tidemarkv1.Setting) bool { return setting.GetName() == name })
 	if index < 0 {
 		return 0, meta.NewError(meta.CodeConditionFailed, "the cluster has no setting %s", name)
@@ -36,17 +39,17 @@ func (c *Cluster) fetchHoldDuration(ctx context.Context) (time.Duration, error) 
 }
 
 // createLastingHold adds a hold that outlasts the command.
-func (c *Cluster) createLastingHold(ctx context.Context, timestamp hlc.Timestamp, label string, ttl time.Duration) (holdID uint64, _ error) {
+func (c *Cluster) createLastingHold(ctx context.Context, timestamp hlc.Timestamp, options router.HoldOptions) (holdID uint64, _ error) {
 	return callAnyNode(ctx, c, func(ctx context.Context, node *rpcclient.Client) (uint64, error) {
-		created, err := node.Directory.CreateHold(ctx, &tidemarkv1.CreateHoldRequest{Timestamp: int64(timestamp), Label: label})
+		created, err := node.Directory.CreateHold(ctx, &tidemarkv1.CreateHoldRequest{Timestamp: int64(timestamp), Label: options.Label, AllowPartial: options.AllowsPartial})
 		if err != nil {
 			return 0, err
 		}
 		id := created.GetHold().GetId()
-		switch renewed, err := node.Directory.RenewHold(ctx, &tidemarkv1.RenewHoldRequest{HoldId: id, Ttl: durationpb.New(ttl)}); {
+		switch renewed, err := node.Directory.RenewHold(ctx, &tidemarkv1.RenewHoldRequest{HoldId: id, Ttl: durationpb.New(options.MinTTL)}); {
 		case errors.Is(err, router.ErrConditionFailed):
 			return 0, meta.NewError(meta.CodeUnavailable, "hold %d has expired before its first renewal", id)
-		case renewed.GetHold().GetIsPartial():
+		case renewed.GetHold().GetIsPartial() && !options.AllowsPartial:
 			return 0, meta.NewError(meta.CodeHistoryCollected, "a replica may have collected the history at timestamp %s", timestamp)
 		default:
 			return id, err

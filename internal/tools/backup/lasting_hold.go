@@ -33,9 +33,10 @@ func computeDigest(values ...any) uint64 {
 }
 
 // maintainLastingHold keeps the history from timestamp on, for a repeat of the command after its failure. It continues
-// the hold of an earlier attempt with label. The hold lasts until releaseHolds, or for ttl after stopRenewing or the end of the process.
-func (c *Cluster) maintainLastingHold(ctx context.Context, timestamp hlc.Timestamp, label string, ttl time.Duration) (lastingHold, error) {
-	id, err := c.acquireLastingHold(ctx, timestamp, label, ttl)
+// the hold of an earlier attempt with options.Label. The hold lasts until releaseHolds, or for options.MinTTL after stopRenewing or the end of the process.
+func (c *Cluster) maintainLastingHold(ctx context.Context, timestamp hlc.Timestamp, options router.HoldOptions) (lastingHold, error) {
+	ttl := options.MinTTL
+	id, err := c.acquireLastingHold(ctx, timestamp, options)
 	if err != nil {
 		return lastingHold{}, err
 	}
@@ -55,19 +56,19 @@ func (c *Cluster) maintainLastingHold(ctx context.Context, timestamp hlc.Timesta
 	}}, nil
 }
 
-func (c *Cluster) acquireLastingHold(ctx context.Context, timestamp hlc.Timestamp, label string, ttl time.Duration) (holdID uint64, _ error) {
-	holds, err := c.listHolds(ctx, label)
+func (c *Cluster) acquireLastingHold(ctx context.Context, timestamp hlc.Timestamp, options router.HoldOptions) (holdID uint64, _ error) {
+	holds, err := c.listHolds(ctx, options.Label)
 	if err != nil {
 		return 0, err
 	}
 	for _, hold := range holds {
-		if hold.GetTimestamp() == int64(timestamp) && !hold.GetIsPartial() {
-			if err := c.renewHold(ctx, hold.GetId(), ttl); !errors.Is(err, router.ErrConditionFailed) {
+		if hold.GetTimestamp() == int64(timestamp) && (options.AllowsPartial || !hold.GetIsPartial()) {
+			if err := c.renewHold(ctx, hold.GetId(), options.MinTTL); !errors.Is(err, router.ErrConditionFailed) {
 				return hold.GetId(), err
 			}
 		}
 	}
-	return c.createLastingHold(ctx, timestamp, label, ttl)
+	return c.createLastingHold(ctx, timestamp, options)
 }
 
 func (c *Cluster) renewHold(ctx context.Context, id uint64, ttl time.Duration) error {

@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/backupstate"
+	"github.com/tidemark-db/tidemark/internal/kv/router"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
@@ -68,7 +69,7 @@ func (r *restoreRun) newMissingHoldError() error {
 
 // maintainHold replaces the hold that the command renews by one with label.
 func (r *restoreRun) maintainHold(ctx context.Context, label string) error {
-	hold, err := r.cluster.maintainLastingHold(ctx, r.startTimestamp, label, r.holdDuration)
+	hold, err := r.cluster.maintainLastingHold(ctx, r.startTimestamp, router.HoldOptions{Label: label, MinTTL: r.holdDuration})
 	if err == nil {
 		r.hold.stopRenewing()
 		r.hold = hold

@@ -62,6 +62,8 @@ type revertRun struct {
 	// firstAttemptAt precedes all writes of this revert. isResumed is true if an earlier command has begun it.
 	firstAttemptAt hlc.Timestamp
 	isResumed      bool
+	// isHoldPartial is true if options.From is below the collection bound.
+	isHoldPartial bool
 
 	mutex  sync.Mutex
 	result RevertResult
@@ -83,13 +85,13 @@ func (c *Cluster) RunRevert(ctx context.Context, options RevertOptions) (RevertR
 	id := options.computeID()
 	// The revert's own writes must not count as changes to undo.
 	options.To = min(options.To, max(present.ReadTimestamp, options.From))
+	r := &revertRun{cluster: c, sizer: newAttemptSizer(), options: options, id: id, firstAttemptAt: present.ReadTimestamp}
 	// This hold also outlasts a concurrent command that completes the revert, and releases the lasting one.
-	release, err := c.holdHistory(ctx, options.From, "revert")
+	release, err := r.holdHistory(ctx, present.ReadTimestamp)
 	if err != nil {
 		return RevertResult{}, err
 	}
 	defer release()
-	r := &revertRun{cluster: c, sizer: newAttemptSizer(), options: options, id: id, firstAttemptAt: present.ReadTimestamp}
 	err = r.revertUnderLastingHold(ctx)
 	return r.result, err
 }

@@ -2,13 +2,19 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/backupstate"
+	"github.com/tidemark-db/tidemark/internal/cluster/settings"
+	"github.com/tidemark-db/tidemark/internal/kv/router"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
 // DryRunHoldDuration is how long a dry run of a revert keeps the history for the actual one.
@@ -22,6 +28,41 @@ const (
 
 // computeID is the same for all attempts and dry runs of one command.
 func (o RevertOptions) computeID() uint64 { return computeDigest(o.Prefix, int64(o.From), int64(o.To)) }
+
+// holdHistory holds From. One empty range of a recovery raises the collection bound of all, so it accepts a partial hold
+// if no replica is due to collect From, and every range of the prefix has that history. No revert may stop halfway for lack of it.
+func (r *revertRun) holdHistory(ctx context.Context, present hlc.Timestamp) (release func(), _ error) {
+	c, options := r.cluster, router.HoldOptions{Label: "revert"}
+	release, refusal := c.holdHistory(ctx, r.options.From, options)
+	if !errors.Is(refusal, router.ErrHistoryCollected) {
+		return release, refusal
+	}
+	if isRetained, err := c.isHistoryRetained(ctx, r.options.From, present); err != nil {
+		return nil, err
+	} else if !isRetained {
+		return nil, refusal
+	}
+	r.isHoldPartial, options.AllowsPartial = true, true
+	release, err := c.holdHistory(ctx, r.options.From, options)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.visitChanges(ctx, meta.NewPrefixSpan(r.options.Prefix), r.options.From, r.options.To, func([]meta.Change) error { return nil }); err != nil {
+		release()
+		return nil, err
+	}
+	return release, nil
+}
+
+// isHistoryRetained reports whether the retention period or a hold covers timestamp.
+func (c *Cluster) isHistoryRetained(ctx context.Context, timestamp, present hlc.Timestamp) (bool, error) {
+	retention, err := c.fetchDurationSetting(ctx, settings.Retention.GetDefinition().Name)
+	if err != nil || present.Sub(timestamp) <= retention {
+		return err == nil, err
+	}
+	holds, err := c.listHolds(ctx, "")
+	return slices.ContainsFunc(holds, func(hold *tidemarkv1.Hold) bool { return hold.GetTimestamp() <= int64(timestamp) }), err
+}
 
 // findEarlierAttempt sets r.firstAttemptAt and r.isResumed if a failed attempt has left its hold, or a successful one its record.
 func (r *revertRun) findEarlierAttempt(ctx context.Context, labelPrefix string) error {
@@ -56,7 +97,7 @@ func (r *revertRun) revertUnderLastingHold(ctx context.Context) error {
 	if r.options.IsDryRun {
 		label, ttl = labelPrefix+dryRunLabelSuffix, DryRunHoldDuration
 	}
-	hold, err := c.maintainLastingHold(ctx, r.options.From, label, ttl)
+	hold, err := c.maintainLastingHold(ctx, r.options.From, router.HoldOptions{Label: label, MinTTL: ttl, AllowsPartial: r.isHoldPartial})
 	if err != nil {
 		return err
 	}
