@@ -105,3 +105,33 @@ func TestTaskLeavesANodeThatBecomesDegraded(t *testing.T) {
 		})
 	}
 }
+
+func TestTaskReachesTheOnlyNodeWhoseDestinationAnswers(t *testing.T) {
+	const stallDuration, workingID = 3 * retry.Timeout, 3
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &Cluster{topology: &tidemarkv1.Topology{}, nodes: map[string]*nodeState{}, isDegraded: func(meta.NodeID) bool { return false }}
+		cluster.fetchTopology = func(context.Context) (*tidemarkv1.Topology, error) { return cluster.topology, nil }
+		for id := 1; id <= workingID; id++ {
+			cluster.topology.Nodes = append(cluster.topology.Nodes, &tidemarkv1.Node{Id: uint32(id), Address: strconv.Itoa(id), IsLive: true})
+			cluster.nodes[strconv.Itoa(id)] = &nodeState{client: &rpcclient.Client{}}
+		}
+		workingNode := cluster.nodes[strconv.Itoa(workingID)].client
+		callDestination := func(_ context.Context, node *rpcclient.Client) error {
+			if node == workingNode {
+				return nil
+			}
+			time.Sleep(stallDuration)
+			return meta.NewError(meta.CodeUnavailable, "the destination has not answered")
+		}
+		startTime := time.Now()
+		for taskIndex := range 3 {
+			if err, elapsed := cluster.runTask(t.Context(), callDestination), time.Since(startTime); err != nil || elapsed != 2*stallDuration {
+				t.Fatalf("task %d returned %v after %v, expected success after %v", taskIndex, err, elapsed, 2*stallDuration)
+			}
+		}
+		workingNode = nil
+		if err := cluster.runTask(t.Context(), callDestination); !errors.Is(err, router.ErrUnavailable) {
+			t.Errorf("without a working node, the task returned %v, expected %v", err, router.ErrUnavailable)
+		}
+	})
+}
