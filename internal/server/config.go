@@ -77,6 +77,10 @@ type Config struct {
 	markerDirectory string
 	// descriptorCount, if not zero, replaces RLIMIT_NOFILE for one of several nodes in a process.
 	descriptorCount int
+	// readMemoryLimit, if not nil, replaces memorylimit.ReadBytes.
+	readMemoryLimit func() int64
+	// onMemoryPlan, if not nil, follows each change of the memory budget.
+	onMemoryPlan func(*frontend, *storage)
 	// formationTimeout, if not zero, replaces the default of discovery.Config.FormationTimeout.
 	formationTimeout time.Duration
 }

@@ -19,8 +19,8 @@ const (
 // descriptorPlan divides the process's file descriptors. A half is for the connections of clients, and a quarter for
 // the storage engine's tables. The rest is for peers and logs.
 type descriptorPlan struct {
-	engineFileCount int
-	connections     admission.Config
+	descriptorCount, engineFileCount int
+	connections                      admission.Config
 }
 
 // readDescriptorLimit returns RLIMIT_NOFILE, which the Go runtime has raised to its hard limit.
@@ -35,6 +35,7 @@ func readDescriptorLimit() (int, error) {
 func planDescriptors(descriptorCount int, memoryBytes int64) descriptorPlan {
 	spareCount := min(descriptorCount/8, maxSpareConnectionCount)
 	return descriptorPlan{
+		descriptorCount: descriptorCount,
 		engineFileCount: descriptorCount / 4,
 		connections: admission.Config{
 			SlotCount:   min(descriptorCount/2-spareCount, int(memoryBytes/memoryBytesPerConnection)),

@@ -2,12 +2,15 @@ package server
 
 import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/server/node"
 	"github.com/tidemark-db/tidemark/internal/storage/engine/pebbleengine"
 )
 
 // memoryPlan divides Config.MemoryBytes. All parts are upper bounds that fill on demand.
 // What they leave of the Go heap holds replicas, the directory, connections and garbage.
 type memoryPlan struct {
+	// totalBytes is the budget that the plan divides.
+	totalBytes int64
 	// residentBytes is the sum of all parts.
 	residentBytes int64
 	// engineBytes is Pebble's block cache.
@@ -27,12 +30,16 @@ type memoryPlan struct {
 	copiedRecordBytes int64
 	// intakeBytes bounds the entries that arrive between two syncs, and separately the snapshots being received.
 	intakeBytes int64
+	// inboxBytes applies to each channel. The windows of incoming snapshots must fit.
+	inboxBytes int64
 	// clientBytes is the limit of the budget.Pool of the data protocol, and of that of gRPC and HTTP.
 	clientBytes int
 	// gatewayBytes holds the gateway's writes and retries. It exceeds what its pool admits, so only abandoned calls can fill it.
 	gatewayBytes int
 	// watchBytes holds the batches that watches and subscriptions are sending.
 	watchBytes int
+	// watchCount bounds the watches that the node serves as their gateway.
+	watchCount int
 	// backlogBytes applies to each connection to a peer.
 	backlogBytes int
 }
@@ -76,6 +83,7 @@ func planMemory(totalBytes int64) memoryPlan {
 	maxLoanBytes := max(goHeapBytes-minHeadroomBytes-2*bufferBytes, 0)
 	clientBytes := int(max(totalBytes/8, 3*meta.MaxRequestBytes))
 	return memoryPlan{
+		totalBytes:        totalBytes,
 		residentBytes:     residentBytes,
 		engineBytes:       engineBytes,
 		indexBytes:        totalBytes / 6,
@@ -88,9 +96,11 @@ func planMemory(totalBytes int64) memoryPlan {
 		retainedLogBytes:  totalBytes / 32,
 		copiedRecordBytes: totalBytes / 16,
 		intakeBytes:       totalBytes / 32,
+		inboxBytes:        max(totalBytes/32*3, node.NewConfig(0).InboxBytes),
 		clientBytes:       clientBytes,
 		gatewayBytes:      4 * clientBytes,
 		watchBytes:        int(totalBytes / 8),
+		watchCount:        int(totalBytes / memoryBytesPerWatch),
 		backlogBytes:      int(max(totalBytes/64, minBacklogBytes)),
 	}
 }

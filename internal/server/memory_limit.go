@@ -9,6 +9,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/tidemark-db/tidemark/internal/base/retry"
+	"github.com/tidemark-db/tidemark/internal/kv/store"
 )
 
 const memoryLimitCheckInterval = 2 * time.Second
@@ -54,9 +55,29 @@ func (b *memoryBudget) followLimit(ctx context.Context, initialBytes int64, appl
 	}
 }
 
-// applyMemoryPlan resizes the heap, the caches, the write buffers and the store's largest queues.
-func (p *process) applyMemoryPlan(plan memoryPlan, r *runningNode, disks *storage) {
+// applyMemoryPlan resizes each part of a running node whose size is derived from the budget.
+func (p *process) applyMemoryPlan(plan memoryPlan, r *runningNode, front *frontend, disks *storage) {
 	disks.engine.LimitCache(plan.engineBytes)
-	r.storeLoop.Post(func() { r.node.Store.LimitMemory(plan.bufferBytes, plan.retainedLogBytes, plan.pendingBytes) })
+	disks.engine.LimitIndexes(plan.indexBytes)
+	r.storeLoop.Post(func() {
+		r.node.Store.LimitMemory(store.MemoryLimits{
+			BufferBytes: plan.bufferBytes, RetainedLogBytes: plan.retainedLogBytes, CopiedRecordBytes: plan.copiedRecordBytes,
+			PendingBytes: plan.pendingBytes, MinWindowBytes: plan.minWindowBytes, IncomingSnapshotBytes: plan.intakeBytes,
+		})
+	})
+	r.node.Store.GetFeed().LimitMemory(int(plan.bufferBytes))
+	r.node.LimitQueues(plan.inboxBytes, plan.intakeBytes)
+	r.transport.SetBacklogBytes(plan.backlogBytes)
+	r.gateway.SetGatewayLimits(plan.gatewayBytes, plan.watchCount)
+	r.backup.LimitMemory(plan.totalBytes)
+	front.watchMemory.SetLimit(plan.watchBytes)
+	// SetLimit resets the soft limit of a pool, so it precedes the limiter.
+	r.data.GetMemory().SetLimit(plan.clientBytes)
+	front.gatewayMemory.SetLimit(plan.clientBytes)
 	p.limiter.applyPlan(plan)
+	connections := planDescriptors(p.descriptors.descriptorCount, plan.totalBytes).connections
+	front.connections.SetLimits(connections.SlotCount, connections.BufferBytes)
+	if p.config.onMemoryPlan != nil {
+		p.config.onMemoryPlan(front, disks)
+	}
 }

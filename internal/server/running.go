@@ -91,7 +91,7 @@ func (p *process) runNode(ctx context.Context, front *frontend, view *system.Vie
 	tasks.Go(func() { r.keepStandbyConnections(nodeCtx) })
 	tasks.Go(func() { r.monitor.runChecks(nodeCtx) })
 	tasks.Go(func() {
-		p.budget.followLimit(nodeCtx, p.config.MemoryBytes, func(plan memoryPlan) { p.applyMemoryPlan(plan, r, disks) })
+		p.budget.followLimit(nodeCtx, p.config.MemoryBytes, func(plan memoryPlan) { p.applyMemoryPlan(plan, r, front, disks) })
 	})
 	tasks.Go(func() { r.cache.loadAndSave(nodeCtx, r) })
 	tasks.Go(func() { r.indexAbsentKeys(nodeCtx) })
@@ -210,7 +210,7 @@ func (p *process) newNodeConfig(nodeID meta.NodeID) node.Config {
 	config.Store.CacheBytes, config.Store.BufferBytes = p.memory.cacheBytes, p.memory.bufferBytes
 	config.Store.RetainedLogBytes, config.Store.CopiedRecordBytes = p.memory.retainedLogBytes, p.memory.copiedRecordBytes
 	config.Store.IncomingSnapshotBytes, config.IntakeBytes = p.memory.intakeBytes, p.memory.intakeBytes
-	config.InboxBytes = max(config.InboxBytes, 3*p.memory.intakeBytes) // The windows of incoming snapshots must fit.
+	config.InboxBytes = p.memory.inboxBytes
 	config.Store.FlushesToBase = p.memory.bufferBytes >= minBaseFlushBufferBytes
 	config.System.Versions = p.versions
 	config.System.RandomSeed = rand.Uint64()

@@ -95,6 +95,9 @@ func newProcess(config Config) (*process, error) {
 		return nil, err
 	}
 	budget := memoryBudget{configuredBytes: config.MemoryBytes, readLimitBytes: memorylimit.ReadBytes, logger: config.Logger}
+	if config.readMemoryLimit != nil {
+		budget.readLimitBytes = config.readMemoryLimit
+	}
 	config.MemoryBytes = budget.updateBytes()
 	p := &process{config: config, budget: budget, time: hlc.NewSystemSource(), memory: planMemory(config.MemoryBytes), scaler: newProcessorScaler(), fs: vfs.Default}
 	descriptorCount, err := readDescriptorLimit()

@@ -72,7 +72,7 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 		EarlierCommitsEnd:    p.earlierCommitsEnd,
 		Local:                r.data,
 		Feed:                 r.node.Store.GetFeed(),
-		MaxWatchCount:        int(p.config.MemoryBytes / memoryBytesPerWatch),
+		MaxWatchCount:        p.memory.watchCount,
 		IsLive:               r.node.IsConnected,
 		WaitsWhenCutOff:      p.config.WaitsWhenCutOff,
 		Directory:            r.admin,

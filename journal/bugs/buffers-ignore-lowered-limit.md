@@ -8,6 +8,6 @@
 
 **Cost.** Right after the change, writes can wait for the flush of the last large buffer.
 
-**What keeps its size.** The bounds of table indexes, watch buffers, incoming snapshots and peers' backlogs. They fill only on demand.
+**That fix was incomplete:** [other budgets kept their sizes](watches-ignore-lowered-limit.md).
 
 **Test.** `TestWriteBuffersFollowALoweredMemoryLimit`, on a real process whose budget falls from 8 GiB under a limit of 200 MiB.

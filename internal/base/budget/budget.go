@@ -5,16 +5,23 @@ import "sync/atomic"
 
 // Budget is a number of bytes that the calls of one client share. It is safe for concurrent use.
 type Budget struct {
-	limitBytes int64
+	limitBytes atomic.Int64
 	usedBytes  atomic.Int64
 }
 
 // New returns a budget of limitBytes.
-func New(limitBytes int) *Budget { return &Budget{limitBytes: int64(limitBytes)} }
+func New(limitBytes int) *Budget {
+	b := &Budget{}
+	b.SetLimit(limitBytes)
+	return b
+}
+
+// SetLimit changes the limit for later reservations.
+func (b *Budget) SetLimit(limitBytes int) { b.limitBytes.Store(int64(limitBytes)) }
 
 // Reserve takes byteCount bytes, or takes nothing and returns false. It never waits.
 func (b *Budget) Reserve(byteCount int) bool {
-	if b.usedBytes.Add(int64(byteCount)) > b.limitBytes {
+	if b.usedBytes.Add(int64(byteCount)) > b.limitBytes.Load() {
 		b.Release(byteCount)
 		return false
 	}

@@ -41,7 +41,7 @@ func (c class) getMaxBytes(freeBytes int64) int64 {
 // of connections fills the pool. A connection's main request may be oversized: it is outside these limits, so that a node
 // with little memory serves the largest requests one after another, and they displace no small ones.
 type Pool struct {
-	limitBytes     int64
+	limitBytes     atomic.Int64
 	softLimitBytes atomic.Int64
 	usedBytes      [classCount]atomic.Int64
 	// largeBytes is the part of usedBytes that is not in small requests.
@@ -68,14 +68,20 @@ type Pool struct {
 // NewPool returns a pool in which each class holds up to limitBytes, a connection up to a third of that,
 // and the oversized requests up to three quarters, which holds the largest get in base64 at a --memory of 1 GiB.
 func NewPool(limitBytes int) *Pool {
-	p := &Pool{limitBytes: int64(limitBytes), released: make(chan struct{}, 1)}
-	p.SetSoftLimit(limitBytes)
+	p := &Pool{released: make(chan struct{}, 1)}
+	p.SetLimit(limitBytes)
 	return p
+}
+
+// SetLimit replaces the limitBytes of NewPool for later reservations, and resets the soft limit to it.
+func (p *Pool) SetLimit(limitBytes int) {
+	p.limitBytes.Store(int64(limitBytes))
+	p.SetSoftLimit(limitBytes)
 }
 
 // SetSoftLimit lowers the limit of each class to byteCount. Only one oversized request that waits for a leaseholder may exceed it.
 func (p *Pool) SetSoftLimit(byteCount int) {
-	p.softLimitBytes.Store(min(int64(byteCount), p.limitBytes))
+	p.softLimitBytes.Store(min(int64(byteCount), p.limitBytes.Load()))
 }
 
 // Shortage bounds even the one waiting request that may exceed the soft limit, while the heap still holds the copies of earlier writes.
@@ -124,7 +130,7 @@ func (s *Share) reserveBytes(c class, byteCount int64, isSmall bool) bool {
 	for total := &s.pool.usedBytes[c]; ; {
 		totalBytes, shareBytes := total.Load(), s.usedBytes[c].Load()+byteCount
 		freeBytes := s.pool.softLimitBytes.Load() - totalBytes - byteCount
-		if shareBytes > min(c.getMaxBytes(freeBytes), s.pool.limitBytes/3) && (!isSmall || !s.admitsSmallBytes(c, shareBytes, totalBytes+byteCount)) {
+		if shareBytes > min(c.getMaxBytes(freeBytes), s.pool.limitBytes.Load()/3) && (!isSmall || !s.admitsSmallBytes(c, shareBytes, totalBytes+byteCount)) {
 			return false
 		}
 		if total.CompareAndSwap(totalBytes, totalBytes+byteCount) {
@@ -136,7 +142,7 @@ func (s *Share) reserveBytes(c class, byteCount int64, isSmall bool) bool {
 
 // admitsSmallBytes ignores other connections' large requests, whose clients may have stalled.
 func (s *Share) admitsSmallBytes(c class, shareBytes, totalBytes int64) bool {
-	limitBytes := min(s.pool.limitBytes/smallPoolDivisor, s.pool.softLimitBytes.Load())
+	limitBytes := min(s.pool.limitBytes.Load()/smallPoolDivisor, s.pool.softLimitBytes.Load())
 	freeBytes := limitBytes - (totalBytes - s.pool.largeBytes[c].Load())
 	return shareBytes-s.largeBytes[c].Load() <= GuaranteedBytes || shareBytes <= c.getMaxBytes(freeBytes)
 }

@@ -87,7 +87,7 @@ func (r *Reservation) GetBytesPerScan() int {
 	if r.scanPool == nil {
 		return 0
 	}
-	return int(r.scanPool.limitBytes / r.scanPool.scanCount.Load())
+	return int(r.scanPool.limitBytes.Load() / r.scanPool.scanCount.Load())
 }
 
 // GetSpareBytes returns what the request holds for a reply that is not encoded yet.
@@ -143,7 +143,7 @@ func (r *Reservation) reserveSpareLocked(byteCount int64) bool {
 // admitsOptionalBytes is the check of reserveBytes with three quarters of the pool, and half of a connection's maximum.
 func (s *Share) admitsOptionalBytes(c class, byteCount int64) bool {
 	freeBytes := s.pool.softLimitBytes.Load()/4*3 - s.pool.usedBytes[c].Load() - byteCount
-	return s.usedBytes[c].Load()+byteCount <= min(c.getMaxBytes(freeBytes), s.pool.limitBytes/6)
+	return s.usedBytes[c].Load()+byteCount <= min(c.getMaxBytes(freeBytes), s.pool.limitBytes.Load()/6)
 }
 
 // signalRelease wakes the call of ReserveSpare that has been blocked for longest.

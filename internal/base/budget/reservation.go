@@ -72,7 +72,7 @@ func (r *Reservation) reserveLocked(byteCount int64) bool {
 // It gets a small part of what such requests leave free, since their clients may have stalled. One at a time may take all of that.
 func (r *Reservation) reserveOversizedLocked(byteCount int64) bool {
 	pool, sizeBytes := r.share.pool, r.heldBytes+byteCount
-	limitBytes := pool.limitBytes / 4 * 3
+	limitBytes := pool.limitBytes.Load() / 4 * 3
 	if sizeBytes > limitBytes || !r.isOversized && sizeBytes <= int64(r.share.GetUsedBytes())-r.heldBytes {
 		return false
 	}

@@ -4,8 +4,6 @@ import (
 	"context"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -22,11 +20,10 @@ const (
 // It is separate from the Pool of requests, because a consumer decides how long it holds a message, and must delay no request.
 // A stream waits for memory in the order of arrival, where a request would be refused.
 type StreamPool struct {
-	limitBytes int64
-	memory     *semaphore.Weighted
+	memory Semaphore
 	// snapshotMemory limits snapshot pages and the batches of slow streams to half of memory. They wait for it first,
 	// so no batch of a fast stream queues behind them.
-	snapshotMemory *semaphore.Weighted
+	snapshotMemory Semaphore
 
 	mutex sync.Mutex
 	// users counts the reservations of each stream that hold memory or wait for it.
@@ -39,10 +36,15 @@ type StreamPool struct {
 
 // NewStreamPool returns a pool of limitBytes. A larger message takes the whole pool.
 func NewStreamPool(limitBytes int) *StreamPool {
-	return &StreamPool{
-		limitBytes: int64(limitBytes), memory: semaphore.NewWeighted(int64(limitBytes)),
-		snapshotMemory: semaphore.NewWeighted(int64(limitBytes / 2)), users: map[*Stream]int{},
-	}
+	p := &StreamPool{users: map[*Stream]int{}}
+	p.SetLimit(limitBytes)
+	return p
+}
+
+// SetLimit replaces the limitBytes of NewStreamPool. The messages that are being sent keep their memory.
+func (p *StreamPool) SetLimit(limitBytes int) {
+	p.memory.SetLimit(int64(limitBytes))
+	p.snapshotMemory.SetLimit(int64(limitBytes / 2))
 }
 
 // Consumer is the receiving end of a Stream. Its functions must not block.
@@ -70,7 +72,7 @@ type Stream struct {
 
 // NewStream returns a stream that holds nothing.
 func (p *StreamPool) NewStream(consumer Consumer) *Stream {
-	return &Stream{pool: p, consumer: consumer, speed: streamSpeed{snapshotMemory: p.snapshotMemory}}
+	return &Stream{pool: p, consumer: consumer, speed: streamSpeed{snapshotMemory: &p.snapshotMemory}}
 }
 
 // CountEncodedBytes returns the size of data in a message of the stream.
@@ -148,9 +150,11 @@ func (p *StreamPool) sweepStreams() {
 
 // StreamReservation is the memory of one message at a time. One goroutine at a time may use it.
 type StreamReservation struct {
-	stream     *Stream
-	heldBytes  int64
-	isSnapshot bool
+	stream    *Stream
+	heldBytes int64
+	// snapshotBytes is the reservation's part of snapshotMemory.
+	snapshotBytes int64
+	isSnapshot    bool
 	// isSlow is that of stream when the reservation asked for its first bytes, which it got at acquiredAt. A page is always slow.
 	isSlow     bool
 	acquiredAt time.Time
@@ -175,12 +179,12 @@ func CountUnreservedItems(itemCount, byteCount int) int {
 	return itemCount * maxUnreservedStreamBytes / byteCount
 }
 
-// getSnapshotBytes returns the part of snapshotMemory that the reservation has while it holds byteCount bytes.
+// getSnapshotBytes returns the part of snapshotMemory that the reservation needs to hold byteCount bytes.
 func (r *StreamReservation) getSnapshotBytes(byteCount int64) int64 {
 	if !r.isSlow {
 		return 0
 	}
-	return min(byteCount, r.stream.pool.limitBytes/2)
+	return min(byteCount, r.stream.pool.snapshotMemory.GetLimit())
 }
 
 // getMissingBytes returns what the reservation lacks for a message of byteCount.
@@ -188,7 +192,7 @@ func (r *StreamReservation) getMissingBytes(byteCount int) int64 {
 	if r.stream == nil || byteCount <= maxUnreservedStreamBytes {
 		return 0
 	}
-	return max(min(int64(byteCount), r.stream.pool.limitBytes)-r.heldBytes, 0)
+	return max(min(int64(byteCount), r.stream.pool.memory.GetLimit())-r.heldBytes, 0)
 }
 
 func (r *StreamReservation) beginMessage() {
@@ -212,7 +216,7 @@ func (r *StreamReservation) TryReserve(byteCount int) bool {
 		r.acquiredAt = time.Now()
 		defer r.cancelMessageIfEmpty()
 	}
-	pool, snapshotBytes := r.stream.pool, r.getSnapshotBytes(r.heldBytes+missingBytes)-r.getSnapshotBytes(r.heldBytes)
+	pool, snapshotBytes := r.stream.pool, max(r.getSnapshotBytes(r.heldBytes+missingBytes)-r.snapshotBytes, 0)
 	if snapshotBytes > 0 && !pool.snapshotMemory.TryAcquire(snapshotBytes) {
 		pool.recordRefusedPage()
 		return false
@@ -225,6 +229,7 @@ func (r *StreamReservation) TryReserve(byteCount int) bool {
 		pool.addUsers(r.stream, 1, 0)
 	}
 	r.heldBytes += missingBytes
+	r.snapshotBytes += snapshotBytes
 	return true
 }
 
@@ -239,12 +244,13 @@ func (r *StreamReservation) WaitForBytes(ctx context.Context, byteCount int) err
 	r.beginMessage()
 	defer r.cancelMessageIfEmpty()
 	pool.addUsers(r.stream, 1, 1)
-	if err := pool.acquireBytes(ctx, missingBytes, r.getSnapshotBytes(missingBytes)); err != nil {
+	snapshotBytes := r.getSnapshotBytes(missingBytes)
+	if err := pool.acquireBytes(ctx, missingBytes, snapshotBytes); err != nil {
 		pool.addUsers(r.stream, -1, -1)
 		return err
 	}
 	pool.addUsers(r.stream, 0, -1)
-	r.heldBytes, r.acquiredAt = missingBytes, time.Now()
+	r.heldBytes, r.snapshotBytes, r.acquiredAt = missingBytes, snapshotBytes, time.Now()
 	return nil
 }
 
@@ -267,12 +273,12 @@ func (r *StreamReservation) ReleaseBytes() {
 	if r.heldBytes > 0 {
 		r.stream.pool.addUsers(r.stream, -1, 0)
 		r.stream.pool.memory.Release(r.heldBytes)
-		if snapshotBytes := r.getSnapshotBytes(r.heldBytes); r.isSnapshot { // A page is much larger than a batch.
-			r.stream.pool.snapshotMemory.Release(snapshotBytes)
+		if r.isSnapshot { // A page is much larger than a batch.
+			r.stream.pool.snapshotMemory.Release(r.snapshotBytes)
 		} else {
-			r.stream.speed.finishBatch(r.isSlow, snapshotBytes, time.Since(r.acquiredAt))
+			r.stream.speed.finishBatch(r.isSlow, r.snapshotBytes, time.Since(r.acquiredAt))
 		}
-		r.heldBytes = 0
+		r.heldBytes, r.snapshotBytes = 0, 0
 	}
 }
 

@@ -3,8 +3,6 @@ package budget
 import (
 	"sync"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -20,7 +18,7 @@ const (
 // Such a hold starts a probe, in which the stream sends as a fast one but keeps its part of snapshotMemory, which bounds the concurrent probes.
 // A probe ends with a slow hold, after probeBatchCount batches, or once the stream is idle.
 type streamSpeed struct {
-	snapshotMemory *semaphore.Weighted
+	snapshotMemory *Semaphore
 
 	mutex  sync.Mutex
 	isSlow bool

@@ -70,8 +70,15 @@ func NewGateway(config GatewayConfig) *Client {
 	c.gateway, c.homeNodeID, c.replicaSeed = &config, config.NodeID, uint64(config.NodeID)
 	// Like its node, a gateway distrusts a slow sample. A client's clock would run ahead by its round trip, and so shorten a staleness.
 	c.clock = hlc.NewClusterClock(config.Time, hlc.MaxSampleError, 0)
+	c.watches.maxServedCount.Store(int64(config.MaxWatchCount))
 	c.nodes.addGatewayNode()
 	return c
+}
+
+// SetGatewayLimits replaces GatewayConfig.MaxPendingBytes and GatewayConfig.MaxWatchCount for later calls.
+func (c *Client) SetGatewayLimits(maxPendingBytes, maxWatchCount int) {
+	c.memory.SetLimit(maxPendingBytes)
+	c.watches.maxServedCount.Store(int64(maxWatchCount))
 }
 
 // CheckTimeOfDay refuses a read at an RFC 3339 time while a gateway's wall clock is off the cluster time.

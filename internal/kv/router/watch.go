@@ -68,8 +68,8 @@ type WatchBatch struct {
 type watchState struct {
 	streams   streamConnections
 	transfers transferTimeout
-	// servedCount counts the calls of ServeWatch in progress.
-	servedCount atomic.Int64
+	// servedCount counts the calls of ServeWatch in progress, up to maxServedCount.
+	servedCount, maxServedCount atomic.Int64
 }
 
 // Watch implements client.Client.Watch.

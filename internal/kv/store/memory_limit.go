@@ -1,7 +1,14 @@
 package store
 
-// LimitMemory replaces Config.RetainedLogBytes and Config.PendingBytes, and limits the write buffers to bufferBytes, up to Config.BufferBytes.
-func (s *Store) LimitMemory(bufferBytes, retainedLogBytes, pendingBytes int64) {
-	s.storage.versions.LimitBuffers(bufferBytes)
-	s.config.RetainedLogBytes, s.config.PendingBytes = retainedLogBytes, pendingBytes
+// MemoryLimits holds new values for the fields of Config with the same names.
+type MemoryLimits struct {
+	BufferBytes, RetainedLogBytes, CopiedRecordBytes, PendingBytes, MinWindowBytes, IncomingSnapshotBytes int64
+}
+
+// LimitMemory applies limits. The write buffers do not grow beyond Config.BufferBytes, and the feed has its own LimitMemory.
+func (s *Store) LimitMemory(limits MemoryLimits) {
+	s.storage.versions.LimitBuffers(limits.BufferBytes)
+	s.config.RetainedLogBytes, s.config.CopiedRecordBytes, s.config.PendingBytes = limits.RetainedLogBytes, limits.CopiedRecordBytes, limits.PendingBytes
+	s.flow.window.MinBytes = limits.MinWindowBytes
+	s.outgoing.MemoryBytes, s.incoming.MemoryBytes = limits.IncomingSnapshotBytes, limits.IncomingSnapshotBytes
 }

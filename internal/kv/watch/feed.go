@@ -55,7 +55,7 @@ type Feed struct {
 	config                    Config
 	changeCount, catchUpCount atomic.Uint64
 
-	// mutex guards the rest, and the buffer and the tracker of each subscription. The store's thread never takes it.
+	// mutex guards config.MemoryBytes, the rest, and the buffer and the tracker of each subscription. The store's thread never takes it.
 	mutex         sync.Mutex
 	subscriptions []*Subscription
 	// index is nil after subscriptions has changed.
@@ -73,6 +73,15 @@ type Feed struct {
 // NewFeed returns a feed without subscriptions.
 func NewFeed(config Config) *Feed {
 	return &Feed{Intake: Intake{maxBytes: config.MemoryBytes / 2}, config: config, streams: map[*closedts.Stream]hlc.Timestamp{}}
+}
+
+// LimitMemory replaces Config.MemoryBytes. The store's thread must not call it.
+func (f *Feed) LimitMemory(memoryBytes int) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.config.MemoryBytes, f.spare = memoryBytes, records{}
+	f.setLimit(memoryBytes / 2)
+	f.dropExcessBuffersLocked()
 }
 
 // Stats describes a feed.
@@ -187,12 +196,17 @@ func (f *Feed) drainIntakeLocked() {
 	}
 }
 
-// bufferChangeLocked gives subscriptions one copy of change. Beyond Config.MemoryBytes, the largest buffer is dropped.
+// bufferChangeLocked gives subscriptions one copy of change.
 func (f *Feed) bufferChangeLocked(change meta.Change, subscriptions []*Subscription) {
 	copyChangeData(make([]byte, 0, len(change.Key)+len(change.Value)+len(change.End)), &change)
 	for _, s := range subscriptions {
 		f.bufferedBytes += s.buffer.addChange(&change)
 	}
+	f.dropExcessBuffersLocked()
+}
+
+// dropExcessBuffersLocked drops the largest buffers until the others fit into Config.MemoryBytes.
+func (f *Feed) dropExcessBuffersLocked() {
 	for f.bufferedBytes > f.config.MemoryBytes {
 		f.dropBufferLocked(slices.MaxFunc(f.subscriptions, func(a, b *Subscription) int { return cmp.Compare(a.buffer.sizeBytes, b.buffer.sizeBytes) }))
 	}

@@ -51,9 +51,9 @@ type Intake struct {
 	isActive atomic.Bool
 	// newestWrite is at least the timestamp of each version that has been added to storage. It rises before isActive is read.
 	newestWrite atomic.Int64
-	maxBytes    int
 
-	mutex sync.Mutex
+	mutex    sync.Mutex
+	maxBytes int
 	records
 }
 
@@ -113,9 +113,16 @@ func (in *Intake) addNotice(added notice) {
 	}
 }
 
+func (in *Intake) setLimit(maxBytes int) {
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
+	in.maxBytes = maxBytes
+}
+
+// reserveLocked keeps an overflow even if maxBytes has risen since, because records are missing.
 func (in *Intake) reserveLocked(sizeBytes int) bool {
 	in.sizeBytes += sizeBytes
-	in.hasOverflowed = in.sizeBytes > in.maxBytes
+	in.hasOverflowed = in.hasOverflowed || in.sizeBytes > in.maxBytes
 	return !in.hasOverflowed
 }
 

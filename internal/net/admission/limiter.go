@@ -57,12 +57,13 @@ type Config struct {
 
 // Limiter tracks the connections of all listeners of a node. It is safe for concurrent use.
 type Limiter struct {
-	config       Config
-	createdAt    time.Time
-	bufferBytes  atomic.Int64
-	droppedCount *prometheus.CounterVec
+	createdAt      time.Time
+	bufferBytes    atomic.Int64
+	droppedCount   *prometheus.CounterVec
+	slotCountGauge prometheus.Gauge
 
-	mutex sync.Mutex
+	mutex  sync.Mutex
+	config Config
 	// Each open *Conn is in one of the lists, which are in the order of insertion.
 	unclassified, clients, peers list.List
 	handshakes                   handshakeQueue
@@ -77,9 +78,10 @@ func NewLimiter(config Config) *Limiter {
 	for _, reason := range []string{reasonLimit, reasonIdle, reasonStalled} {
 		l.droppedCount.WithLabelValues(reason)
 	}
-	factory.NewGauge(prometheus.GaugeOpts{
+	l.slotCountGauge = factory.NewGauge(prometheus.GaugeOpts{
 		Name: "tidemark_client_connection_limit", Help: "The most connections that may make data requests.",
-	}).Set(float64(config.SlotCount))
+	})
+	l.slotCountGauge.Set(float64(config.SlotCount))
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tidemark_client_connections", Help: "Open connections that have made a data request.",
 	}, func() float64 {
@@ -90,12 +92,21 @@ func NewLimiter(config Config) *Limiter {
 	return l
 }
 
+// SetLimits replaces Config.SlotCount and Config.BufferBytes. The clients beyond slotCount stay connected.
+func (l *Limiter) SetLimits(slotCount, bufferBytes int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.config.SlotCount, l.config.BufferBytes = slotCount, bufferBytes
+	l.slotCountGauge.Set(float64(slotCount))
+	l.divideBuffersLocked()
+}
+
 // AddConn tracks an accepted socket. It waits briefly if that displaces a connection that has only just been accepted.
 func (l *Limiter) AddConn(socket net.Conn) *Conn {
 	conn := &Conn{Conn: socket, limiter: l, acceptedAt: time.Now()}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for l.countOpenLocked() >= l.config.SlotCount+l.config.SpareCount {
+	for l.countOpenLocked() >= max(l.config.SlotCount, l.clients.Len())+l.config.SpareCount {
 		displaced := l.chooseDisplacedLocked()
 		if delay := minUnclassifiedAge - time.Since(displaced.acceptedAt); delay > 0 {
 			l.mutex.Unlock()
@@ -138,6 +149,10 @@ func (l *Limiter) moveLocked(conn *Conn, destination *list.List) {
 	} else {
 		l.handshakes.removeConn(conn)
 	}
+	l.divideBuffersLocked()
+}
+
+func (l *Limiter) divideBuffersLocked() {
 	// A power of two changes seldom, so buffers are seldom replaced.
 	bufferBytes := min(max(l.config.BufferBytes/max(l.countOpenLocked(), 1), minBufferBytes), maxBufferBytes)
 	l.bufferBytes.Store(1 << (bits.Len(uint(bufferBytes)) - 1))

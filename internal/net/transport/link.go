@@ -52,7 +52,7 @@ func (l *link) writeOrQueuePayload(payload []byte) {
 	if l.conn != nil && l.writeLocked(payload) {
 		return
 	}
-	if l.waitingBytes > l.transport.config.BacklogBytes {
+	if l.waitingBytes > l.transport.getBacklogLimit() {
 		l.transport.metrics.overflows[l.channel].Inc()
 		l.waiting, l.waitingBytes = nil, 0
 	}
@@ -84,7 +84,7 @@ func (l *link) startDialLocked() {
 
 // writeLocked reports whether the link is still connected after the write.
 func (l *link) writeLocked(payload []byte) bool {
-	if l.socket.GetBacklogBytes() > l.transport.config.BacklogBytes && !l.claimCatchUpBytesLocked() {
+	if l.socket.GetBacklogBytes() > l.transport.getBacklogLimit() && !l.claimCatchUpBytesLocked() {
 		l.transport.metrics.overflows[l.channel].Inc()
 	} else if l.announceVersionLocked() == nil && writeFrame(l.conn, payload) == nil {
 		l.isUsed = true
@@ -101,14 +101,14 @@ func (l *link) writeLocked(payload []byte) bool {
 // claimCatchUpBytesLocked reports whether Config.CatchUpBytes covers the excess of the link's backlog.
 func (l *link) claimCatchUpBytesLocked() bool {
 	config, holder := &l.transport.config, l.transport.catchUpSocket.Load()
-	if l.socket.GetBacklogBytes() > config.BacklogBytes+config.CatchUpBytes {
+	if l.socket.GetBacklogBytes() > l.transport.getBacklogLimit()+config.CatchUpBytes {
 		return false
 	}
 	if l.channel != meta.ChannelRaft {
 		return l.channel == meta.ChannelSnapshot // Their sender divides one budget among its windows.
 	}
 	return holder == l.socket ||
-		(holder == nil || holder.GetBacklogBytes() <= config.BacklogBytes) && l.transport.catchUpSocket.CompareAndSwap(holder, l.socket)
+		(holder == nil || holder.GetBacklogBytes() <= l.transport.getBacklogLimit()) && l.transport.catchUpSocket.CompareAndSwap(holder, l.socket)
 }
 
 func (l *link) resetConnection() {

@@ -52,6 +52,8 @@ type Config struct {
 type Transport struct {
 	// catchUpSocket is the last connection that has used Config.CatchUpBytes, or nil.
 	catchUpSocket atomic.Pointer[socket.BacklogConn]
+	// backlogBytes is the current value of Config.BacklogBytes.
+	backlogBytes atomic.Int64
 
 	config    Config
 	processID processID
@@ -83,6 +85,7 @@ func New(config Config) *Transport {
 		delayQueues: make(map[meta.Region]*delayQueue),
 		peers:       make(map[meta.NodeID]*peer),
 	}
+	t.SetBacklogBytes(config.BacklogBytes)
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	for _, pair := range config.RoundTrips {
 		for _, region := range []meta.Region{pair.RegionA, pair.RegionB} {
@@ -93,6 +96,11 @@ func New(config Config) *Transport {
 	}
 	return t
 }
+
+// SetBacklogBytes replaces Config.BacklogBytes.
+func (t *Transport) SetBacklogBytes(byteCount int) { t.backlogBytes.Store(int64(byteCount)) }
+
+func (t *Transport) getBacklogLimit() int { return int(t.backlogBytes.Load()) }
 
 // SetReceiver must be called for every channel before the first Send to this node or ServeConnection.
 func (t *Transport) SetReceiver(channel meta.Channel, receiver Receiver) {

@@ -51,12 +51,12 @@ func (s *Service) RestoreRows(ctx context.Context, request *controlv1.RestoreRow
 	}
 	r := &spanRestore{service: s, gateway: s.config.Gateway, request: request, response: &controlv1.RestoreRowsResponse{}}
 	return r.response, s.useArchive(ctx, request.GetSource(), func(archive backupformat.Archive) error {
-		set := rowSet{span: backupformat.ParseSpan(request.GetSpan()), timestamp: hlc.Timestamp(request.GetTimestamp()), maxBytes: s.bufferBytes}
+		set := rowSet{span: backupformat.ParseSpan(request.GetSpan()), timestamp: hlc.Timestamp(request.GetTimestamp()), maxBytes: int(s.bufferBytes.Load())}
 		var recordCount int64
 		for _, segment := range request.GetSegments() {
 			recordCount += segment.GetRecordCount()
 		}
-		set.versions = make([]meta.Change, 0, min(max(int(recordCount), 0), s.bufferBytes/changeBytes))
+		set.versions = make([]meta.Change, 0, min(max(int(recordCount), 0), set.maxBytes/changeBytes))
 		if err := archive.VisitRecords(ctx, request.GetSegments(), set.addRecords); err != nil {
 			return err
 		}

@@ -5,9 +5,9 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
-
+	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/eventloop"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/processors"
@@ -51,19 +51,23 @@ type Config struct {
 type Service struct {
 	controlv1.UnimplementedBackupServer
 	config Config
-	calls  *semaphore.Weighted
+	calls  budget.Semaphore
 	// bufferBytes is the size of a part, and of the rows that one call restores.
-	bufferBytes int
+	bufferBytes atomic.Int64
 	sequencer   commandticket.Sequencer
 }
 
 // New returns a service that is safe for concurrent use.
 func New(config Config) *Service {
-	return &Service{
-		config:      config,
-		calls:       semaphore.NewWeighted(min(max(config.MemoryBytes/memoryBytesPerCall, 1), maxCallCount)),
-		bufferBytes: int(min(config.MemoryBytes, memoryBytesPerCall) / 32),
-	}
+	s := &Service{config: config}
+	s.LimitMemory(config.MemoryBytes)
+	return s
+}
+
+// LimitMemory replaces Config.MemoryBytes.
+func (s *Service) LimitMemory(memoryBytes int64) {
+	s.calls.SetLimit(min(max(memoryBytes/memoryBytesPerCall, 1), maxCallCount))
+	s.bufferBytes.Store(min(memoryBytes, memoryBytesPerCall) / 32)
 }
 
 func (s *Service) checkCluster(expected *controlv1.BackupCluster) error {

@@ -22,7 +22,7 @@ func (s *Service) WritePart(ctx context.Context, request *controlv1.WritePartReq
 	return response, s.useArchive(ctx, request.GetSource(), func(archive backupformat.Archive) error {
 		part, err := backupformat.NewPartWriter(request.GetSequence())
 		reader, startedAt := s.newPageReader(request.GetAfter(), request.GetThrough()), time.Now()
-		for err == nil && len(response.GetRemainingCursors()) > 0 && part.GetSizeBytes() < s.bufferBytes && time.Since(startedAt) < maxPartDuration {
+		for err == nil && len(response.GetRemainingCursors()) > 0 && part.GetSizeBytes() < int(s.bufferBytes.Load()) && time.Since(startedAt) < maxPartDuration {
 			err = copyPage(ctx, reader, part, response)
 			runtime.Gosched()
 		}

@@ -11,7 +11,7 @@ import (
 // is slower than the others' would otherwise hold all that they commit meanwhile, and then apply it in one batch.
 type intakeLog struct {
 	store.Log
-	limitBytes    int64
+	limitBytes    atomic.Int64
 	receivedBytes atomic.Int64
 }
 
@@ -25,5 +25,5 @@ func (l *intakeLog) Sync(done func(meta.DiskCounter, error)) {
 
 // admitMessage counts a message, and reports whether the earlier ones have left capacity. It is safe for concurrent use.
 func (l *intakeLog) admitMessage(sizeBytes int64) bool {
-	return l.receivedBytes.Add(sizeBytes)-sizeBytes < l.limitBytes
+	return l.receivedBytes.Add(sizeBytes)-sizeBytes < l.limitBytes.Load()
 }

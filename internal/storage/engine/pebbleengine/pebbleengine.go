@@ -31,6 +31,8 @@ type Engine struct {
 	maxTableBytes int
 	// releaseCache undoes the last LimitCache, or is nil.
 	releaseCache func()
+	// reservedCacheBytes is what the last LimitCache has taken from the block cache.
+	reservedCacheBytes atomic.Int64
 
 	failure atomic.Pointer[error]
 	// lastTableNumber names the tables of ingestions.
@@ -92,8 +94,9 @@ func Open(config Config) (*Engine, error) {
 	}
 	e.files = &tableFiles{
 		fs: config.FS, directory: config.Directory, options: e.options.MakeReaderOptions(), files: map[uint64]*tableFile{},
-		maxBytes: cmp.Or(config.IndexBytes, config.MemoryBytes), maxOpenCount: int64(config.MaxOpenFiles - e.options.MaxOpenFiles),
+		maxOpenCount: int64(config.MaxOpenFiles - e.options.MaxOpenFiles),
 	}
+	e.LimitIndexes(cmp.Or(config.IndexBytes, config.MemoryBytes))
 	if err = config.FS.MkdirAll(staging, 0o700); err == nil {
 		err = e.publishState()
 	}
@@ -119,8 +122,17 @@ func (e *Engine) LimitCache(sizeBytes int64) {
 	if e.releaseCache != nil {
 		defer e.releaseCache()
 	}
-	e.releaseCache = e.options.Cache.Reserve(int(max(e.config.MemoryBytes-sizeBytes, 0)))
+	e.reservedCacheBytes.Store(max(e.config.MemoryBytes-sizeBytes, 0))
+	e.releaseCache = e.options.Cache.Reserve(int(e.reservedCacheBytes.Load()))
 }
+
+// GetCacheLimitBytes returns the size up to which the block cache fills.
+func (e *Engine) GetCacheLimitBytes() int64 {
+	return e.config.MemoryBytes - e.reservedCacheBytes.Load()
+}
+
+// LimitIndexes replaces Config.IndexBytes. An index that is in use stays loaded.
+func (e *Engine) LimitIndexes(sizeBytes int64) { e.files.maxBytes.Store(sizeBytes) }
 
 // IsOverloaded implements engine.Engine.
 func (e *Engine) IsOverloaded() bool { return e.isOverloaded.Load() }

@@ -18,11 +18,11 @@ const evictionInterval = 30 * time.Second
 
 // tableFiles keeps the indexes, filters and descriptors of the files that are being read. It is safe for concurrent use.
 type tableFiles struct {
-	fs                     vfs.FS
-	directory              string
-	options                sstable.ReaderOptions
-	maxBytes, maxOpenCount int64
-	usedBytes, openCount   atomic.Int64
+	fs                             vfs.FS
+	directory                      string
+	options                        sstable.ReaderOptions
+	maxOpenCount                   int64
+	maxBytes, usedBytes, openCount atomic.Int64
 
 	mutex sync.Mutex
 	files map[uint64]*tableFile
@@ -116,7 +116,7 @@ func (s *tableFiles) closeObsoleteFiles() {
 
 // hasFreeMemory first evicts the files that were not used for evictionInterval, if there is none.
 func (s *tableFiles) hasFreeMemory() bool {
-	if s.usedBytes.Load() >= s.maxBytes && s.mutex.TryLock() {
+	if s.usedBytes.Load() >= s.maxBytes.Load() && s.mutex.TryLock() {
 		if time.Since(s.evictedAt) >= evictionInterval {
 			s.evictedAt = time.Now()
 			for _, f := range s.files {
@@ -127,7 +127,7 @@ func (s *tableFiles) hasFreeMemory() bool {
 		}
 		s.mutex.Unlock()
 	}
-	return s.usedBytes.Load() < s.maxBytes
+	return s.usedBytes.Load() < s.maxBytes.Load()
 }
 
 func (f *tableFile) unloadFile(isObsolete bool) {
