@@ -27,6 +27,7 @@ type connectionCase struct {
 var connectionCases = map[string]connectionCase{
 	"paused node behind a proxy":          {"get", "ok", pauseFirstPipeline},
 	"cut-off node behind a proxy":         {"get", "ok", cutOffFirstPipeline},
+	"prompt replacement behind a proxy":   {"get", "ok", cutOffPipelinesUntilAPromptReplacement},
 	"all nodes are cut off":               {"get", "ok", func(n *fakeNode) { n.isOutdated = func(*fakeStream) bool { return true } }},
 	"node of an earlier cluster version":  {"get", "ok", refuseProbes},
 	"slow download":                       {"get", "ok", delayFragments},
@@ -94,6 +95,40 @@ func cutOffFirstPipeline(n *fakeNode) {
 			stream.sendError(call, meta.CodeNotClosed)
 		}
 		return isRefused, nil
+	}
+}
+
+// cutOffPipelinesUntilAPromptReplacement cuts off each pipeline at its first get, unless it has replaced an outdated one within maxDelay.
+// That is below the delay before a client dials a failed node again. On a stalled machine, a later replacement succeeds.
+func cutOffPipelinesUntilAPromptReplacement(n *fakeNode) {
+	const maxDelay = 120 * time.Millisecond
+	var mutex sync.Mutex
+	var outdatedAt time.Time
+	var hasPromptReplacement atomic.Bool
+	isCutOff, isReported := map[*fakeStream]bool{}, map[*fakeStream]bool{}
+	n.admitStream = func(*fakeStream) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		hasPromptReplacement.CompareAndSwap(false, time.Since(outdatedAt) < maxDelay)
+		return nil
+	}
+	n.isOutdated = func(stream *fakeStream) bool {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if isCutOff[stream] && !isReported[stream] {
+			isReported[stream], outdatedAt = true, time.Now()
+		}
+		return isCutOff[stream]
+	}
+	n.interceptCall = func(stream *fakeStream, call *v1.Call) (bool, error) {
+		if call.GetGetTopology() != nil || hasPromptReplacement.Load() {
+			return false, nil
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		isCutOff[stream] = true
+		stream.sendError(call, meta.CodeNotClosed)
+		return true, nil
 	}
 }
 

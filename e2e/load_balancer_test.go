@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -14,11 +15,16 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/retry"
+	"github.com/tidemark-db/tidemark/internal/net/faults"
 	"github.com/tidemark-db/tidemark/internal/net/security"
+	"github.com/tidemark-db/tidemark/internal/server/httpapi"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 	"github.com/tidemark-db/tidemark/internal/tools/localcluster"
 	"github.com/tidemark-db/tidemark/internal/tools/localcluster/clustertest"
@@ -33,11 +39,11 @@ type balancedCluster struct {
 	grpcAddress, httpAddress string
 }
 
-func startBalancedCluster(t *testing.T) balancedCluster {
+func startBalancedCluster(t *testing.T, nodeArguments ...string) balancedCluster {
 	t.Helper()
 	testkit.SkipIfShort(t)
 	t.Parallel()
-	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 3, HasTLS: true})
+	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 3, HasTLS: true, HasFaultInjection: true, NodeArguments: nodeArguments})
 	return balancedCluster{cluster, t, getSpareAddress(t, cluster, 10), getSpareAddress(t, cluster, 11)}
 }
 
@@ -58,23 +64,24 @@ func (c balancedCluster) writeConfiguration(directory, name string) {
 	testkit.RequireNoError(c.t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
 }
 
-// newRequests returns two reads and a write for each protocol, and a conflict. A write fails if its key exists, as after a repetition.
-func (c balancedCluster) newRequests() map[string]func(key string) error {
-	t, certs := c.t, c.GetManifest().CertsDirectory
-	token := strings.TrimSpace(newProgram(t, clustertest.BuildBinary(t)).requireSuccess("certs", "create-token", "shop", "--role", "writer", "--certs-dir", certs))
+func (c balancedCluster) createToken() string {
+	cli := newProgram(c.t, clustertest.BuildBinary(c.t))
+	token := cli.requireSuccess("certs", "create-token", "shop", "--role", "writer", "--certs-dir", c.GetManifest().CertsDirectory)
 	testkit.SleepExcludingStalls(time.Second) // Each node accepts a new token within this time.
-	tlsConfig, err := security.LoadClientTLS(certs, "")
-	testkit.RequireNoError(t, err)
-	node, err := rpcclient.New(rpcclient.Config{Address: c.grpcAddress, TLS: tlsConfig, Token: token, Timeout: time.Minute})
-	testkit.RequireNoError(t, err)
-	t.Cleanup(func() { _ = node.Close() })
-	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig.Clone()}}
-	sendHTTP := func(method, path, body string) error {
-		request, _ := http.NewRequestWithContext(t.Context(), method, "https://"+c.httpAddress+path, strings.NewReader(body))
+	return strings.TrimSpace(token)
+}
+
+// newHTTPSender returns a function that sends a request to the load balancer, and fails unless the status is 200.
+func (c balancedCluster) newHTTPSender(token string) func(method, path, body string) error {
+	tlsConfig, err := security.LoadClientTLS(c.GetManifest().CertsDirectory, "")
+	testkit.RequireNoError(c.t, err)
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}}
+	return func(method, path, body string) error {
+		request, _ := http.NewRequestWithContext(c.t.Context(), method, "https://"+c.httpAddress+path, strings.NewReader(body))
 		request.Header.Set("Authorization", "Bearer "+token)
 		response, err := httpClient.Do(request)
 		if err != nil {
-			return err
+			return errors.Unwrap(err) // err itself contains the whole URL.
 		}
 		defer response.Body.Close()
 		reply, err := io.ReadAll(response.Body)
@@ -83,6 +90,25 @@ func (c balancedCluster) newRequests() map[string]func(key string) error {
 		}
 		return err
 	}
+}
+
+// newBalancedCLI returns the tidemark binary, directed at the load balancer, once that has forwarded a put of key.
+func (c balancedCluster) newBalancedCLI(token, key string) program {
+	cli := newCLI(c.t, localcluster.Node{Address: c.grpcAddress}).withVariables("TIDEMARK_CERTS_DIR="+c.GetManifest().CertsDirectory, "TIDEMARK_TOKEN="+token)
+	cli.waitForOutput("timestamp", "put", key, "booked", "--json")
+	return cli
+}
+
+// newRequests returns two reads and a write for each protocol, and a conflict. A write fails if its key exists, as after a repetition.
+func (c balancedCluster) newRequests() map[string]func(key string) error {
+	t, certs := c.t, c.GetManifest().CertsDirectory
+	token := c.createToken()
+	tlsConfig, err := security.LoadClientTLS(certs, "")
+	testkit.RequireNoError(t, err)
+	node, err := rpcclient.New(rpcclient.Config{Address: c.grpcAddress, TLS: tlsConfig, Token: token, Timeout: time.Minute})
+	testkit.RequireNoError(t, err)
+	t.Cleanup(func() { _ = node.Close() })
+	sendHTTP := c.newHTTPSender(token)
 	return map[string]func(string) error{
 		"http-get": func(key string) error { return sendHTTP(http.MethodGet, "/v1/get?timeout=30s&key="+key, "") },
 		"http-stale-get": func(key string) error {
@@ -157,20 +183,128 @@ func (c balancedCluster) checkRollingRestart() {
 	}
 }
 
-func TestRollingRestartBehindHAProxy(t *testing.T) {
+func startHAProxy(t *testing.T) (balancedCluster, *backgroundProcess) {
+	t.Helper()
 	haproxy, cluster := newProgram(t, clustertest.FindProgram(t, "haproxy")), startBalancedCluster(t)
 	cluster.writeConfiguration(haproxy.directory, "haproxy.cfg")
-	haproxy.startCommand("-db", "-f", "haproxy.cfg")
-	cluster.checkRollingRestart()
-	requireContains(t, readFile(t, cluster.ListProcesses()[2].GetLogPath()), "serving until load balancers")
+	return cluster, haproxy.startCommand("-db", "-f", "haproxy.cfg")
 }
 
-func TestRollingRestartBehindNginx(t *testing.T) {
-	nginx, cluster := newProgram(t, clustertest.FindProgram(t, "nginx")), startBalancedCluster(t)
+func startNginx(t *testing.T, nodeArguments ...string) balancedCluster {
+	t.Helper()
+	nginx, cluster := newProgram(t, clustertest.FindProgram(t, "nginx")), startBalancedCluster(t, nodeArguments...)
 	cluster.writeConfiguration(nginx.directory, "nginx.conf")
 	const mainConfiguration = `daemon off; master_process off; pid pid; error_log stderr; events {} http { access_log off; include nginx.conf;
 		client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi; }`
 	testkit.RequireNoError(t, os.WriteFile(filepath.Join(nginx.directory, "main.conf"), []byte(mainConfiguration), 0o600))
 	nginx.startCommand("-e", "stderr", "-p", nginx.directory, "-c", "main.conf")
+	return cluster
+}
+
+func TestRollingRestartBehindHAProxy(t *testing.T) {
+	cluster, _ := startHAProxy(t)
 	cluster.checkRollingRestart()
+	requireContains(t, readFile(t, cluster.ListProcesses()[2].GetLogPath()), "serving until load balancers")
+}
+
+func TestRollingRestartBehindNginx(t *testing.T) {
+	startNginx(t).checkRollingRestart()
+}
+
+func TestHAProxyForwardsBoundedReadsWhileNoNodeIsReady(t *testing.T) {
+	cluster, haproxy := startHAProxy(t)
+	token := cluster.createToken()
+	cli, processes := cluster.newBalancedCLI(token, "shipment/1"), cluster.ListProcesses()
+	clustertest.WaitUntil(t, func() error {
+		reply, err := processes[0].CallHTTP(t.Context(), http.MethodGet, "/v1/get?key=shipment/1&staleness=3s", nil)
+		if err == nil && !strings.Contains(string(reply), "booked") {
+			return fmt.Errorf("the reply is %s, expected the value", reply)
+		}
+		return err
+	})
+	for index, process := range processes[1:] {
+		testkit.RequireNoError(t, process.Kill())
+		haproxy.waitForOutput(fmt.Sprintf("tidemark_http/east-%d is DOWN", index+2))
+	}
+	haproxy.waitForOutput("tidemark_http/east-1 is DOWN")
+	sendHTTP := cluster.newHTTPSender(token)
+	clustertest.WaitUntil(t, func() error { return sendHTTP(http.MethodGet, "/v1/get?key=shipment/1&max_staleness=1h", "") })
+	cli.waitForOutput("booked", "get", "shipment/1", "--max-staleness", "1h")
+}
+
+// newWatchStarters returns a function for each protocol that starts a watch with a snapshot, and leaves it open once it has delivered expectedValue.
+func (c balancedCluster) newWatchStarters(token, expectedValue string) map[string]func() error {
+	t := c.t
+	tlsConfig, err := security.LoadClientTLS(c.GetManifest().CertsDirectory, "")
+	testkit.RequireNoError(t, err)
+	connection, err := grpc.NewClient(c.grpcAddress, grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)))
+	testkit.RequireNoError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig.Clone()}}
+	ctx := metadata.AppendToOutgoingContext(clustertest.NewContext(t), "authorization", "Bearer "+token)
+	return map[string]func() error{
+		"gRPC": func() error {
+			stream, err := tidemarkv1.NewChangesClient(connection).Watch(ctx, &tidemarkv1.WatchRequest{Prefix: []byte("shipment/"), Snapshot: true})
+			for response := new(tidemarkv1.WatchResponse); err == nil && !strings.Contains(response.String(), expectedValue); {
+				response, err = stream.Recv()
+			}
+			return err
+		},
+		"HTTP": func() error {
+			request, _ := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+c.httpAddress+"/v1/watch?prefix=shipment/&snapshot=true", http.NoBody)
+			request.Header.Set("Authorization", "Bearer "+token)
+			response, err := httpClient.Do(request)
+			if err != nil {
+				return err
+			}
+			t.Cleanup(func() { _ = response.Body.Close() })
+			line := ""
+			for reader := bufio.NewReader(response.Body); !strings.Contains(line, expectedValue); {
+				previousLine := line
+				if line, err = reader.ReadString('\n'); err != nil {
+					return fmt.Errorf("%w after %s", err, previousLine)
+				}
+			}
+			return nil
+		},
+	}
+}
+
+// The cut-off node accepts connections and ends each watch, so it always has the fewest streams.
+func TestWatchesLeaveACutOffNodeBehindNginx(t *testing.T) {
+	// If each attempt reaches a random node, a watch needs more attempts with a probability below 1e-9.
+	const watchCount, maxAttemptCount = 4, 20
+	cluster := startNginx(t, "--wait-when-cut-off=false")
+	token := cluster.createToken()
+	cli, processes := cluster.newBalancedCLI(token, "shipment/1"), cluster.ListProcesses()
+	peerIDs := []meta.NodeID{processes[0].GetNode().ID, processes[1].GetNode().ID}
+	testkit.RequireNoError(t, processes[2].SetFaults(t.Context(), faults.Faults{BlockedNodes: peerIDs}))
+	cli.withVariables("TIDEMARK_HOST="+processes[0].GetNode().Address).waitForOutput("timestamp", "put", "shipment/1", "delivered", "--json")
+	for protocol, startWatch := range cluster.newWatchStarters(token, "delivered") {
+		for index := range watchCount {
+			err := startWatch()
+			for attemptCount := 1; err != nil && attemptCount < maxAttemptCount; attemptCount++ {
+				err = startWatch()
+			}
+			if err != nil {
+				t.Errorf("%s watch %d has failed %d times: %v", protocol, index, maxAttemptCount, err)
+				break
+			}
+		}
+	}
+}
+
+func TestNginxForwardsLargeRequests(t *testing.T) {
+	cluster := startNginx(t, "--memory=4GiB")
+	token := cluster.createToken()
+	cluster.newBalancedCLI(token, "shipment/1")
+	sendHTTP := cluster.newHTTPSender(token)
+	getPath := "/v1/get?timeout=1m" + strings.Repeat("&key="+strings.Repeat("k", 110), meta.MaxRequestKeys)
+	if err := sendHTTP(http.MethodGet, getPath, ""); err != nil {
+		t.Errorf("a get with a URL of %d bytes: %v", len(getPath), err)
+	}
+	const commit = `{"writes": [{"key": "shipment/1", "value": "delivered"}]}`
+	if err := sendHTTP(http.MethodPost, "/v1/commit?timeout=1m", strings.Repeat(" ", httpapi.MaxCommitBodyBytes-len(commit))+commit); err != nil {
+		t.Errorf("a commit with a body of %d bytes: %v", httpapi.MaxCommitBodyBytes, err)
+	}
 }

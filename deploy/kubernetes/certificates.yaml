@@ -31,7 +31,7 @@ spec:
   issuerRef: {name: tidemark-ca}
   commonName: node
   subject: {organizationalUnits: [node]}
-  dnsNames: ["*.nodes.tidemark.svc.cluster.local", kv.tidemark.svc.cluster.local, localhost]
+  dnsNames: ["*.nodes.tidemark.svc.cluster.local", nodes.tidemark.svc.cluster.local, kv.tidemark.svc.cluster.local, localhost]
   ipAddresses: [127.0.0.1]
   usages: [digital signature, server auth, client auth]
   privateKey: {algorithm: ECDSA}

@@ -213,6 +213,23 @@ func TestShutdownDrainsPipelines(t *testing.T) {
 	expectCode(t, err, meta.CodeUnavailable, "shutting down")
 }
 
+// A load balancer can send the replacement of a drained pipeline to the same node while that accepts connections.
+func TestShutdownDrainsPipelinesOnlyAfterLoadBalancersHaveLeft(t *testing.T) {
+	testkit.SkipInQuickRun(t)
+	n := limitedNode{testNode: startCluster(t, 1)[0]}
+	p := openPipeline(newContext(t), t, n.dialNode())
+	expectPrefix(t, p.runCall(newPutCall(1, "a", "booked", nil)), "ok")
+	expectPrefix(t, n.dialHTTP().sendRequest(formatGet("/readyz")), "200") // It has no user agent, like a check of HAProxy.
+	n.cancel()
+	if response, err := p.Recv(); !response.GetIsDraining() {
+		t.Fatalf("received %v, %v, expected is_draining", response, err)
+	}
+	if conn, err := net.Dial("tcp", n.config.HTTPAddress); err == nil {
+		_ = conn.Close()
+		t.Error("the node has sent is_draining while it still accepts connections for a load balancer")
+	}
+}
+
 func TestPipelineLimits(t *testing.T) {
 	testkit.SkipInQuickRun(t)
 	t.Setenv("GOMEMLIMIT", "off") // As in TestClientLimits.

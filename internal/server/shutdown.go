@@ -32,13 +32,16 @@ func (p *process) shutDown(ctx context.Context, front *frontend, r *runningNode)
 	r.monitor.isStopping.Store(true)
 	front.health.Shutdown()
 	front.checkers.recordStop(time.Now())
-	front.services.pipelines.StartDraining()
 	r.node.StartDraining()
 	drainContext, cancel := context.WithTimeout(ctx, max(p.config.ShutdownTimeout-requestGracePeriod, p.config.ShutdownTimeout/2))
 	defer cancel()
+	// Pipelines end only when the node refuses connections, because a load balancer could send their replacements here again.
+	drainPipelines := sync.OnceFunc(front.services.pipelines.StartDraining)
+	context.AfterFunc(drainContext, drainPipelines) // The handover can outlast drainContext.
 	isHandedOver := r.waitForHandover(ctx)
 	front.waitForLoadBalancers(drainContext, r.monitor.logger)
 	p.sockets.refuseConnections(!isHandedOver || !r.tryDisableLeading(ctx))
+	drainPipelines()
 	front.watches.endWatches()
 	front.endKeepAlives(drainContext)
 

@@ -18,6 +18,8 @@ import type { ClientOptions, TlsOptions } from "./types.js";
 
 const reconnectMs = 250;
 const maxReconnectMs = 2000;
+/** The first delay after an outdated gateway. A load balancer may need several connections to choose another node. */
+const replacementMs = reconnectMs / 16;
 // A new connection has this long for its first answer. A load balancer may have chosen a paused node.
 const [minConnectMs, maxConnectMs] = [1000, 6000];
 const topologyRefreshMs = 5000;
@@ -307,7 +309,7 @@ export class Router implements GatewayOwner {
       }
       if (current && !current.needsReplacement()) {
         await current.waitUntilNeedsReplacement();
-        delayMs = reconnectMs;
+        delayMs = current.isUsable() ? replacementMs : reconnectMs;
       }
       await this.sleepWhileOpen(addJitter(delayMs));
       delayMs = Math.min(2 * delayMs, maxReconnectMs);

@@ -21,6 +21,8 @@ from .v1 import directory_pb2, types_pb2
 
 _RECONNECT_SECONDS = 0.25
 _MAX_RECONNECT_SECONDS = 2
+# The first delay after an outdated gateway. A load balancer may need several connections to choose another node.
+_REPLACEMENT_SECONDS = _RECONNECT_SECONDS / 16
 # A new connection has this long for its first answer. A load balancer may have chosen a paused node.
 _MIN_CONNECT_SECONDS, _MAX_CONNECT_SECONDS = 1, 6
 _TOPOLOGY_REFRESH_SECONDS = 5
@@ -298,7 +300,7 @@ class Router:
                     current = gateway
             if current and not current.needs_replacement.is_set():
                 await current.needs_replacement.wait()
-                delay = _RECONNECT_SECONDS
+                delay = _REPLACEMENT_SECONDS if current.is_usable() else _RECONNECT_SECONDS
             await asyncio.sleep(delay * random.uniform(0.5, 1))
             delay = min(2 * delay, _MAX_RECONNECT_SECONDS)
         if current:

@@ -1,0 +1,17 @@
+# Behind HAProxy, a cut-off region answered no bounded read
+
+**Found by** an independent tester (a model). Case: `haproxy-refuses-bounded-reads-in-cut-off-region`, also with `--lost-majority`. HAProxy closed every new connection, although each node served such reads.
+
+**Cause.** All nodes of the region fail `/readyz` together, so no server remained.
+
+**Fix.** Each node is also a backup server, whose check is `/healthz`. The advice for other load balancers says the same.
+
+**Cost.** One more check of each node a second. While no node is ready, callers get a node's error instead of a closed connection.
+
+**Test.** `TestHAProxyForwardsBoundedReadsWhileNoNodeIsReady`.
+
+## What remains
+
+By reading, the Kubernetes service `kv` has the same fault, and a service has no backup endpoints.
+With `publishNotReadyAddresses`, it would send requests to starting and cut-off pods beside healthy ones. A weaker readiness probe would let a rollout stop the next pod too early.
+The node certificate now also names the service `nodes`, which has all pods, so that clients can use it as a second address. That has not been run on Kubernetes.
