@@ -23,8 +23,25 @@ Never clearing the flag also passes the case, but penalizes a consumer for good.
 
 **Remaining limit.** A slow consumer's first large batch can delay the others. A consumer that was slow waits for one turn among the slow ones. One that takes just under a second for each batch counts as fast. A snapshot of rows above 32 kB can wait for a slow consumer.
 
-**Open: many consumers become slow together.** Case: `fast-watch-beside-slow-ones`. At `--memory 128MiB`, beside 50 consumers of 200 kB/s, a fast one was up to 15 s late with values of 400 kB, and 35 s with values of 1 MB. It then caught up.
-Each slow consumer counts as fast until it has held one batch, and the pool has room for only a few of those at a time (`TestKnownIssueFirstBatchesOfSlowConsumersDelayAFastOne`).
-No fix was tried. Until then they all look like the fast one, so no order of the queue helps. It would take a measurement of each socket's backlog before a batch is built, or batches that are read as they are sent.
-
 **Tests.** `TestSlowSnapshotsDelayNoOtherWatch`, `TestFastConsumerDoesNotWaitBehindSlowOnes`, `TestSocketBuffersMakeNoSlowConsumerFast`, `TestProbeReleasesTheMemoryOfSnapshots`, `TestWindowOfAProbeTakesNoMemoryOfFastStreams`, `TestChangesDoNotWaitBehindSnapshotPages`, `TestRefusedPagesDisconnectAStalledConsumer`.
+
+## Many consumers become slow together
+
+Case: `fast-watch-beside-slow-ones`. At `--memory 128MiB`, beside 50 consumers of 200 kB/s, a fast one was up to 15 s late with values of 400 kB, and 34 s with values of 1 MB.
+
+**Cause.** Each slow consumer counted as fast until it had held one batch, and the pool has room for only a few of those at a time.
+
+**Fix.** A stream is unverified until it has sent 16 large batches without being slow.
+
+- A batch of an unverified HTTP stream whose socket has over 64 KiB unsent is charged like a slow one. If it is refused, the stream waits for the socket without memory, and is slow after a second. The delay in the case is now 0.5 s with both sizes.
+- That signal is missing for gRPC, and if the first batch exceeds the socket's buffer. So slow and unverified streams together get three quarters of the pool.
+  In the case `fast-watch-before-slow-ones`, with the segment size of Ethernet, a fast consumer that had run for 15 s was 0.5 s late instead of 8.5 s.
+
+**Cost.** Beside a full half of slow streams, unverified ones share a quarter of the pool instead of a half. Their first round can take a third longer. A new consumer that pauses for a second can count as slow although its socket had room.
+
+**Rejected.** Waiting for the socket after every batch: a subscription to another node would meanwhile fill its window without a reservation.
+
+**Tests.** `TestConsumersWithABacklogDelayNoNewFastOne`, `TestFirstBatchesOfSlowConsumersDelayNoVerifiedOne`.
+
+**Open.** An unverified fast consumer still waits for the first blocked batch of slow ones without a backlog: 4.4 s instead of 15 s in the second case with `SLOW_DELAY_S=0`. In virtual time it is 40 s. Until then they all look alike (`TestKnownIssueFirstBatchesOfSlowConsumersDelayAFastOne`).
+Verified consumers that become slow together also still delay the others. Both would take batches that are read as they are sent.

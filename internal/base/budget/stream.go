@@ -24,6 +24,8 @@ type StreamPool struct {
 	// snapshotMemory limits snapshot pages and the batches of slow streams to half of memory. They wait for it first,
 	// so no batch of a fast stream queues behind them.
 	snapshotMemory Semaphore
+	// unverifiedMemory limits all but the batches of verified streams to three quarters of memory, in the same way.
+	unverifiedMemory Semaphore
 
 	mutex sync.Mutex
 	// users counts the reservations of each stream that hold memory or wait for it.
@@ -44,6 +46,7 @@ func NewStreamPool(limitBytes int) *StreamPool {
 // SetLimit replaces the limitBytes of NewStreamPool. The messages that are being sent keep their memory.
 func (p *StreamPool) SetLimit(limitBytes int) {
 	p.memory.SetLimit(int64(limitBytes))
+	p.unverifiedMemory.SetLimit(int64(limitBytes / 4 * 3))
 	p.snapshotMemory.SetLimit(int64(limitBytes / 2))
 }
 
@@ -51,6 +54,8 @@ func (p *StreamPool) SetLimit(limitBytes int) {
 type Consumer struct {
 	// GetProgress returns a number that changes when the consumer takes a part of a message.
 	GetProgress func() int64
+	// GetUnsentBytes, unless nil, returns how much of the finished sends still waits for the consumer.
+	GetUnsentBytes func() int64
 	// Disconnect makes the send in progress fail, and frees its message.
 	Disconnect func()
 	// CountEncodedBytes returns the size of data in a message. If it is nil, that is len(data).
@@ -72,7 +77,7 @@ type Stream struct {
 
 // NewStream returns a stream that holds nothing.
 func (p *StreamPool) NewStream(consumer Consumer) *Stream {
-	return &Stream{pool: p, consumer: consumer, speed: streamSpeed{snapshotMemory: &p.snapshotMemory}}
+	return &Stream{pool: p, consumer: consumer, speed: streamSpeed{snapshotMemory: &p.snapshotMemory, getUnsentBytes: consumer.GetUnsentBytes}}
 }
 
 // CountEncodedBytes returns the size of data in a message of the stream.
@@ -150,14 +155,12 @@ func (p *StreamPool) sweepStreams() {
 
 // StreamReservation is the memory of one message at a time. One goroutine at a time may use it.
 type StreamReservation struct {
-	stream    *Stream
-	heldBytes int64
-	// snapshotBytes is the reservation's part of snapshotMemory.
-	snapshotBytes int64
-	isSnapshot    bool
-	// isSlow is that of stream when the reservation asked for its first bytes, which it got at acquiredAt. A page is always slow.
-	isSlow     bool
-	acquiredAt time.Time
+	stream     *Stream
+	held       streamCharge
+	isSnapshot bool
+	// isSlow and isVerified are from when the reservation asked for its first bytes, which it got at acquiredAt. A page is always slow.
+	isSlow, isVerified bool
+	acquiredAt         time.Time
 }
 
 // NewReservation returns an empty reservation.
@@ -179,12 +182,16 @@ func CountUnreservedItems(itemCount, byteCount int) int {
 	return itemCount * maxUnreservedStreamBytes / byteCount
 }
 
-// getSnapshotBytes returns the part of snapshotMemory that the reservation needs to hold byteCount bytes.
-func (r *StreamReservation) getSnapshotBytes(byteCount int64) int64 {
-	if !r.isSlow {
-		return 0
+// getCharge returns what the reservation must have of each semaphore to hold byteCount bytes.
+func (r *StreamReservation) getCharge(byteCount int64) streamCharge {
+	charge, snapshotLimitBytes := streamCharge{totalTier: byteCount}, r.stream.pool.snapshotMemory.GetLimit()
+	if r.isSlow {
+		charge[snapshotTier] = min(byteCount, snapshotLimitBytes)
+		charge[unverifiedTier] = charge[snapshotTier]
+	} else if !r.isVerified { // The charge must fit beside those of slow streams.
+		charge[unverifiedTier] = min(byteCount, r.stream.pool.unverifiedMemory.GetLimit()-snapshotLimitBytes)
 	}
-	return min(byteCount, r.stream.pool.snapshotMemory.GetLimit())
+	return charge
 }
 
 // getMissingBytes returns what the reservation lacks for a message of byteCount.
@@ -192,44 +199,47 @@ func (r *StreamReservation) getMissingBytes(byteCount int) int64 {
 	if r.stream == nil || byteCount <= maxUnreservedStreamBytes {
 		return 0
 	}
-	return max(min(int64(byteCount), r.stream.pool.memory.GetLimit())-r.heldBytes, 0)
+	return max(min(int64(byteCount), r.stream.pool.memory.GetLimit())-r.held[totalTier], 0)
 }
 
-func (r *StreamReservation) beginMessage() {
-	r.isSlow = r.isSnapshot || r.stream.speed.beginBatch()
+func (r *StreamReservation) beginMessage(hasBacklog bool) {
+	r.isSlow = r.isSnapshot || r.stream.speed.beginBatch(hasBacklog)
+	r.isVerified = !r.isSlow && r.stream.speed.isVerified()
 }
 
 func (r *StreamReservation) cancelMessageIfEmpty() {
-	if r.heldBytes == 0 {
+	if r.held[totalTier] == 0 {
 		r.stream.speed.cancelBatch(r.isSlow)
 	}
 }
 
 // TryReserve makes the reservation hold at least byteCount bytes, or returns false. The caller then discards its message, and calls WaitForBytes.
 func (r *StreamReservation) TryReserve(byteCount int) bool {
-	missingBytes := r.getMissingBytes(byteCount)
+	missingBytes, heldBytes := r.getMissingBytes(byteCount), r.held[totalTier]
 	if missingBytes == 0 {
 		return true
 	}
-	if r.heldBytes == 0 {
-		r.beginMessage()
+	if heldBytes == 0 {
+		r.beginMessage(r.stream.speed.hasUnverifiedBacklog())
 		r.acquiredAt = time.Now()
 		defer r.cancelMessageIfEmpty()
 	}
-	pool, snapshotBytes := r.stream.pool, max(r.getSnapshotBytes(r.heldBytes+missingBytes)-r.snapshotBytes, 0)
-	if snapshotBytes > 0 && !pool.snapshotMemory.TryAcquire(snapshotBytes) {
-		pool.recordRefusedPage()
+	pool, missing := r.stream.pool, r.getCharge(heldBytes+missingBytes)
+	for tier := range missing {
+		missing[tier] = max(missing[tier]-r.held[tier], 0)
+	}
+	if !pool.acquireCharge(missing, (*Semaphore).TryAcquire) {
+		if r.isSlow {
+			pool.recordRefusedPage()
+		}
 		return false
 	}
-	if !pool.memory.TryAcquire(missingBytes) {
-		pool.snapshotMemory.Release(snapshotBytes)
-		return false
-	}
-	if r.heldBytes == 0 {
+	if heldBytes == 0 {
 		pool.addUsers(r.stream, 1, 0)
 	}
-	r.heldBytes += missingBytes
-	r.snapshotBytes += snapshotBytes
+	for tier := range missing {
+		r.held[tier] += missing[tier]
+	}
 	return true
 }
 
@@ -241,44 +251,61 @@ func (r *StreamReservation) WaitForBytes(ctx context.Context, byteCount int) err
 		return nil
 	}
 	pool := r.stream.pool
-	r.beginMessage()
+	if !r.isSnapshot {
+		r.stream.speed.waitForBacklog(ctx)
+	}
+	r.beginMessage(false)
 	defer r.cancelMessageIfEmpty()
 	pool.addUsers(r.stream, 1, 1)
-	snapshotBytes := r.getSnapshotBytes(missingBytes)
-	if err := pool.acquireBytes(ctx, missingBytes, snapshotBytes); err != nil {
+	charge := r.getCharge(missingBytes)
+	if !pool.acquireCharge(charge, func(memory *Semaphore, weight int64) bool { return memory.Acquire(ctx, weight) == nil }) {
 		pool.addUsers(r.stream, -1, -1)
-		return err
+		return ctx.Err()
 	}
 	pool.addUsers(r.stream, 0, -1)
-	r.heldBytes, r.snapshotBytes, r.acquiredAt = missingBytes, snapshotBytes, time.Now()
+	r.held, r.acquiredAt = charge, time.Now()
 	return nil
 }
 
-func (p *StreamPool) acquireBytes(ctx context.Context, byteCount, snapshotBytes int64) error {
-	// A request for zero bytes would queue behind the waiting pages.
-	if snapshotBytes > 0 {
-		if err := p.snapshotMemory.Acquire(ctx, snapshotBytes); err != nil {
-			return err
+// The tiers are the semaphores of a StreamPool, in the order of acquisition.
+const (
+	snapshotTier = iota
+	unverifiedTier
+	totalTier
+	tierCount
+)
+
+// streamCharge holds a number of bytes for each tier.
+type streamCharge [tierCount]int64
+
+// acquireCharge takes all of charge through acquire, or takes nothing and returns false.
+func (p *StreamPool) acquireCharge(charge streamCharge, acquire func(*Semaphore, int64) bool) bool {
+	tiers := [tierCount]*Semaphore{&p.snapshotMemory, &p.unverifiedMemory, &p.memory}
+	for tier, byteCount := range charge {
+		// A request for zero bytes would queue behind the waiters of its tier.
+		if byteCount > 0 && !acquire(tiers[tier], byteCount) {
+			for acquired := range tier {
+				tiers[acquired].Release(charge[acquired])
+			}
+			return false
 		}
 	}
-	err := p.memory.Acquire(ctx, byteCount)
-	if err != nil {
-		p.snapshotMemory.Release(snapshotBytes)
-	}
-	return err
+	return true
 }
 
 // ReleaseBytes empties the reservation.
 func (r *StreamReservation) ReleaseBytes() {
-	if r.heldBytes > 0 {
-		r.stream.pool.addUsers(r.stream, -1, 0)
-		r.stream.pool.memory.Release(r.heldBytes)
+	if r.held[totalTier] > 0 {
+		pool := r.stream.pool
+		pool.addUsers(r.stream, -1, 0)
+		pool.memory.Release(r.held[totalTier])
+		pool.unverifiedMemory.Release(r.held[unverifiedTier])
 		if r.isSnapshot { // A page is much larger than a batch.
-			r.stream.pool.snapshotMemory.Release(r.snapshotBytes)
+			pool.snapshotMemory.Release(r.held[snapshotTier])
 		} else {
-			r.stream.speed.finishBatch(r.isSlow, r.snapshotBytes, time.Since(r.acquiredAt))
+			r.stream.speed.finishBatch(r.isSlow, r.held[snapshotTier], time.Since(r.acquiredAt))
 		}
-		r.heldBytes, r.snapshotBytes = 0, 0
+		r.held = streamCharge{}
 	}
 }
 

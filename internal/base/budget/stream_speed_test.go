@@ -132,7 +132,65 @@ func TestProbeReleasesTheMemoryOfSnapshots(t *testing.T) {
 	}
 }
 
-// A consumer counts as fast until it has held a batch for slowHoldDuration.
+func TestFirstBatchesOfSlowConsumersDelayNoVerifiedOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slowCount, readDuration = 50, 5 * time.Second
+		pool := NewStreamPool(8 * speedTestBatchBytes)
+		fast := pool.NewStream(Consumer{}).NewReservation()
+		measureBatches(t.Context(), fast, probeBatchCount, 0)
+		var consumers sync.WaitGroup
+		defer consumers.Wait()
+		for range slowCount {
+			consumers.Go(func() { measureBatches(t.Context(), pool.NewStream(Consumer{}).NewReservation(), 1, readDuration) })
+		}
+		synctest.Wait()
+		if duration := measureBatches(t.Context(), fast, 100, 0); duration > 0 {
+			t.Errorf("100 batches of a verified consumer have waited for %v", duration)
+		}
+	})
+}
+
+// newSocketConsumer models a socket that buffers bufferedCount batches, each of which takes readDuration. write returns how long a send blocks.
+func newSocketConsumer(bufferedCount int, readDuration time.Duration) (_ Consumer, write func() time.Duration) {
+	var drainedAt time.Time
+	getUnsentBytes := func() int64 { return int64(max(time.Until(drainedAt), 0) * speedTestBatchBytes / readDuration) }
+	return Consumer{GetUnsentBytes: getUnsentBytes}, func() time.Duration {
+		backlogDuration := max(time.Until(drainedAt), 0) + readDuration
+		drainedAt = time.Now().Add(backlogDuration)
+		return max(backlogDuration-time.Duration(bufferedCount)*readDuration, 0)
+	}
+}
+
+func TestConsumersWithABacklogDelayNoNewFastOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slowCount, batchCount, fastReadDuration = 50, 100, 50 * time.Millisecond
+		pool := NewStreamPool(8 * speedTestBatchBytes)
+		sendBatches := func(ctx context.Context, readDuration time.Duration) {
+			consumer, write := newSocketConsumer(2, readDuration)
+			batch := pool.NewStream(consumer).NewReservation()
+			for range batchCount {
+				if ctx.Err() == nil {
+					sendBatch(ctx, batch, write)
+				}
+			}
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		var consumers sync.WaitGroup
+		defer consumers.Wait()
+		defer cancel()
+		for range slowCount {
+			consumers.Go(func() { sendBatches(ctx, 5*time.Second) })
+			synctest.Wait()
+		}
+		startedAt := time.Now()
+		sendBatches(ctx, fastReadDuration)
+		if duration := time.Since(startedAt); duration > batchCount*fastReadDuration {
+			t.Errorf("%d batches of a fast consumer have taken %v, expected at most %v", batchCount, duration, batchCount*fastReadDuration)
+		}
+	})
+}
+
+// A consumer without a backlog counts as fast until it has held a batch for slowHoldDuration, and the fast one is not verified yet.
 func TestKnownIssueFirstBatchesOfSlowConsumersDelayAFastOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const slowCount, readDuration = 50, 5 * time.Second

@@ -162,12 +162,15 @@ func FindConn(conn net.Conn) *Conn {
 // GetAcknowledgedBytes returns how many bytes the peer's TCP has acknowledged, or zero if that is unknown.
 func GetAcknowledgedBytes(conn net.Conn) int64 { return getStatistics(conn).acknowledgedBytes }
 
+// GetUnsentBytes returns how many bytes the kernel holds and has not sent yet, or zero if that is unknown.
+func GetUnsentBytes(conn net.Conn) int64 { return getStatistics(conn).unsentBytes }
+
 // GetInputAge returns how long ago the kernel received conn's latest input, or zero if that is unknown.
 func GetInputAge(conn net.Conn) time.Duration { return getStatistics(conn).inputAge }
 
 type tcpStatistics struct {
-	acknowledgedBytes int64
-	inputAge          time.Duration
+	acknowledgedBytes, unsentBytes int64
+	inputAge                       time.Duration
 	// age is the time since the handshake. It is known until the connection sends data.
 	age        time.Duration
 	isAgeKnown bool

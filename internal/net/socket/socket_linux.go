@@ -49,7 +49,7 @@ func readStatistics(descriptor uintptr) tcpStatistics {
 		return tcpStatistics{}
 	}
 	return tcpStatistics{
-		acknowledgedBytes: int64(info.Bytes_acked), inputAge: time.Duration(info.Last_data_recv) * time.Millisecond,
+		acknowledgedBytes: int64(info.Bytes_acked), unsentBytes: int64(info.Notsent_bytes), inputAge: time.Duration(info.Last_data_recv) * time.Millisecond,
 		age: time.Duration(info.Last_data_sent) * time.Millisecond, isAgeKnown: info.Data_segs_out == 0,
 	}
 }

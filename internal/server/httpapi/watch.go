@@ -36,6 +36,7 @@ func newStreamMemory(ctx context.Context, encoding Encoding) *budget.Stream {
 	client := ctx.Value(connKey{}).(*clientConn).client
 	return pool.NewStream(budget.Consumer{
 		GetProgress:       func() int64 { return socket.GetAcknowledgedBytes(client) },
+		GetUnsentBytes:    func() int64 { return socket.GetUnsentBytes(client) },
 		Disconnect:        func() { _ = client.Close() },
 		CountEncodedBytes: encoding.countEncodedBytes,
 	})
