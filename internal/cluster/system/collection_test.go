@@ -2,6 +2,7 @@ package system
 
 import (
 	"encoding/hex"
+	"slices"
 	"testing"
 	"time"
 
@@ -170,4 +171,38 @@ func TestFailoversDoNotRestartTheTTLOfAHold(t *testing.T) {
 		c.runFor(19 * time.Second)
 	}
 	requireEqual(t, "the hold after 66 s", c.getState().collection.GetLowestHold(), hlc.MaxTimestamp)
+}
+
+func TestBoundStaysWhileARangeHasNoMajority(t *testing.T) {
+	c := startTestCluster(t, 9, 30, nil)
+	var lost []*testNode
+	ranges, _ := c.getState().directory.ListPage(nil, 30)
+	for _, info := range ranges {
+		voters := info.Descriptor.GetVoterSet().ListNodes()
+		if pair := []*testNode{c.getNode(voters[1]), c.getNode(voters[2])}; !slices.Contains(pair, c.getLeaderNode()) {
+			lost = pair
+		}
+	}
+	leader, threshold := c.getLeaderNode(), hlc.Timestamp(0)
+	requireRaise := func(situation string, isExpected bool) {
+		t.Helper()
+		c.runFor(3 * leader.process.member.config.LivenessTTL)
+		threshold++
+		leader.process.store.collectionReport = meta.CollectionReport{RequestedThreshold: threshold, Retention: time.Hour, FlagRetention: time.Hour}
+		c.runFor(5 * time.Second)
+		requireEqual(t, "the raise of the bound "+situation, c.getState().collection.GetBound() == threshold, isExpected)
+	}
+	for _, node := range c.nodes {
+		node.process.store.collectionReport = meta.CollectionReport{FlagRetention: time.Hour}
+	}
+	lost[0].killProcess()
+	requireRaise("with a majority", true)
+	lost[1].killProcess()
+	requireRaise("without a majority", false)
+	leader.process.store.load.IsDiskLow = true
+	requireRaise("beside a low disk", true)
+	leader.process.store.load.IsDiskLow = false
+	requireRaise("after the end of the low disk", false)
+	lost[1].startProcess()
+	requireRaise("after the majority's return", true)
 }
