@@ -65,3 +65,19 @@ func TestLastRemainingNodeWaitsForItsJoinAddresses(t *testing.T) {
 	startWithSeeds([]*testNode{n, newTestNode(t)}, n)
 	n.waitForHTTP("/readyz", "", "waiting for the --join addresses")
 }
+
+func TestSoleNodeWithItsBootMarkerWaitsForNoJoinAddress(t *testing.T) {
+	markerDirectory := t.TempDir()
+	n := startNodes(t, 1, func(c *Config) { c.markerDirectory = markerDirectory })[0]
+	testkit.RequireNoError(t, n.requestInit(1))
+	waitUntilReady(n)
+	n.putValue("a", "kept")
+	absent := newTestNode(t)
+	n.restartWithSeeds(n, absent)
+	waitUntilReady(n)
+	n.waitForLocalValue("a", "kept")
+
+	n.config.markerDirectory = t.TempDir()
+	n.restartWithSeeds(n, absent)
+	n.waitForHTTP("/readyz", "", "waiting for the --join addresses")
+}
