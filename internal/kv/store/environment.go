@@ -46,9 +46,20 @@ func (env *environment) newNotLeaseholderError(r *localReplica) *meta.Error {
 	return requestErr
 }
 
+// newBeyondBoundError returns the final CodeTimestampRefused only if no lag of this node's clock can explain the lead of timestamp.
+// After a suspension or a missed step of the cluster time, a valid timestamp is beyond the bound until the next sample.
 func (env *environment) newBeyondBoundError(name string, timestamp hlc.Timestamp) *meta.Error {
+	now := env.deps.Time.ReadMonotonic()
+	env.deps.Time.DetectSuspension(now)
+	// The uncertainty is read first: a sample between the two readings lowers it, and must then have advanced the time.
+	maxLag := env.deps.Time.MeasureUncertainty(now).MaxLag
+	reading := env.deps.Time.GetReading(now)
+	lead := timestamp.Sub(reading.Time)
+	if !reading.CanMeasure(0) || lead <= env.config.MaxClockOffset+maxLag {
+		return meta.NewError(meta.CodeUnavailable, "%s %d is %v ahead of the clock of node %d, which may lag", name, timestamp, lead, env.config.NodeID)
+	}
 	return meta.NewError(meta.CodeTimestampRefused, "%s %d is %v ahead of the leaseholder's clock; the clock bound is %v",
-		name, timestamp, timestamp.Sub(hlc.ReadTime(env.deps.Time)), env.config.MaxClockOffset)
+		name, timestamp, lead, env.config.MaxClockOffset)
 }
 
 func (env *environment) hasEpochEnded(nodeID meta.NodeID, epoch meta.Epoch) bool {

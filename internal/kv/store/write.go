@@ -151,7 +151,7 @@ func (wt *writer) proposeWrites(r *localReplica, writes []pendingWrite) []pendin
 }
 
 // stampWrite returns the write's timestamp, an error, or neither if the write must wait for the clock.
-// A write with a request ID is stamped below a MinTimestamp that is beyond the clock bound.
+// A write with a request ID is stamped below a MinTimestamp that is refused as beyond the clock bound.
 func (wt *writer) stampWrite(r *localReplica, pending *pendingWrite) (hlc.Timestamp, *meta.Error) {
 	write := pending.write
 	if !r.state.Descriptor.Span.ContainsKey(write.Key) {
@@ -164,8 +164,8 @@ func (wt *writer) stampWrite(r *localReplica, pending *pendingWrite) (hlc.Timest
 	if write.MinTimestamp > lowerBound+1 {
 		if !wt.clock.IsBeyondBound(write.MinTimestamp - 1) {
 			lowerBound = write.MinTimestamp - 1
-		} else if !write.HasRequestID() {
-			return 0, wt.newBeyondBoundError("min_timestamp", write.MinTimestamp)
+		} else if requestErr := wt.newBeyondBoundError("min_timestamp", write.MinTimestamp); !write.HasRequestID() || requestErr.Code != meta.CodeTimestampRefused {
+			return 0, requestErr
 		}
 	}
 	// No commit is that far ahead, but the fence of a write from before a downtime is. All writes of this node would follow it there.
