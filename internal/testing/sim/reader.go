@@ -109,6 +109,7 @@ func (p *process) runSuspendable(task func()) (wasSuspended bool) {
 func (p *process) serveRead(call *oracle.ReadCall, read meta.Read) (requestErr *meta.Error) {
 	s := p.machine.simulation
 	var result meta.ReadResult
+	rangeKeys := p.checker.FindRangeKeys(call) // A split or merge can follow during a suspension.
 	wasSuspended := p.runSuspendable(func() { result, requestErr = p.readStore(&read, call) })
 	if s.trace != nil {
 		s.tracef("%v: read of %q %q at %d: timestamp %d, error %v", p.machine, read.Keys, read.Span, read.Timestamp, result.Timestamp, requestErr)
@@ -121,7 +122,7 @@ func (p *process) serveRead(call *oracle.ReadCall, read meta.Read) (requestErr *
 	case requestErr != nil:
 		s.counts[getErrorCounter(requestErr.Code)]++
 	default:
-		call.CheckResult(result)
+		call.CheckResult(result, rangeKeys)
 		if !result.IsLeaseholder {
 			s.counts[CounterFollowerRead]++
 		}

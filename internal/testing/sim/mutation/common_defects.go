@@ -34,6 +34,8 @@ var wrongAnswerMutations = []Mutation{
 		newEdit("cluster/system/commands.go", "c.firstEpoch != 0 && c.firstEpoch != node.liveness.Epoch", "false")),
 	newMutation("A lease's expiration moves backward", inPackage("cluster/liveness", "TestApplyHeartbeat"),
 		newEdit("cluster/liveness/record.go", "max(r.Expiration, heartbeat.Expiration)", "heartbeat.Expiration")),
+	newMutation("A leaseholder serves a read above an uncommitted write of another key", inPackage("testing/sim", "TestReadDoesNotPassAnUncommittedWriteOfAnotherKeyInItsRange"),
+		newEdit("kv/store/read.go", "result.Timestamp > closed || read.Mode", "result.Timestamp > closed && before.Info.Leaseholder != rd.config.NodeID || read.Mode")),
 	newMutation("A read's future timestamp moves the clock", randomSeeds,
 		newEdit("kv/store/ondemand.go", "case c.owner.clock.IsBeyondBound(timestamp):", "case false:")),
 	newMutation("A write's future min_timestamp moves the clock", randomSeeds,

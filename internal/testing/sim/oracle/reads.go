@@ -58,9 +58,20 @@ func (c *ReadCall) VisitRows(visit func(key []byte, version hlc.Timestamp)) hlc.
 	return c.servedAt
 }
 
-// CheckResult checks that the rows are exactly the model's at one timestamp (P2, P5), and that no later write changes them (P3).
+// FindRangeKeys returns all keys of the process's replicas that hold a key of call.
+func (c *ProcessChecker) FindRangeKeys(call *ReadCall) (rangeKeys KeySet) {
+	for _, checked := range c.ranges {
+		if slices.ContainsFunc(call.keys, func(key KeyIndex) bool { return checked.first <= key && key < checked.end }) {
+			rangeKeys |= KeySet(1)<<checked.end - KeySet(1)<<checked.first
+		}
+	}
+	return rangeKeys
+}
+
+// CheckResult checks that the rows are exactly the model's at one timestamp (P2, P5), and that no later write of rangeKeys,
+// the result of FindRangeKeys at the start of the read, commits at or below it (P3).
 // A strong read must see every write that committed before it began, which makes the commit a write's linearization point.
-func (c *ReadCall) CheckResult(result meta.ReadResult) {
+func (c *ReadCall) CheckResult(result meta.ReadResult, rangeKeys KeySet) {
 	switch at := result.Timestamp; c.read.Mode {
 	case meta.ReadStrong:
 		Require(at >= c.lastCommit, "P5: a strong read of keys %v at %d misses the write at %d", c.keys, at, c.lastCommit)
@@ -70,11 +81,15 @@ func (c *ReadCall) CheckResult(result meta.ReadResult) {
 		Require(at >= c.read.Timestamp, "a read bounded by %d is served at %d", c.read.Timestamp, at)
 	}
 	c.servedAt = result.Timestamp
+	for key := range c.model.keys {
+		if history := &c.model.keys[key]; rangeKeys&(1<<key) != 0 || slices.Contains(c.keys, KeyIndex(key)) {
+			history.closed = max(history.closed, result.Timestamp)
+		}
+	}
 	var expected []row
 	var expectedResumeKey []byte
 	for _, key := range c.keys {
 		history := &c.model.keys[key]
-		history.closed = max(history.closed, result.Timestamp)
 		v := history.versions[history.findVersion(result.Timestamp)]
 		if v.getVisibleTimestampAt(result.Timestamp) == 0 {
 			continue
