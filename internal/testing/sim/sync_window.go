@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/raftutil"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 )
 
@@ -41,6 +42,13 @@ func (o *raftObserver) ObserveSend(groupID meta.RangeID, message *raftpb.Message
 	if kind, term := (transitionKind{groupID, message.Type}), meta.Term(message.Term); o.sentTerms[kind] != term {
 		o.sentTerms[kind] = term
 		o.handleTransition()
+	}
+}
+
+// ObserveApply implements raftutil.Observer.
+func (o *raftObserver) ObserveApply(groupID meta.RangeID, entry *raftpb.Entry) {
+	if o.RaftChecker.ObserveApply(groupID, entry); groupID == raftutil.SystemGroupID {
+		o.owner.clockChecker.ObserveSystemEntry(meta.Term(entry.Term))
 	}
 }
 

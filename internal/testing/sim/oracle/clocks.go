@@ -62,6 +62,10 @@ type ClockChecker struct {
 
 	// baseLag plus getAccruedLag is the most that the clock may lag.
 	baseLag time.Duration
+	// appliedTerm is the last argument of ObserveSystemEntry.
+	appliedTerm meta.Term
+	// termBaseLag is baseLag at the start of appliedTerm, or nil once the process has set the cluster time in that term.
+	termBaseLag *time.Duration
 	// origin is the last argument of ObserveStep.
 	origin hlc.Timestamp
 	// skewedUntil ends a fault that overrides the samples. A restart or a step ends it too.
@@ -95,6 +99,7 @@ func (m *ClockModel) NewProcessChecker(name string, getStoppedDuration func() ti
 func (c *ClockChecker) CopyForRestart() *ClockChecker {
 	copied := *c
 	copied.pending, copied.superseded, copied.skewedUntil = nil, nil, 0
+	copied.appliedTerm, copied.termBaseLag = 0, nil
 	return &copied
 }
 
@@ -130,6 +135,14 @@ func (c *ClockChecker) ObserveSkew(offset, duration time.Duration) {
 	c.baseLag, c.skewedUntil = c.baseLag+max(-offset, 0), c.model.getNow()+duration
 }
 
+// ObserveSystemEntry takes the term of an entry of the system log that the process applies.
+// With the first of its own term, a leader copies its clock. No later sample corrects that copy.
+func (c *ClockChecker) ObserveSystemEntry(term meta.Term) {
+	if term != c.appliedTerm {
+		c.appliedTerm, c.termBaseLag = term, new(c.baseLag)
+	}
+}
+
 // ObserveAnswer checks an answer that the process sends as leader. destination is nil if that node is down.
 func (c *ClockChecker) ObserveAnswer(answer system.TimeAnswer, destination *ClockChecker) {
 	sent := sentSample{Sample: answer.Sample}
@@ -161,6 +174,7 @@ func (c *ClockChecker) recordAnswer(answer system.TimeAnswer) {
 	}
 	Require(fall <= c.getMaxLeaderLag() || answer.MinStalenessTimestamp >= m.highestExpiration,
 		"%s sets the cluster time back by %v, of which its clocks and samples explain %v", c.name, fall, c.getMaxLeaderLag())
+	c.termBaseLag = nil
 	m.term, m.stepID, m.offset, m.highestOffset = answer.Term, answer.StepID, offset, max(m.highestOffset, offset)
 	m.totalFall, m.highestExpiration = m.totalFall+fall, max(m.highestExpiration, answer.Expiration)
 	if c.getStoppedDuration() == 0 { // Otherwise answer.Held may lack a suspension.
@@ -171,7 +185,11 @@ func (c *ClockChecker) recordAnswer(answer system.TimeAnswer) {
 
 // getMaxLeaderLag is GetMaxLag for a process that answers heartbeats. Its last slew, which covers up to a TTL, may not have reached its own clock.
 func (c *ClockChecker) getMaxLeaderLag() time.Duration {
-	return c.GetMaxLag() + c.model.TTL*c.model.MaxSlewPPM/1_000_000
+	baseLag := c.baseLag
+	if c.termBaseLag != nil {
+		baseLag = *c.termBaseLag
+	}
+	return baseLag + c.getAccruedLag() + c.model.TTL*c.model.MaxSlewPPM/1_000_000
 }
 
 // ObserveStep takes the readings before and after one iteration of a thread, which runs at the monotonic time now.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 )
 
@@ -29,5 +30,49 @@ func TestClockThatMayLagTakesAnOvertakenSample(t *testing.T) {
 		if lag := follower.GetMaxLag(); lag != expectedLag {
 			t.Errorf("with MayLag %t, the allowed lag is %v, expected %v", mayLag, lag, expectedLag)
 		}
+	}
+}
+
+// A leader continues the time that its clock had at the start of its term, whatever that clock learns afterwards.
+func TestLeaderMaySetTheTimeBackOnlyByItsLagAtTheStartOfItsTerm(t *testing.T) {
+	const origin, lag = hlc.Timestamp(time.Hour), 200 * time.Millisecond
+	for name, test := range map[string]struct {
+		isSampleLate, isFirstAnswer bool
+		fall                        time.Duration
+		isAllowed                   bool
+	}{
+		"sample after the start":  {isSampleLate: true, isFirstAnswer: true, fall: lag, isAllowed: true},
+		"sample before the start": {isFirstAnswer: true, fall: lag},
+		"fall above the lag":      {isSampleLate: true, isFirstAnswer: true, fall: lag + 1},
+		"second answer":           {isSampleLate: true, fall: lag},
+	} {
+		var now time.Duration
+		model := NewClockModel(ClockConfig{Origin: origin, TTL: 3 * time.Second}, func() time.Duration { return now })
+		getZero := func() time.Duration { return 0 }
+		predecessor, successor := model.NewProcessChecker("predecessor", getZero), model.NewProcessChecker("successor", getZero)
+		newAnswer := func(term meta.Term, fall time.Duration) system.TimeAnswer {
+			reading := hlc.Reading{Time: origin.Add(now - fall), StepID: 1, Expiration: origin.Add(now + model.TTL)}
+			return system.TimeAnswer{Sample: hlc.Sample{Reading: reading, SentAt: hlc.Instant(now)}, Term: term, Expiration: reading.Expiration}
+		}
+		successor.ObserveSkew(-lag, 0)
+		now += time.Second
+		sample := newAnswer(1, 0)
+		predecessor.ObserveAnswer(sample, successor)
+		if test.isSampleLate {
+			successor.ObserveSystemEntry(2)
+		}
+		successor.ObserveStep(hlc.Reading{}, sample.Reading, hlc.Instant(now), 1)
+		successor.ObserveSystemEntry(2)
+		if !test.isFirstAnswer {
+			successor.ObserveAnswer(newAnswer(2, 0), nil)
+		}
+		func() {
+			defer func() {
+				if violation := recover(); (violation == nil) != test.isAllowed {
+					t.Errorf("%s: the violation is %v, expected the answer to be allowed: %t", name, violation, test.isAllowed)
+				}
+			}()
+			successor.ObserveAnswer(newAnswer(2, test.fall), nil)
+		}()
 	}
 }
