@@ -6,7 +6,7 @@
 
 **Fix.** It now updates and reloads them before any certificate is reissued. Both configurations say so too.
 
-**Test.** None in the project. The case's control follows the new procedure with HAProxy. It was not run with nginx.
+**Test.** `TestCARotationBehindHAProxy` follows the procedure, and shows that an HAProxy without the reload fails. It was not run with nginx.
 
 ## Certificates that stayed in use
 
