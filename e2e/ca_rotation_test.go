@@ -34,13 +34,13 @@ func checkReadiness(t *testing.T, address, certsDirectory string) error {
 
 // checkCARotation follows the procedure of docs/security.md. A further load balancer stands for each reload, so that the
 // earlier ones show what happens without it. hasCertificate is true if the load balancer ends TLS.
-func (c balancedCluster) checkCARotation(startBalancer func(balancedCluster), hasCertificate bool) {
+func (c balancedCluster) checkCARotation(launchBalancer func(balancedCluster) *backgroundProcess, hasCertificate bool) {
 	t, certs := c.t, c.GetManifest().CertsDirectory
 	cli, newAuthority, nextPortOffset := newProgram(t, clustertest.BuildBinary(t)), filepath.Join(t.TempDir(), "ca"), 10
 	reloadBalancer := func() (httpAddress string) {
 		c.grpcAddress, c.httpAddress = getSpareAddress(t, c.Cluster, nextPortOffset), getSpareAddress(t, c.Cluster, nextPortOffset+1)
 		nextPortOffset += 2
-		startBalancer(c)
+		launchBalancer(c)
 		clustertest.WaitUntil(t, func() error {
 			connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", c.httpAddress)
 			if err != nil {
@@ -86,10 +86,9 @@ func (c balancedCluster) checkCARotation(startBalancer func(balancedCluster), ha
 }
 
 func TestCARotationBehindHAProxy(t *testing.T) {
-	path := clustertest.FindProgram(t, "haproxy")
-	startBalancedCluster(t).checkCARotation(func(cluster balancedCluster) {
-		haproxy := newProgram(t, path)
-		cluster.writeConfiguration(haproxy.directory, "haproxy.cfg")
-		haproxy.startCommand("-db", "-f", "haproxy.cfg")
-	}, false)
+	startBalancedCluster(t).checkCARotation(balancedCluster.launchHAProxy, false)
+}
+
+func TestCARotationBehindNginx(t *testing.T) {
+	startBalancedCluster(t).checkCARotation(balancedCluster.launchNginx, true)
 }

@@ -185,20 +185,30 @@ func (c balancedCluster) checkRollingRestart() {
 
 func startHAProxy(t *testing.T) (balancedCluster, *backgroundProcess) {
 	t.Helper()
-	haproxy, cluster := newProgram(t, clustertest.FindProgram(t, "haproxy")), startBalancedCluster(t)
-	cluster.writeConfiguration(haproxy.directory, "haproxy.cfg")
-	return cluster, haproxy.startCommand("-db", "-f", "haproxy.cfg")
+	cluster := startBalancedCluster(t)
+	return cluster, cluster.launchHAProxy()
+}
+
+func (c balancedCluster) launchHAProxy() *backgroundProcess {
+	haproxy := newProgram(c.t, clustertest.FindProgram(c.t, "haproxy"))
+	c.writeConfiguration(haproxy.directory, "haproxy.cfg")
+	return haproxy.startCommand("-db", "-f", "haproxy.cfg")
 }
 
 func startNginx(t *testing.T, nodeArguments ...string) balancedCluster {
 	t.Helper()
-	nginx, cluster := newProgram(t, clustertest.FindProgram(t, "nginx")), startBalancedCluster(t, nodeArguments...)
-	cluster.writeConfiguration(nginx.directory, "nginx.conf")
+	cluster := startBalancedCluster(t, nodeArguments...)
+	cluster.launchNginx()
+	return cluster
+}
+
+func (c balancedCluster) launchNginx() *backgroundProcess {
+	nginx := newProgram(c.t, clustertest.FindProgram(c.t, "nginx"))
+	c.writeConfiguration(nginx.directory, "nginx.conf")
 	const mainConfiguration = `daemon off; master_process off; pid pid; error_log stderr; events {} http { access_log off; include nginx.conf;
 		client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi; }`
-	testkit.RequireNoError(t, os.WriteFile(filepath.Join(nginx.directory, "main.conf"), []byte(mainConfiguration), 0o600))
-	nginx.startCommand("-e", "stderr", "-p", nginx.directory, "-c", "main.conf")
-	return cluster
+	testkit.RequireNoError(c.t, os.WriteFile(filepath.Join(nginx.directory, "main.conf"), []byte(mainConfiguration), 0o600))
+	return nginx.startCommand("-e", "stderr", "-p", nginx.directory, "-c", "main.conf")
 }
 
 func TestRollingRestartBehindHAProxy(t *testing.T) {

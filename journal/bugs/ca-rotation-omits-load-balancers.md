@@ -6,11 +6,11 @@
 
 **Fix.** It now updates and reloads them before any certificate is reissued. Both configurations say so too.
 
-**Test.** `TestCARotationBehindHAProxy` follows the procedure, and shows that an HAProxy without the reload fails. It was not run with nginx.
+**Tests.** `TestCARotationBehindHAProxy` and `TestCARotationBehindNginx` follow the procedure, with a new process for each reload, and show that one without the reload fails.
 
 ## Certificates that stayed in use
 
 **Found by** an independent tester (a model), at 4eacda4d. Case: `ca-rotation-leaves-old-certificates-in-use`.
 The procedure reloaded nginx and restarted the clients only before it reissued the certificates. They kept their old ones, which failed once the old CA was removed.
 
-**Fix.** The procedure does so again after the reissue. Only the manual has changed, so there is no test in the project.
+**Fix.** The procedure does so again after the reissue. `TestCARotationBehindNginx` shows that nginx needs it. The restart of clients has no test.
