@@ -24,6 +24,8 @@ const (
 type link struct {
 	// Until cutUntil messages are lost, and until heldUntil they queue up.
 	cutUntil, heldUntil time.Duration
+	// extraDelay is added to every message.
+	extraDelay time.Duration
 	// lastArrival keeps ordinary messages in order, as a connection does.
 	lastArrival time.Duration
 }
@@ -67,7 +69,7 @@ func (p *process) Send(to meta.NodeID, channel meta.Channel, payload []byte) {
 	if s.now < l.cutUntil || s.random.drawChance(s.noise.lossPercent) {
 		return
 	}
-	delay := max(l.heldUntil-s.now, 0) + s.drawLatency(source, destination) + s.drawImpairment(source, destination, len(payload))
+	delay := max(l.heldUntil-s.now, 0) + l.extraDelay + s.drawLatency(source, destination) + s.drawImpairment(source, destination, len(payload))
 	if s.random.drawChance(s.noise.duplicatePercent) {
 		deliver(bytes.Clone(payload), delay+s.random.drawSkewedDuration(8*time.Second, 8))
 	}
