@@ -4,7 +4,7 @@ import asyncio
 import os
 import socket
 from collections.abc import AsyncGenerator
-from contextlib import aclosing, closing
+from contextlib import aclosing, closing, suppress
 from dataclasses import replace
 from unittest import mock
 
@@ -15,6 +15,7 @@ from cluster import ADDRESSES, TLS
 from tidemark import AsyncClient, Client, Put, TidemarkError
 from tidemark._gateway import Gateway
 from tidemark._receive_timeout import ReceiveTimeout
+from tidemark.v1.directory_pb2 import GetTopologyRequest, GetTopologyResponse
 from tidemark.v1.watch_pb2 import WatchRequest, WatchResponse
 
 
@@ -172,6 +173,42 @@ def test_unanswered_watch_ends_and_keeps_its_receive_timeout(is_gateway_closed: 
             with pytest.raises(TidemarkError, match="stopped sending changes"):
                 await response
             assert receive_timeout.seconds == expected_seconds
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        asyncio.run(run_test(f"127.0.0.1:{listener.getsockname()[1]}"))
+
+
+@pytest.mark.parametrize("is_watch", [False, True])
+@pytest.mark.parametrize("event", ["close", "cancel", "pending cancel"])
+def test_call_ignores_a_handled_cancellation_of_its_task(is_watch: bool, event: str) -> None:
+    async def run_call(gateway: Gateway) -> None:
+        task = asyncio.current_task()
+        assert task
+        task.cancel()
+        with suppress(asyncio.CancelledError):  # Like a failed TaskGroup of Python 3.11, this leaves cancelling() at 1.
+            await asyncio.sleep(0)
+        if event == "pending cancel":  # The SIGINT handler of asyncio.run cancels a running task.
+            task.cancel()
+        if is_watch:
+            receive_timeout = ReceiveTimeout()
+            receive_timeout.seconds = 300
+            await anext(gateway.receive_changes(WatchRequest(), receive_timeout))
+        else:
+            await gateway.call_directory("GetTopology", GetTopologyRequest(), GetTopologyResponse, 300)
+
+    async def run_test(address: str) -> None:
+        async with await AsyncClient.connect([os.environ["PLAINTEXT_ADDRESS"]]) as client, asyncio.timeout(60):
+            gateway = Gateway(client._router, address, None)
+            gateway.round_trip = 0
+            task = asyncio.ensure_future(run_call(gateway))
+            await asyncio.wait([task], timeout=0.1)
+            if event == "cancel":
+                task.cancel()
+            gateway.fail_calls(TidemarkError("unavailable", "the node is unresponsive"))
+            await gateway.close_channel()
+            await asyncio.wait([task])
+            assert task.cancelled() == (event != "close")
+            assert task.cancelled() or isinstance(task.exception(), TidemarkError)
 
     with socket.create_server(("127.0.0.1", 0)) as listener:
         asyncio.run(run_test(f"127.0.0.1:{listener.getsockname()[1]}"))

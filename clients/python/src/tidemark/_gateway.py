@@ -103,6 +103,7 @@ class Gateway:
         response_type: type[Response],
         timeout_seconds: float = DIRECTORY_TIMEOUT_SECONDS,
     ) -> Response:
+        cancellation_count = await _count_delivered_cancellations()
         if self.closed.done():
             raise TidemarkError("unavailable", f"the connection to {self.address} is closed")
         stub = self._channel.unary_unary(f"/tidemark.v1.Directory/{method}")
@@ -112,7 +113,7 @@ class Gateway:
         except grpc.aio.AioRpcError as error:
             raise convert_rpc_error(self.address, error) from None
         except asyncio.CancelledError:
-            if (task := asyncio.current_task()) and task.cancelling():
+            if _count_cancellations() > cancellation_count:
                 raise
             # Closing a channel cancels its RPCs.
             raise TidemarkError("unavailable", f"the connection to {self.address} is closed") from None
@@ -138,13 +139,21 @@ class Gateway:
         headers = asyncio.ensure_future(_wait_for_headers(rpc))
         self._watch_rpcs.add(rpc)
         try:
-            while not self.closed.done():  # On a closed channel, a read neither ends nor can be cancelled.
+            while True:
+                cancellation_count = await _count_delivered_cancellations()
+                if self.closed.done():  # On a closed channel, a read neither ends nor can be cancelled.
+                    break
                 encoded, start_time = None, time.monotonic()
                 handshake_seconds = 0 if headers.done() else HANDSHAKE_ROUND_TRIPS * self.round_trip
                 # A task for each read would add half to the CPU time of an idle watch.
-                with suppress(TimeoutError):
-                    async with asyncio.timeout(receive_timeout.seconds + handshake_seconds):
-                        encoded = await rpc.read()
+                try:
+                    with suppress(TimeoutError):
+                        async with asyncio.timeout(receive_timeout.seconds + handshake_seconds):
+                            encoded = await rpc.read()
+                except asyncio.CancelledError:  # Closing a channel cancels its RPCs.
+                    if _count_cancellations() > cancellation_count:
+                        raise
+                    break
                 if encoded is not None or (headers.done() and headers.result()):
                     receive_timeout.record_wait(time.monotonic() - start_time)
                 if not isinstance(encoded, bytes):
@@ -152,9 +161,6 @@ class Gateway:
                 yield watch_pb2.WatchResponse.FromString(encoded)
         except grpc.aio.AioRpcError as error:
             raise convert_rpc_error(self.address, error) from None
-        except asyncio.CancelledError:  # Closing a channel cancels its RPCs.
-            if (task := asyncio.current_task()) and task.cancelling():
-                raise
         finally:
             self._watch_rpcs.discard(rpc)
             rpc.cancel()
@@ -406,7 +412,7 @@ class Gateway:
         except grpc.aio.AioRpcError:
             return convert_rpc_error(self.address, await _wait_for_status(stream.rpc))
         except asyncio.CancelledError:  # grpc.aio also cancels a stream whose write has failed.
-            if (task := asyncio.current_task()) and task.cancelling():
+            if _count_cancellations():  # The task belongs to the client, so its count starts at 0.
                 raise
         return TidemarkError("unavailable", f"{self.address} ended the stream")
 
@@ -442,6 +448,17 @@ class Gateway:
                     call.record_lost_reply()
                 self._owner.retry_call(call, self.address, error)
         self._end_idle_input()
+
+
+def _count_cancellations() -> int:
+    return task.cancelling() if (task := asyncio.current_task()) else 0
+
+
+async def _count_delivered_cancellations() -> int:
+    """Returns the current task's count, which a failed TaskGroup can leave above 0. Raises a pending cancellation."""
+    if cancellation_count := _count_cancellations():
+        await asyncio.sleep(0)
+    return cancellation_count
 
 
 async def _wait_for_headers(rpc: grpc.aio.UnaryStreamCall) -> bool:
