@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,12 +16,39 @@ const lateReplyDelay = 100 * time.Millisecond
 
 var errLeaderChanged = meta.NewError(meta.CodeOutcomeUnknown, "the leader has changed")
 
-// cancelCommit returns the expiration of a commit of keys that is canceled during an attempt. Its revocations are refused.
-func (c *commitTest) cancelCommit(t *testing.T, keys ...string) router.Timestamp {
+// revocationTest is a commitTest whose leaseholder of "a" admits or refuses all revocations.
+type revocationTest struct {
+	*commitTest
+	isAdmitted bool
+	// commitTimestamp is the result of an admitted revocation. If it is zero, the range records a refusal.
+	commitTimestamp router.Timestamp
+}
+
+func runRevocationTest(t *testing.T, run func(t *testing.T, test *revocationTest)) {
+	t.Helper()
+	for _, isAdmitted := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isAdmitted=%t", isAdmitted), func(t *testing.T) {
+			runCommitTest(t, func(t *testing.T, test *commitTest) {
+				t.Helper()
+				run(t, &revocationTest{commitTest: test, isAdmitted: isAdmitted})
+			})
+		})
+	}
+}
+
+// cancelCommit returns the expiration of a commit of keys that is canceled during an attempt.
+func (c *revocationTest) cancelCommit(t *testing.T, keys ...string) router.Timestamp {
 	t.Helper()
 	c.cluster.GetNode(1).InterceptWrites(func(write *meta.Write, apply applyFunc) (router.Timestamp, *meta.Error) {
-		if write.IsDelete {
+		if !write.IsDelete {
+			return apply()
+		}
+		if !c.isAdmitted {
 			return 0, meta.NewError(meta.CodeOverloaded, "the revocation is not admitted")
+		}
+		time.Sleep(lateReplyDelay) // A real store waits for the attempt's lock.
+		if c.commitTimestamp != 0 {
+			return c.commitTimestamp, nil
 		}
 		return apply()
 	})
@@ -49,10 +77,13 @@ func TestCanceledCommitFencesItsKeysUntilItsOutcomeIsKnown(t *testing.T) {
 	} {
 		for _, key := range []string{"a", testCase.secondKey} {
 			t.Run(name+"/"+key, func(t *testing.T) {
-				runCommitTest(t, func(t *testing.T, test *commitTest) {
+				runRevocationTest(t, func(t *testing.T, test *revocationTest) {
 					test.delayStep(testCase.delayedStep, lateReplyDelay, testCase.reply)
+					if testCase.reply == nil {
+						test.commitTimestamp = hlc.FromTime(time.Now()).Add(lateReplyDelay)
+					}
 					expiration := test.cancelCommit(t, "a", testCase.secondKey)
-					expectEqual(t, "the next write commits above the expiration", putKey(t, test.db, key, "next") > expiration, testCase.isFenced)
+					expectEqual(t, "the next write commits above the expiration", putKey(t, test.db, key, "next") > expiration, testCase.isFenced && !test.isAdmitted)
 				})
 			})
 		}
@@ -60,8 +91,9 @@ func TestCanceledCommitFencesItsKeysUntilItsOutcomeIsKnown(t *testing.T) {
 }
 
 func TestCanceledCommitIsDecidedBelowTheNextWrite(t *testing.T) {
-	runCommitTest(t, func(t *testing.T, test *commitTest) {
+	runRevocationTest(t, func(t *testing.T, test *revocationTest) {
 		commitTimestamp := hlc.FromTime(time.Now()).Add(2 * lateReplyDelay)
+		test.commitTimestamp = commitTimestamp
 		test.cluster.GetNode(2).HandleSteps(func(request *meta.StepRequest) (meta.Vote, *meta.Error) {
 			vote, err := test.handleStep(request)
 			vote.Timestamp = commitTimestamp
@@ -76,19 +108,19 @@ func TestCanceledCommitIsDecidedBelowTheNextWrite(t *testing.T) {
 
 func TestCanceledCommitWithoutAVoteFencesAllItsKeys(t *testing.T) {
 	for _, key := range []string{"a", "z"} {
-		runCommitTest(t, func(t *testing.T, test *commitTest) {
+		runRevocationTest(t, func(t *testing.T, test *revocationTest) {
 			test.cluster.GetNode(2).HandleSteps(func(*meta.StepRequest) (meta.Vote, *meta.Error) {
 				time.Sleep(lateReplyDelay)
 				return meta.Vote{}, errLeaderChanged
 			})
 			expiration := test.cancelCommit(t, "a", "z")
-			expectEqual(t, "the next write commits above the expiration", putKey(t, test.db, key, "next") > expiration, true)
+			expectEqual(t, "the next write commits above the expiration", putKey(t, test.db, key, "next") > expiration, !test.isAdmitted)
 		})
 	}
 }
 
 func TestRefusalOfACanceledCommitKeepsTheFenceOfAnEarlierAttempt(t *testing.T) {
-	runCommitTest(t, func(t *testing.T, test *commitTest) {
+	runRevocationTest(t, func(t *testing.T, test *revocationTest) {
 		var attemptCount atomic.Int64
 		test.interceptStep("single a", func() *meta.Error {
 			if attemptCount.Add(1) == 1 {
@@ -98,9 +130,21 @@ func TestRefusalOfACanceledCommitKeepsTheFenceOfAnEarlierAttempt(t *testing.T) {
 			return &meta.Error{Code: meta.CodeOverloaded, Message: "low disk", Timestamp: hlc.MaxTimestamp}
 		})
 		expiration := test.cancelCommit(t, "a")
-		expectEqual(t, "the next write commits above the expiration", putKey(t, test.db, "a", "next") > expiration, true)
+		expectEqual(t, "the next write commits above the expiration", putKey(t, test.db, "a", "next") > expiration, !test.isAdmitted)
 		expectEqual(t, "attemptCount", attemptCount.Load(), 2)
 	})
+}
+
+func TestRevocationOfADecidedCommitOrdersTheNextWrite(t *testing.T) {
+	for _, key := range []string{"a", "b"} {
+		runCommitTest(t, func(t *testing.T, base *commitTest) {
+			test := revocationTest{base, true, hlc.FromTime(time.Now()).Add(4 * lateReplyDelay)}
+			test.delayStep("single a", lateReplyDelay, errLeaderChanged)
+			expiration := test.cancelCommit(t, "a", "b")
+			timestamp := putKey(t, test.db, key, "next")
+			expectEqual(t, "the next write commits between commitTimestamp and the expiration", test.commitTimestamp < timestamp && timestamp < expiration, true)
+		})
+	}
 }
 
 // cancelUnansweredCommit returns the header of the home part of a commit of "z" and "a" whose outcome stays unknown.
