@@ -19,9 +19,22 @@ Meanwhile, a connection that has only follower reads may be silent for 10 s long
 
 Case: `follower-reads-fail-on-slow-link`, at 128 kbit/s with queues of 0.2 to 2 s, with and without TLS. Before, 24 of 69 reads failed. Afterwards none of 114 did, and none of 135 first reads with TLS and the shortest queue.
 
-**Cost.** One slow node looks like a slow link. For 10 s, another node that fails then keeps getting follower reads, which need their hedges.
+**Cost.** One slow node looks like a slow link. For 10 s, the reads in flight at another node that fails then need their hedges.
 
 **Tests.** `TestHedgedReadsSucceedOnASlowLink` models the starvation by bursts, not by lost packets. `TestSlowReplyDoesNotDelayTheFailoverOfAWrite` covers the limit.
+
+## A paused node
+
+**Found by** an independent tester (a model), as a regression of that fix. Case: `slow-link-delays-read-failover`. At 200 kbit/s, 40 of 109 small reads took over 3 s after the region's node was paused, and some timed out.
+
+**Cause.** On a slow link the pings are late too, so hedges start only after 3 s, and the region's node gets all new reads until its outage. That came 10 s later.
+
+**Fix.** The longer silence applies only while all reads of the connection have a timeout above 10 s. From the usual timeout on, new reads prefer other nodes, as they do beside a cold one.
+With the default timeout, no read took over 3 s. With 60 s, 8 to 12 of 109 did, and at most 3.8 s: those that were sent before the silence was noticed.
+
+**Cost.** A read with a timeout of up to 10 s, and any that shares its connection, can again fail as unreachable before its deadline.
+
+**Test.** `TestFollowerReadsLeaveAPausedNodeOnASlowLink`.
 
 ## What remains
 

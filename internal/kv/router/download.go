@@ -3,6 +3,7 @@ package router
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -171,7 +172,7 @@ func (l *linkState) startTrial(current *download, waiting *slot, now hlc.Instant
 // If the node counted as down, its reads would be repeated although their replies still arrive.
 func (c *connection) getStarvationTimeoutLocked(now hlc.Instant) time.Duration {
 	switch current := &c.health.download; {
-	case now < c.node.client.monitor.link.slowUntil && c.hasOnlyFollowerReadsLocked():
+	case c.canAwaitSlowLinkLocked(now):
 		return maxDownloadGap
 	case current.missingBytes == 0:
 	case int(current.callID) < len(c.slots) && c.slots[current.callID].hasProgressTimeout:
@@ -182,7 +183,15 @@ func (c *connection) getStarvationTimeoutLocked(now hlc.Instant) time.Duration {
 	return 0
 }
 
-// hasOnlyFollowerReadsLocked reports whether hedges cover all calls in flight, so that none depends on a prompt outage.
+// canAwaitSlowLinkLocked reports whether the link is slow, and no call in flight depends on a prompt outage.
+// On such a link a hedge can start seconds late, so it covers only a read with a long timeout.
+func (c *connection) canAwaitSlowLinkLocked(now hlc.Instant) bool {
+	hasShortTimeout := func(waiting slot) bool {
+		return waiting.call != nil && waiting.expiresAt.Sub(waiting.timing.SentAt) <= maxDownloadGap
+	}
+	return now < c.node.client.monitor.link.slowUntil && c.hasOnlyFollowerReadsLocked() && !slices.ContainsFunc(c.slots, hasShortTimeout)
+}
+
 func (c *connection) hasOnlyFollowerReadsLocked() bool {
 	readCount := int(c.followerReadCount.Load())
 	return readCount > 0 && readCount == c.countInFlightLocked()

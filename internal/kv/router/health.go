@@ -171,6 +171,9 @@ func (c *connection) checkHealth(current *check) {
 	excess := c.measureIdleDurationLocked(current)
 	excess -= time.Duration(state.largestRequestBytes) * uploadTimePerByte
 	link := &c.node.client.monitor.link
+	if excess >= downTimeout && !c.isDraining && c.canAwaitSlowLinkLocked(now) {
+		c.node.policy.RecordCold(now) // The node may be down, so new reads prefer the others.
+	}
 	excess -= c.getStarvationTimeoutLocked(now)
 	var cause *Error
 	var abandoned []slot

@@ -115,3 +115,35 @@ func TestSlowReplyDoesNotDelayTheFailoverOfAWrite(t *testing.T) {
 		testkit.RequireNoError(t, err)
 	})
 }
+
+func TestFollowerReadsLeaveAPausedNodeOnASlowLink(t *testing.T) {
+	for _, timeout := range []time.Duration{router.DefaultTimeout, time.Minute} {
+		t.Run(timeout.String(), func(t *testing.T) {
+			config := fakecluster.Config{WrapDialed: func(conn net.Conn) net.Conn {
+				return &sharedLinkConn{Conn: conn, link: &sharedLink{}, closed: make(chan struct{})}
+			}}
+			runInVirtualTime(t, config, func(t *testing.T, cluster *fakecluster.Cluster) {
+				cluster.Load("large", string(make([]byte, 20_000)))
+				// On a real link, the queue of replies postpones the hedges.
+				db, ctx := disableHedging(dialNode(t, cluster, 1)), router.WithTimeout(t.Context(), timeout)
+				time.Sleep(4 * time.Second)
+				_, err := db.Get(ctx, []byte("large"), stale)
+				testkit.RequireNoError(t, err)
+
+				cluster.GetNode(1).SetPaused(true)
+				defer cluster.GetNode(1).SetPaused(false)
+				firstResult := make(chan error, 1)
+				go func() {
+					_, err := db.Get(ctx, []byte("small"), stale)
+					firstResult <- err
+				}()
+				time.Sleep(2 * time.Second)
+				startedAt := time.Now()
+				_, err = db.Get(ctx, []byte("small"), stale)
+				testkit.RequireNoError(t, err)
+				expectEqual(t, "a read that starts 2 s after the pause takes under 1 s", time.Since(startedAt) < time.Second, true)
+				testkit.RequireNoError(t, <-firstResult)
+			})
+		})
+	}
+}
