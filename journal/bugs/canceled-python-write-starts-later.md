@@ -23,6 +23,7 @@ Python keeps a draining gateway's stream open while it has writes. The Go client
 With a killed leaseholder, none of 50 canceled writes committed in three runs. With nodes of the two previous commits, which ignore the field, 25 and 28 did. The field changes no stored state, so it needs no cluster version.
 
 **Cost.** A context and a map entry for each write on a pipeline, and a message for each cancellation. The time was not measured.
+A canceled write with the caller's `request_id` can now [block its key](canceled-write-blocks-its-key.md#python-open) on its gateway.
 
 **Limit.** A cancellation keeps its position in the stream. It waits behind calls that the node cannot start because the client has over 1 MiB of unread replies, and it is lost behind a message that ends the stream's input.
 

@@ -22,10 +22,18 @@ The revocation waits for the lock of a prepared part, and a later part finds the
 In three runs, and one with nodes of 27f54bb7, no put failed, took 2 s or was overwritten.
 
 **Tests.** `TestNextWriteRevokesACanceledCommitAtItsLowestKey`, `TestResultOfARequestIDSettlesAllKeysOfItsCommit`, and on real stores `TestRevocationAtTheLowestKeyReturnsTheOutcomeOfACommit`.
-The earlier tests of a commit's fences now refuse its revocations, because their fake nodes have no locks.
+The earlier tests of a commit's fences run with refused and with admitted revocations.
 
 **A slow upload.** A review suspected that a node of 27f54bb7, by refusing the query of a canceled commit, leaves its fences for most of a minute. The router repeats that query, and no such case was found.
 With an upload of 18 s, the next put took up to 27 s, with and without this fix. It probably waits behind the parts that the client has already queued on its connection. Case: `canceled-slow-commit-blocks-its-keys`.
+
+## Python (open)
+
+**Found by** an independent tester (a model). Case: `canceled-python-put-blocks-its-key`. The leaseholder was paused, and puts with the caller's `request_id` and a timeout of 30 s were canceled. After the failover, 10 of 10 HTTP puts of those keys through that gateway got `unavailable`.
+
+**Cause.** The gateway used to finish such a write. Since it [stops it](canceled-python-write-starts-later.md#after-a-failover), the write leaves a fence, as in the first row below.
+
+**Rejected without a trial.** Without `canceled_ids`, the write could again overwrite a later one. If the client canceled the request ID, as it does its own, the caller's repeat would get the refusal.
 
 ## What remains
 
