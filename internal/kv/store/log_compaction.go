@@ -42,6 +42,9 @@ func (lc *logCompactor) limitRetainedSplits() {
 	for ; len(lc.splits) > 0; lc.splits[0], lc.splits = (retainedSplit{}), lc.splits[1:] {
 		oldest := lc.splits[0]
 		if log := &oldest.replica.group.Log; lc.copiedBytes > lc.config.CopiedRecordBytes && len(lc.splits) > 1 {
+			if oldest.replica.hasPartialReady() && !oldest.replica.isDestroyed() {
+				return
+			}
 			log.Compact(min(oldest.index, oldest.replica.state.AppliedIndex))
 		} else if log.GetCompactedIndex() < oldest.index {
 			return
@@ -62,9 +65,12 @@ func (lc *logCompactor) compactLog(r *localReplica) {
 	}
 }
 
+// hasPartialReady reports whether r may have applied entries that Raft does not count as applied yet, and reads before a campaign.
+func (r *localReplica) hasPartialReady() bool { return r.hasPartialApply && r.isPersisting() }
+
 // compactEntries drops the entries through index, unless Raft may not count them as applied yet.
 func (r *localReplica) compactEntries(index meta.LogIndex) {
-	if !r.hasPartialApply || !r.isPersisting() {
+	if !r.hasPartialReady() {
 		r.group.Log.Compact(index)
 	}
 }
