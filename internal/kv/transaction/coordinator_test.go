@@ -33,3 +33,20 @@ func TestOnlyALatePartExtendsTheRecoveryDelay(t *testing.T) {
 		}
 	}
 }
+
+// An earlier send of the part may have been prepared, and the vote of its commit deleted since.
+func TestExpiredPartIsAmbiguousOnlyAfterAResend(t *testing.T) {
+	writes := []meta.Mutation{{Key: []byte("a")}, {Key: []byte("z")}}
+	info := meta.RangeInfo{Descriptor: &meta.Descriptor{}}
+	parts := []Part{{info, meta.Transaction{Writes: writes[:1]}}, {info, meta.Transaction{Writes: writes[1:]}}}
+	for isResend, expectedCode := range map[bool]meta.Code{false: meta.CodeUnavailable, true: meta.CodeOutcomeUnknown} {
+		coordinator := NewCoordinator(&meta.Transaction{Writes: writes}, meta.Write{Nonce: 1}, 0, 0)
+		request := coordinator.BeginAttempt(parts, 1, 1, hlc.MaxTimestamp)[1]
+		request.Header.IsRetry = isResend
+		coordinator.HandleVote(request, &meta.Vote{Kind: meta.VoteExpired})
+		coordinator.Abandon(coordinator.GetLastError())
+		if _, err := coordinator.GetResult(); err == nil || err.Code != expectedCode {
+			t.Errorf("with IsRetry %v the result is %v, expected code %v", isResend, err, expectedCode)
+		}
+	}
+}
