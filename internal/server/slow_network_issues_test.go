@@ -23,6 +23,22 @@ func (n *testNode) checkPromptWrite(path, body string, maxDuration time.Duration
 	return nil
 }
 
+// The upload, the forwarding and the replication need 6.4 s in all.
+func TestKnownIssueLargestCommitDegradesEachOfItsLeaseholders(t *testing.T) {
+	testkit.SkipIfShort(t)
+	nodes := startCluster(t, 3)
+	for _, n := range nodes {
+		n.expectHTTP("/v1/faults", `{"network_bytes_per_second": 5000000}`, http.StatusOK, "network_bytes_per_second")
+	}
+	var writes []string
+	for index := range 8 {
+		writes = append(writes, fmt.Sprintf(`{"key": "a%d", "value": %q}`, index, strings.Repeat("x", 1_000_000)))
+	}
+	testkit.SearchForKnownIssue(t, func() error {
+		return nodes[0].checkPromptWrite("/v1/commit", `{"timeout": "12s", "writes": [`+strings.Join(writes, ",")+`]}`, 12*time.Second)
+	})
+}
+
 // The forwarded request and the reply both cross the delayed network.
 func TestKnownIssueDelayedGatewayDelaysItsRequests(t *testing.T) {
 	testkit.SkipIfShort(t)

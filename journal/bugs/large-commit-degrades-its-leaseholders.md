@@ -22,23 +22,25 @@ The failed attempts were not traced. In both the handover still begins, so the f
 
 **Cost.** If the network is slow for another reason, the lease of such a range starts to leave up to 1.4 s later.
 
-## Writes that outlast the grace period
+**Tests.** `TestLargeCommitOnASlowNetworkIsReplicatedOnce` has 4 MB on real nodes. The simulation has `TestLargeWriteOfADegradedLeaseholderNeedsNoRepeat` and `TestLeaseLeavesADelayedHolderUnderLargeWrites`.
+
+## Writes that outlast the grace period (open)
 
 **Found by** an independent tester (a model). At 5 MB/s, 6 MB took 5.0 s, but 8 MB got `outcome_unknown` after 30 s. Case: `large-commit-on-slow-network`.
 
 **Cause.** Their replication outlasted the verdict by more than 1.4 s, so each leaseholder abandoned them. Any fixed period only moves that limit.
 
-**Fix.** A degraded leaseholder finishes a large write that is a repeat and has preceded its verdict. So a write passes to one successor, at any bandwidth.
-The grace period of a first attempt is 0.45 s per MB if that is longer, which spares the largest commit that repeat at 5 MB/s.
+**Failed attempt** (3d483c71, undone). A degraded leaseholder finished a large write that was a repeat and had preceded its verdict.
+The grace period of a first attempt was 0.45 s per MB if that was longer.
 
 | Build | 8 MB at 5 MB/s, through each node | At 2.5 MB/s |
 |---|---|---|
 | 58f9dc29, on processes | 15.4 s, then twice `outcome_unknown` after 30 s | |
 | Only the rule for repeats, in one process | 9.9, 13.2, 15.8 s | 20.7, 20.7, 22.2 s |
-| The fix, on processes, three runs | 6.6 to 6.8 s | |
+| Both rules, on processes, three runs | 6.6 to 6.8 s | |
 
-**Cost.** If the network is slow for another reason, the lease of a range with a commit of 8 MiB starts to leave 3.8 s after the verdict, and with a repeat of over 1 MiB once that has replicated.
-The node still counts as degraded, and hands over its other leases at once.
+An independent tester (a model) showed that both rules break the promise for a slow node. Case: `large-repeat-pins-slow-leaseholder`, with 2 Mbit/s on the leaseholder alone.
+After one connection reset, a commit of 8 MB was a repeat, and its range answered no request for up to 58 s, against 4 s before. Without the reset, the longer period made 3 s reads fail.
+Those reads matter more than the commit.
 
-**Tests.** `TestLargeCommitOnASlowNetworkIsReplicatedOnce` has 4 and 8 MB on real nodes. The simulation has `TestLargeWriteOfADegradedLeaseholderNeedsNoRepeat`,
-`TestDegradedLeaseholderFinishesTheRepeatOfALargeWrite` and `TestLeaseLeavesADelayedHolderUnderLargeWrites`.
+**Test.** `TestKnownIssueLargestCommitDegradesEachOfItsLeaseholders`.

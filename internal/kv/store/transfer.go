@@ -23,9 +23,6 @@ const handoverRoundTrips = 3
 // Together with the time for that verdict, it is within the 3 s in which leases start to leave.
 const largeWriteGracePeriod = 1400 * time.Millisecond
 
-// gracePeriodPerByte extends largeWriteGracePeriod for a commit of over 3 MB. It covers two followers at 5 MB/s.
-const gracePeriodPerByte = 450 * time.Nanosecond
-
 // handover is a leader's attempt to pass the range to target. The leader does not serve again under its
 // lease, even if the attempt times out: a transfer that it has proposed may still commit.
 type handover struct {
@@ -189,18 +186,13 @@ func (ls *leaseManager) shedLease(r *localReplica) {
 
 // awaitsLargeWrite reports whether the replication of one write of r may be the cause of the node's degradation.
 // A handover would abandon that write, and its repeat would degrade the successor in the same way.
-// So a repeat that has preceded the verdict is awaited beyond its grace period: it could otherwise pass from node to node without end.
 func (ls *leaseManager) awaitsLargeWrite(r *localReplica) bool {
 	degradation := ls.health.detector.GetDegradation()
-	if degradation == nil || degradation.Cause != peerhealth.CauseNetwork {
+	if degradation == nil || degradation.Cause != peerhealth.CauseNetwork || ls.now.Sub(ls.health.detector.GetImpairedAt()) >= largeWriteGracePeriod {
 		return false
 	}
-	impairedAt := ls.health.detector.GetImpairedAt()
 	return slices.ContainsFunc(r.leader.proposals.GetAll(), func(p proposal) bool {
-		return slices.ContainsFunc(p.writes, func(pending pendingWrite) bool {
-			gracePeriod := max(largeWriteGracePeriod, time.Duration(pending.sizeBytes)*gracePeriodPerByte)
-			return pending.sizeBytes > maxEntryBytes && (ls.now.Sub(impairedAt) < gracePeriod || pending.write.IsRetry && pending.admittedAt < impairedAt)
-		})
+		return slices.ContainsFunc(p.writes, func(pending pendingWrite) bool { return pending.sizeBytes > maxEntryBytes })
 	})
 }
 

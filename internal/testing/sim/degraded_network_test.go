@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/kv/store"
 	"github.com/tidemark-db/tidemark/internal/net/faults"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
@@ -75,15 +74,11 @@ func TestSaturatedSystemLeaderHandsOver(t *testing.T) {
 	})
 }
 
-// newLargePut returns a put of key 0 with the largest value.
-func (s *scenario) newLargePut() *writer {
+// startLargePut sends a put of key 0 with the largest value to m.
+func (s *scenario) startLargePut(m *machine) *writer {
 	write := s.makePut(0)
 	write.Value = append(write.Value, make([]byte, meta.MaxValueBytes-len(write.Value))...)
-	return s.newWriter(0, write)
-}
-
-func (s *scenario) startLargePut(m *machine) *writer {
-	w := s.newLargePut()
+	w := s.newWriter(0, write)
 	w.sendAttempt(m, 0, func() {})
 	return w
 }
@@ -107,21 +102,6 @@ func TestLargeWriteOfADegradedLeaseholderNeedsNoRepeat(t *testing.T) {
 		s.requireEvent(2*time.Second, "the acknowledgement of each first attempt", func() bool {
 			return !slices.ContainsFunc(puts, func(w *writer) bool { return w.acknowledgedAt == 0 })
 		})
-		s.requireEvent(nodeFailoverDuration, "another leaseholder", func() bool { return s.getLeaseholder(0) != s.holder })
-	})
-}
-
-// If each leaseholder abandoned the write, it would be repeated until its timeout.
-func TestDegradedLeaseholderFinishesTheRepeatOfALargeWrite(t *testing.T) {
-	t.Parallel()
-	runScenario(t, newLargePutParameters(), func(s *scenario) {
-		s.slowDownNetwork(s.holder, slowNetwork{delay: 300 * time.Millisecond}, degradationDuration)
-		s.holder.process.node.Store.SetFaults(store.Faults{HoldKey: oracle.KeyIndex(0).GetKey(), HoldDuration: 4 * time.Second})
-		put := s.newLargePut()
-		put.sendAttempt(s.follower, time.Minute, func() {}) // This attempt makes the next one a repeat.
-		put.sendAttempt(s.holder, 0, func() {})
-		s.requireEvent(2*time.Second, "the degradation", func() bool { return s.holder.getStoreStatus().Degradation != nil })
-		s.requireEvent(5*time.Second, "the acknowledgement of the repeat", func() bool { return put.acknowledgedAt != 0 })
 		s.requireEvent(nodeFailoverDuration, "another leaseholder", func() bool { return s.getLeaseholder(0) != s.holder })
 	})
 }
