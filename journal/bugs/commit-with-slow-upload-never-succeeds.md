@@ -32,3 +32,15 @@ Case: `commit-with-an-upload-of-over-a-minute`.
 
 **Tests.** `TestCommitWithSlowUploadsSucceedsAndDelaysNoFollowerRead` and `TestCommitWithAnUploadOfOverAMinuteSucceeds` require five times the upload, and `TestCommitWhosePartsArriveSecondsApartSucceedsInTime` 25 s.
 `TestScheduledPartIsRefusedSoonAfterItsDisconnection`. `TestKnownIssueCommitWithAnUploadOfOverFiveMinutesNeverSucceeds` shows the rest.
+`TestExpiredPartIsAmbiguousOnlyAfterAResend` covers the first row.
+
+## A commit within one range (open)
+
+**Found by** an independent tester (a model). 8 MB without a `request_id`, over 1 Mbit/s, were uploaded five times and got `unavailable`. With one they took 67 s.
+Case: `one-range-commit-with-slow-upload-never-succeeds`.
+
+**Cause.** Its nonce expires a minute after the upload begins, and only a prepare can have a start delay.
+
+No fix was attempted. A leaseholder refuses a nonce that expires more than a minute ahead, so one that arrives early would have to wait as a prepare does, which changes the protocol.
+
+**Test.** `TestKnownIssueCommitInOneRangeNeedsARequestIDForAnUploadOfOverAMinute`.

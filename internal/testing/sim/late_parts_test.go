@@ -170,3 +170,33 @@ func TestKnownIssueCommitWithAnUploadOfOverFiveMinutesNeverSucceeds(t *testing.T
 	})
 	testkit.RequireKnownIssue(t, violation)
 }
+
+func TestKnownIssueCommitInOneRangeNeedsARequestIDForAnUploadOfOverAMinute(t *testing.T) {
+	testkit.SkipIfShort(t)
+	t.Parallel()
+	runCommit := func(uploadDuration time.Duration, hasRequestID bool) (violation error) {
+		runScenarioSeed(t, 0, newTransactionParameters(3), func(s *scenario) {
+			whole, header, timeout := &meta.Transaction{Writes: []meta.Mutation{s.makeMutation(firstKey)}}, s.makeTransactionHeader(), 5*uploadDuration
+			if header.Key = whole.FindAnchor(); hasRequestID {
+				replaceNonce(&header, s.readClusterTime())
+			}
+			header.Expiration = s.readClusterTime().Add(timeout)
+			client, isSent := s.newTransactor(whole, header, 0, 0), map[meta.PartID]bool{}
+			client.extraTimeout, client.getDelay = uploadDuration, func(request *meta.StepRequest) (time.Duration, bool) {
+				if isSent[request.ID] {
+					return client.delay, true
+				}
+				isSent[request.ID] = true
+				return uploadDuration, true
+			}
+			client.beginAttempt()
+			if !s.waitUntil(timeout, func() bool { return client.committedAt != 0 }) {
+				violation = fmt.Errorf("no commit after %d attempts with an upload of %v and hasRequestID %v", client.attemptCount, uploadDuration, hasRequestID)
+			}
+		})
+		return violation
+	}
+	testkit.RequireNoError(t, runCommit(50*time.Second, false))
+	testkit.RequireNoError(t, runCommit(67*time.Second, true))
+	testkit.RequireKnownIssue(t, runCommit(67*time.Second, false))
+}
