@@ -6,7 +6,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 )
 
-// ExtendStepHold covers a row that a node reports only after the step from From to To, because a crash has preceded its next heartbeat.
+// ExtendStepHold covers a row that a node reports only after the step from From to To, because a crash, a pause or a partition has preceded its next heartbeat.
 // It needs clusterversion.LastingStepHolds, and follows an ObserveTime of that step.
 type ExtendStepHold struct {
 	// From is above every write before the step. LastExpiry is the highest expiry that the node had then.
@@ -22,22 +22,28 @@ func (s *State) NeedsExtension(o ExtendStepHold) bool {
 }
 
 // applyTo counts no earlier step, because the row is from the last heartbeat interval before this one.
+// A new hold lacks the part of its TTL that has elapsed since the step, so advanceStepHolds moves it past the node's absence.
 func (o ExtendStepHold) applyTo(s *State) error {
 	if !s.NeedsExtension(o) {
 		return nil
 	}
 	t, id, step := &s.time, deriveHoldID(o.To), min(o.To, o.LastExpiry).Sub(o.From)
 	t.lastExpiry, t.stepSumExpiry = max(t.lastExpiry, o.LastExpiry), max(t.stepSumExpiry, o.LastExpiry)
+	elapsed := max(t.present.Sub(o.To), 0)
 	switch index := s.findHoldIndex(id); {
 	case index >= 0 && s.holds[index].Period != 0:
 		hold := &s.holds[index]
 		extension := max(o.LastExpiry.Sub(hold.LastExpiry), 0)
 		hold.TTL, hold.LastExpiry = hold.TTL+extension, hold.LastExpiry.Add(extension)
 	case step > o.Retention:
-		s.mergeHolds(Hold{ID: id, Timestamp: o.From, TTL: o.LastExpiry.Sub(o.From), Label: timeStepLabel, Period: step, LastExpiry: o.LastExpiry})
+		if ttl := o.LastExpiry.Sub(o.From) - elapsed; ttl > 0 {
+			s.mergeHolds(Hold{ID: id, Timestamp: o.From, TTL: ttl, Label: timeStepLabel, Period: step, LastExpiry: o.LastExpiry})
+		}
 	default:
 		t.stepSum = max(t.stepSum, step)
-		s.mergeHolds(Hold{ID: id, Timestamp: o.From, TTL: step, Label: timeStepLabel})
+		if step > elapsed {
+			s.mergeHolds(Hold{ID: id, Timestamp: o.From, TTL: step - elapsed, Label: timeStepLabel})
+		}
 	}
 	return nil
 }

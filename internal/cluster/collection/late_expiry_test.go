@@ -39,3 +39,32 @@ func TestLateReportOfAKnownRowRestoresNoReleasedHold(t *testing.T) {
 		t.Errorf("the holds are %+v, expected none", c.state.holds)
 	}
 }
+
+func TestLateReportKeepsAtMostTwiceTheStepOfHistory(t *testing.T) {
+	const lastExpiry, absence = 2000, 500
+	for _, stepSize := range []hlc.Timestamp{15, 100} {
+		c := newSteppedCluster(t, 1023)
+		c.stepTime(stepSize)
+		c.runFor(absence)
+		c.reportLateExpiry(stepSize, lastExpiry)
+		for c.getTime() < lastExpiry+stepSize {
+			if c.runFor(1); c.state.GetLowestHold()/minute < c.getTime()-2*stepSize {
+				t.Fatalf("the holds are %+v at time %d, expected none older than twice the step of %d", c.state.holds, c.getTime(), stepSize)
+			}
+		}
+		if len(c.state.holds) != 0 {
+			t.Errorf("the holds are %+v after the row's TTL, expected none", c.state.holds)
+		}
+	}
+}
+
+func TestLateReportOfAnElapsedTTLAddsNoHold(t *testing.T) {
+	for _, stepSize := range []hlc.Timestamp{15, 100} {
+		c := newSteppedCluster(t, 1023)
+		c.stepTime(stepSize)
+		c.runFor(500)
+		if c.reportLateExpiry(stepSize, 1200); len(c.state.holds) != 0 {
+			t.Errorf("the holds are %+v after a step of %d, expected none", c.state.holds, stepSize)
+		}
+	}
+}

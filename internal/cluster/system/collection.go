@@ -138,13 +138,14 @@ func (l *leader) isCollectionPaused() bool {
 	return l.lacksRangeMajority
 }
 
-// enqueueStepHoldExtension precedes the heartbeat. The first one of a process reports the rows that the previous process has left.
+// enqueueStepHoldExtension precedes the heartbeat. A node's first one after a restart of the cluster time reports its rows from before that restart.
+// A process that has survived the restart can also report later rows, which only prolong the hold.
 func (l *leader) enqueueStepHoldExtension(received *receivedHeartbeat) {
-	record, retention := l.state.getNode(received.command.nodeID).liveness, l.state.getSettings()[settings.Retention]
-	if received.command.heartbeat.Incarnation == record.Incarnation || retention == 0 || !l.config.Versions.IsActive(clusterversion.LastingStepHolds) {
+	node, retention := l.state.getNode(received.command.nodeID), l.state.getSettings()[settings.Retention]
+	if node.checkRevocation() != nil || retention == 0 || !l.config.Versions.IsActive(clusterversion.LastingStepHolds) {
 		return
 	}
-	reading, expiration := l.timekeeper.GetReading(0, l.Time.ReadMonotonic()), max(record.Expiration, record.EndedExpiration)
+	reading, expiration := l.timekeeper.GetReading(0, l.Time.ReadMonotonic()), max(node.liveness.Expiration, node.liveness.EndedExpiration)
 	operation := collection.ExtendStepHold{LastExpiry: received.lastExpiry, Retention: retention}
 	for _, restart := range l.state.restarts.AppendRestart(reading.GetRestart()) {
 		switch from, to := restart.MinStalenessTimestamp, hlc.Timestamp(restart.StepID); {

@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/collection"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 // rebootWithClocksAhead steps the cluster time by an hour, beside a row that has rowTTL left. It returns the step's hold and the highest earlier expiration.
@@ -130,4 +131,69 @@ func TestStepHoldCoversTheRowsOfANodeThatMissesTwoRestarts(t *testing.T) {
 	}) {
 		t.Errorf("the holds are %+v, expected one from before the first step with a TTL of 45m", holds)
 	}
+}
+
+// stepTimeWithoutNode steps the cluster time by an hour, after stopNode has stopped the heartbeats of a non-member. It returns that node.
+// The other nodes report a row with a TTL of 5 minutes from start.
+func stepTimeWithoutNode(t *testing.T, stopNode func(*testCluster, *testNode)) (c *testCluster, late *testNode, start hlc.Timestamp) {
+	t.Helper()
+	c = startTestCluster(t, 7, 1, func(config *Config) {
+		config.Versions = clusterversion.NewTracker(clusterversion.Range{Min: clusterversion.Latest, Max: clusterversion.Latest}, nil)
+	})
+	start, late = c.nodes[0].ReadWall(), c.listNonMembers()[0]
+	// As in a real cluster, the retention is known before the first row.
+	for _, node := range c.nodes {
+		node.process.store.collectionReport = meta.CollectionReport{FlagRetention: 10 * time.Minute}
+	}
+	c.runFor(10 * time.Second)
+	stopNode(c, late)
+	for _, node := range c.nodes {
+		if node != late {
+			node.killProcess()
+			node.clockOffset = time.Hour
+			node.startProcess()
+			node.process.store.collectionReport = meta.CollectionReport{FlagRetention: 10 * time.Minute, LastExpiry: start.Add(5 * time.Minute)}
+		}
+	}
+	c.runFor(15 * time.Second)
+	return c, late, start
+}
+
+func (c *testCluster) requireStepHoldTTL(expected time.Duration) {
+	c.t.Helper()
+	holds := c.getState().collection.ListTimeStepHolds()
+	requireEqual(c.t, "the number of holds", len(holds), 1)
+	requireEqual(c.t, "the hold's TTL", holds[0].TTL.Round(5*time.Minute), expected)
+}
+
+func TestStepHoldCoversTheRowsOfAProcessThatSurvivesTheStep(t *testing.T) {
+	for name, stopNode := range map[string]func(*testCluster, *testNode){
+		"paused":   func(c *testCluster, node *testNode) { node.pausedUntil = c.now.Add(20 * time.Second) },
+		"isolated": func(c *testCluster, node *testNode) { c.isolateNodes(node) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, late, start := stepTimeWithoutNode(t, stopNode)
+			c.isolateNodes()
+			// The second row is from after the node's first heartbeat, and so from after the step.
+			for _, ttl := range []time.Duration{5 * time.Hour, 9 * time.Hour} {
+				late.process.store.collectionReport = meta.CollectionReport{FlagRetention: 10 * time.Minute, LastExpiry: start.Add(ttl)}
+				c.runFor(15 * time.Second)
+				c.requireStepHoldTTL(5 * time.Hour)
+			}
+		})
+	}
+}
+
+func TestRemovedNodeExtendsNoStepHold(t *testing.T) {
+	c, late, start := stepTimeWithoutNode(t, func(c *testCluster, node *testNode) {
+		c.enableRanges()
+		node.killProcess()
+		_, err := c.setMembership(node, meta.MembershipDecommissioning)
+		testkit.RequireNoError(t, err)
+		c.waitUntilRemoved(node)
+	})
+	late.startProcess()
+	late.process.store.collectionReport = meta.CollectionReport{FlagRetention: 10 * time.Minute, LastExpiry: start.Add(5 * time.Hour)}
+	c.runFor(10 * time.Second)
+	c.requireStepHoldTTL(5 * time.Minute)
 }
