@@ -12,6 +12,7 @@ All three clients take the lead over the cluster time, which no single wall cloc
 Always taking the larger lead would bring back `one-slow-wall-clock-stops-reads-of-new-clients`.
 
 **Cost.** The first reads with a staleness of a new client also wait 1 to 2 s, or fail in a cut-off region, in two more cases: the cluster time is behind most wall clocks, or the node's wall clock is slow within two minutes of a correction or a reboot of all voters.
+Those two minutes [do not elapse without a majority](slow-wall-clock-refuses-bounded-reads-after-two-minutes.md).
 An export whose own clock is ahead needs a `--max-staleness` that covers the difference, if no majority runs.
 The audit met that once: all wall clocks had been set back by a minute, and the cluster time was 2.7 s ahead of the export's clock. A pause of a minute, with correct wall clocks and a cluster time that is 63 s ahead, gives the same messages.
 

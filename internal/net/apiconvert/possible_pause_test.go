@@ -1,12 +1,14 @@
 package apiconvert
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
@@ -49,4 +51,19 @@ func TestDialedNodeConfirmsTheLagOfAnother(t *testing.T) {
 	if !pause.CanExceedTolerance(time.Second, 0, expiration.Add(-lag)) || pause.CanExceedTolerance(time.Second, 0, expiration) {
 		t.Errorf("the pause is %+v, expected it to end at the dialed node's expiration %s", pause, expiration)
 	}
+}
+
+// The node has lost the majority 10 s after a restart of the cluster time, 5 minutes ago. Only its wall clock is wrong.
+func TestKnownIssueSlowWallClockRefusesBoundedReadsAfterARestart(t *testing.T) {
+	const wall, maxStaleness = hlc.Timestamp(1e18), 10 * time.Minute
+	expiration := wall.Add(-5 * time.Minute)
+	pause := FindPossiblePause(&tidemarkv1.Topology{
+		Clock: int64(wall), AgeClock: int64(wall), AgeExpiration: int64(expiration),
+		ExcessClockOffset: durationpb.New(-time.Hour), TimeOfDayFloor: int64(expiration.Add(-10 * time.Second)),
+	}, wall)
+	var violation error
+	if pause.CanExceedTolerance(maxStaleness, pause.GetBoundReduction(maxStaleness, expiration), expiration) {
+		violation = fmt.Errorf("a possible pause of %s refuses a max_staleness of %s", pause.duration, maxStaleness)
+	}
+	testkit.RequireKnownIssue(t, violation)
 }
