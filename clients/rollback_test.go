@@ -7,24 +7,35 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	v1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
-// The client has seen the floor 100 s and the expiration 500 s.
+// The client has seen the floor 100 s and the expiration 500 s, in generation 1.
 func TestClientStopsAfterARollback(t *testing.T) {
 	first := &v1.TimeRestart{AgeFloor: 100e9, StepStart: 200e9}
 	rollback, later := &v1.TimeRestart{AgeFloor: 499e9, StepStart: 600e9}, &v1.TimeRestart{AgeFloor: 700e9, StepStart: 800e9}
-	rolledBack := &v1.Topology{Restarts: []*v1.TimeRestart{first, rollback}}
+	rolledBack := &v1.Topology{Generation: 1, Restarts: []*v1.TimeRestart{first, rollback}}
 	runConnectionCases(t, map[string]connectionCase{
 		"a rollback":                   {"get", "history_collected 0", restartAtFirstCall(rolledBack)},
 		"a rollback during a put":      {"put-large", "outcome_unknown 0", restartAtFirstCall(rolledBack)},
-		"a rollback and a reboot":      {"get", "history_collected 0", restartAtFirstCall(&v1.Topology{Restarts: []*v1.TimeRestart{first, rollback, later}})},
-		"a rollback before finalize":   {"get", "history_collected 0", restartAtFirstCall(&v1.Topology{UnrecordedRestarts: []*v1.TimeRestart{rollback}})},
-		"a reboot on current disks":    {"get", "ok", restartAtFirstCall(&v1.Topology{Restarts: []*v1.TimeRestart{first, {AgeFloor: 500e9, StepStart: 600e9}}})},
-		"an earlier restart":           {"get", "ok", restartAtFirstCall(&v1.Topology{Restarts: []*v1.TimeRestart{{AgeFloor: 40e9, StepStart: 50e9}, first}})},
-		"a recovery":                   {"get", "ok", restartAtFirstCall(&v1.Topology{Generation: 1, Restarts: []*v1.TimeRestart{rollback}})},
-		"a node of an earlier release": {"get", "ok", restartAtFirstCall(&v1.Topology{})},
+		"a rollback and a reboot":      {"get", "history_collected 0", restartAtFirstCall(&v1.Topology{Generation: 1, Restarts: []*v1.TimeRestart{first, rollback, later}})},
+		"a rollback before finalize":   {"get", "history_collected 0", restartAtFirstCall(&v1.Topology{Generation: 1, UnrecordedRestarts: []*v1.TimeRestart{rollback}})},
+		"a reboot on current disks":    {"get", "ok", restartAtFirstCall(&v1.Topology{Generation: 1, Restarts: []*v1.TimeRestart{first, {AgeFloor: 500e9, StepStart: 600e9}}})},
+		"an earlier restart":           {"get", "ok", restartAtFirstCall(&v1.Topology{Generation: 1, Restarts: []*v1.TimeRestart{{AgeFloor: 40e9, StepStart: 50e9}, first}})},
+		"a recovery":                   {"get", "ok", restartAtFirstCall(&v1.Topology{Generation: 2, Restarts: []*v1.TimeRestart{rollback}})},
+		"a node of an earlier release": {"get", "ok", restartAtFirstCall(&v1.Topology{Generation: 1})},
+
+		"a rollback to an earlier release": {"get", "history_collected 0", restartAtFirstCall(&v1.Topology{Generation: 1, AgeFloor: 499e9})},
+		"a reboot with an earlier release": {"get", "ok", restartAtFirstCall(&v1.Topology{Generation: 1, AgeFloor: 500e9})},
+		"another offset of the same floor": {"get", "ok", restartAtFirstCall(&v1.Topology{Generation: 1, AgeFloor: 100e9 + 1000})},
+		"the floor of a saved clock":       {"get", "ok", restartAtFirstCall(&v1.Topology{Generation: 1, AgeFloor: 499e9, IsClockEstimated: true})},
+
+		"a rollback to an earlier generation": {"get", "history_collected 0", restartAtFirstCall(&v1.Topology{AgeFloor: 499e9, AgeExpiration: 604e9, Restarts: []*v1.TimeRestart{rollback}})},
+		"an earlier generation and release":   {"get", "history_collected 0", restartAtFirstCall(&v1.Topology{AgeClock: 600e9, AgeFloor: 40e9})},
+		"a node that has missed a recovery":   {"get", "ok", restartAtFirstCall(&v1.Topology{AgeFloor: 100e9, AgeExpiration: 300e9, Restarts: []*v1.TimeRestart{first}})},
+		"a lost majority without a restart":   {"get", "ok", restartAtFirstCall(&v1.Topology{AgeFloor: 40e9, AgeExpiration: 604e9, Restarts: []*v1.TimeRestart{{AgeFloor: 40e9, StepStart: 50e9}}})},
 	})
 }
 
@@ -34,9 +45,11 @@ func restartAtFirstCall(restarted *v1.Topology) func(*fakeNode) {
 		var hasRestarted atomic.Bool
 		n.getTopologyFields = func() *v1.Topology {
 			if hasRestarted.Load() {
-				return restarted
+				topology := proto.CloneOf(restarted)
+				topology.Clock = time.Now().UnixNano()
+				return topology
 			}
-			return &v1.Topology{Clock: time.Now().UnixNano(), AgeFloor: 100e9, AgeExpiration: 500e9}
+			return &v1.Topology{Generation: 1, Clock: time.Now().UnixNano(), AgeFloor: 100e9, AgeExpiration: 500e9}
 		}
 		n.interceptCall = func(_ *fakeStream, call *v1.Call) (bool, error) {
 			if call.GetGetTopology() == nil && (!hasRestarted.Swap(true) || call.GetPut() != nil) {

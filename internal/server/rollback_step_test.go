@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"os"
 	"testing"
 	"time"
 
@@ -239,6 +240,48 @@ func TestHoldOfAFailedBackupHidesNoRollback(t *testing.T) {
 	rebootStoppedNodes(n)
 	_, err := n.runBackup(directory)
 	expectCode(t, err, meta.CodeConditionFailed, rollbackMessage)
+}
+
+func TestBackupDuringTheBootExposesARollback(t *testing.T) {
+	testkit.SkipIfShort(t)
+	n, directory := startCluster(t, 1)[0], t.TempDir()
+	n.startChainWithAFailedAttempt(directory)
+	snapshots := takeSnapshots(n)
+	requireValue(n.runBackup(directory))
+	stopNodes(n)
+	n.config.DataDirectory = snapshots[0]
+	testkit.RequireNoError(t, os.RemoveAll(n.getTimeAnchorPath()))
+	n.startNode()
+	var err error
+	testkit.WaitUntil(t, testTimeout, "a run succeeds, or fails permanently", func() bool {
+		config := rpcclient.Config{Address: n.config.ListenAddress, Timeout: testTimeout}
+		var cluster *backup.Cluster
+		if cluster, err = backup.Dial(newContext(t), config, func(string, int64, int64) {}); err == nil {
+			defer cluster.Close()
+			_, err = cluster.RunBackup(newContext(t), objectstore.Location{Directory: directory})
+		}
+		return !backup.IsTransient(err)
+	})
+	expectCode(t, err, meta.CodeConditionFailed, rollbackMessage)
+}
+
+func TestGoClientStopsAfterARollbackToAnEarlierGeneration(t *testing.T) {
+	testkit.SkipIfShort(t)
+	n := startCluster(t, 1)[0]
+	snapshots := takeSnapshots(n)
+	stopNodes(n)
+	n.config.DataDirectory = n.copyFiles()
+	recoverCluster(n.startNode())
+	waitUntilReady(n)
+	database := n.dialClient()
+	requireValue(database.Put(newContext(t), []byte("c"), []byte("delivered"), client.WriteOptions{}))
+	stopNodes(n)
+	n.config.DataDirectory = snapshots[0]
+	rebootStoppedNodes(n)
+	testkit.WaitUntil(t, testTimeout, "the client stops", func() bool {
+		_, err := database.Get(newContext(t), []byte("c"), client.ReadOptions{})
+		return errors.Is(err, client.ErrHistoryCollected)
+	})
 }
 
 func TestHoldOfAFailedBackupHidesNoRollbackToBeforeFinalize(t *testing.T) {

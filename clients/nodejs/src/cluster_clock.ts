@@ -38,7 +38,7 @@ export class ClusterClock {
 
   /** Lowers the bound only if the cluster time itself has lost time, as in a downtime of all system voters. */
   recordSample({ topology, isOutdated }: GetTopologyResponse, localTime: number): void {
-    if (topology) this.rollback.recordTopology(topology);
+    if (topology) this.rollback.recordTopology(topology, isOutdated);
     if (!topology?.ageClock) return;
     const sampledTime = Number(topology.ageClock) / 1e6;
     if (!this.#sampledTime && topology.ageExpiration) {

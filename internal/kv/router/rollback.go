@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
 // Nodes that are all restored from disk snapshots with their seals cannot tell that from a power loss. Cursors and clients have seen the later time.
@@ -68,7 +69,7 @@ func decodeTimeMark(decoder *wire.Decoder) hlc.TimeMark {
 type rollbackDetector struct {
 	mutex sync.Mutex
 	mark  hlc.TimeMark
-	// generation is the client's at the time of mark.
+	// generation is the client's highest at the time of mark.
 	generation uint32
 	// restarts is from the first topology, or from the last confirmRollback.
 	restarts hlc.Restarts
@@ -93,7 +94,7 @@ func (c *Client) detectRollback(reading hlc.Reading, isRecorded bool) {
 		d.isConfirming = true
 		go c.confirmRollback(reading, mark)
 	case mark.Expiration > d.mark.Expiration:
-		d.mark, d.generation = mark, c.GetTopology().GetGeneration()
+		d.mark, d.generation = mark, max(d.generation, c.GetTopology().GetGeneration())
 	}
 }
 
@@ -108,11 +109,20 @@ func (c *Client) confirmRollback(reading hlc.Reading, mark hlc.TimeMark) {
 	unrecorded := apiconvert.DecodeRestarts(topology.GetUnrecordedRestarts())
 	switch d.isConfirming = false; {
 	case err != nil:
-	case isSameGeneration && (reading.IsRolledBackFrom(d.mark) || restarts.IsRolledBackFrom(d.mark) || unrecorded.HasRestartBelow(d.mark)):
+	case isSameGeneration && (reading.IsRolledBackFrom(d.mark) || restarts.IsRolledBackFrom(d.mark) || unrecorded.HasRestartBelow(d.mark)),
+		topology.GetGeneration() < d.generation && isLiveAfterRestart(topology, reading, d.mark):
 		c.endLifetime(newRollbackError("this client may have used them, and has stopped; dial again to accept the loss"))
-	case !isSameGeneration || hlc.Timestamp(topology.GetAgeFloor()) >= reading.MinStalenessTimestamp:
+	case topology.GetGeneration() > d.generation || isSameGeneration && hlc.Timestamp(topology.GetAgeFloor()) >= reading.MinStalenessTimestamp:
 		d.mark, d.generation, d.restarts = mark, topology.GetGeneration(), restarts
 	}
+}
+
+// isLiveAfterRestart reports whether reading has a step and a heartbeat after mark, and the node of topology is live with the same floor.
+// That is false for a node that has only missed a recovery.
+func isLiveAfterRestart(topology *tidemarkv1.Topology, reading hlc.Reading, mark hlc.TimeMark) bool {
+	ageClock := Timestamp(topology.GetAgeClock())
+	return reading.Expiration > mark.Expiration && Timestamp(reading.StepID) > mark.MinStalenessTimestamp &&
+		Timestamp(topology.GetAgeFloor()) == reading.MinStalenessTimestamp && 0 < ageClock && ageClock < reading.Expiration
 }
 
 // getStopError returns the error of the calls of a client whose lifetime has ended.

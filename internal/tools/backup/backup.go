@@ -116,14 +116,15 @@ func (c *Cluster) planManifest(ctx context.Context, archive backupformat.Archive
 	var previous *controlv1.BackupManifest
 	if runs.count > 0 {
 		previous, err = repeatCall(ctx, func() (*controlv1.BackupManifest, error) { return archive.ReadManifest(ctx, chainID, runs.count) })
-		if err == nil {
-			err = c.checkRunIsRecorded(ctx, previous)
-		}
 		if err != nil {
 			return nil, err
 		}
 	}
 	present, err := c.readFirstRow(ctx, meta.Span{})
+	// The read has waited for the cluster time, whose restart exposes a rollback.
+	if err == nil && previous != nil {
+		err = retry.RepeatAttempt(ctx, IsTransient, func() error { return c.checkRunIsRecorded(ctx, previous) })
+	}
 	if err != nil {
 		return nil, err
 	}

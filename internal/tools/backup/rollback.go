@@ -20,18 +20,12 @@ func (c *Cluster) checkRunIsRecorded(ctx context.Context, last *controlv1.Backup
 	if err != nil {
 		return err
 	}
-	mark := hlc.TimeMark{MinStalenessTimestamp: hlc.Timestamp(last.GetAgeFloor()), Expiration: hlc.Timestamp(last.GetAgeExpiration())}
 	restarts, through := apiconvert.DecodeRestarts(topology.GetRestarts()), hlc.Timestamp(last.GetThrough())
-	if restarts.IsRolledBackFrom(mark) {
+	if restarts.IsRolledBackFrom(getTimeMark(last)) {
 		return newUnrecordedRunError(last)
 	}
-	// A rolled back cluster can have the records of other attempts and chains too. They count only if every restart since the run is known.
-	areRestartsKnown := hlc.Timestamp(restarts.GetLast().StepID) <= through || mark.Expiration != 0 && restarts.CoversMark(mark)
 	holds, err := c.listHolds(ctx, Run{ChainID: last.GetChainId()}.getHoldLabel())
-	// The hold of an earlier attempt at the same run can stand in for its own; see releaseRedundantHold.
-	isOfLastRun := func(hold *tidemarkv1.Hold) bool {
-		return hold.GetTimestamp() >= last.GetThrough() || areRestartsKnown && hold.GetTimestamp() > last.GetAfter()
-	}
+	isOfLastRun := func(hold *tidemarkv1.Hold) bool { return isHoldOfRun(hold, last, topology) }
 	if err != nil || slices.ContainsFunc(holds, isOfLastRun) {
 		return err
 	}
@@ -41,11 +35,38 @@ func (c *Cluster) checkRunIsRecorded(ctx context.Context, last *controlv1.Backup
 	}
 	holdDuration, err := c.fetchHoldDuration(ctx)
 	// A long retention lets a chain continue without its hold. A later backup of another chain hides the record of the run.
-	isRecorded := state.LastBackup == through || areRestartsKnown && state.LastBackup > through && c.client.ReadClock().Sub(through) >= holdDuration
+	isRecorded := state.LastBackup == through || areRestartsKnown(last, topology) && state.LastBackup > through && c.client.ReadClock().Sub(through) >= holdDuration
 	if err != nil || len(holds) == 0 && isRecorded {
 		return err
 	}
+	if topology.GetIsClockEstimated() {
+		return meta.NewError(meta.CodeUnavailable, "node %d lacks the cluster time, which the check of run %d needs", topology.GetNodeId(), last.GetSequence())
+	}
 	return newUnrecordedRunError(last)
+}
+
+func getTimeMark(run *controlv1.BackupManifest) hlc.TimeMark {
+	return hlc.TimeMark{MinStalenessTimestamp: hlc.Timestamp(run.GetAgeFloor()), Expiration: hlc.Timestamp(run.GetAgeExpiration())}
+}
+
+// areRestartsKnown reports whether topology lists every restart since run.
+// Only then do the records of other attempts and chains count, because a rolled back cluster can have those too.
+func areRestartsKnown(run *controlv1.BackupManifest, topology *tidemarkv1.Topology) bool {
+	restarts, mark := apiconvert.DecodeRestarts(topology.GetRestarts()), getTimeMark(run)
+	switch {
+	case topology.GetIsClockEstimated():
+		return false
+	case len(restarts) == 0: // An earlier release lists none, and has the floor zero until its first restart.
+		return topology.GetAgeFloor() == 0
+	}
+	return int64(restarts.GetLast().StepID) <= run.GetThrough() || mark.Expiration != 0 && restarts.CoversMark(mark)
+}
+
+// isHoldOfRun also accepts the hold of an earlier attempt at run; see releaseRedundantHold.
+func isHoldOfRun(hold *tidemarkv1.Hold, run *controlv1.BackupManifest, topology *tidemarkv1.Topology) bool {
+	// A restart on a snapshot with the hold raises the floor above its timestamp.
+	isAfterLastRestart := !topology.GetIsClockEstimated() && len(topology.GetRestarts()) == 0 && hold.GetTimestamp() > topology.GetAgeFloor()
+	return hold.GetTimestamp() >= run.GetThrough() || hold.GetTimestamp() > run.GetAfter() && (isAfterLastRestart || areRestartsKnown(run, topology))
 }
 
 func newUnrecordedRunError(last *controlv1.BackupManifest) error {

@@ -43,7 +43,7 @@ class ClusterClock:
     def record_sample(self, response: directory_pb2.GetTopologyResponse, local_time: float) -> None:
         """Lowers the bound only if the cluster time itself has lost time, as in a downtime of all system voters."""
         topology, sampled_time = response.topology, response.topology.age_clock / 1e9
-        self.rollback.record_topology(topology)
+        self.rollback.record_topology(topology, response.is_outdated)
         if not self._sampled_time and topology.age_expiration:
             wall_lead = _measure_wall_lead(topology)
             if wall_lead > _TOLERANCE_SECONDS:
