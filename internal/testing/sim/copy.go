@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/kv/restartcheck"
 	"github.com/tidemark-db/tidemark/internal/server/node"
+	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 )
 
 const (
@@ -69,6 +70,33 @@ func (s *simulation) waitForRequiredCopy() bool {
 		return false
 	}
 	return !s.waitForRecovery() && s.hasWaitingCopy()
+}
+
+// waitForBlockedSoleVoter reports whether a cluster that grows from one or two nodes needs recover, because a restarted
+// sole voter waits for a node on a copy. That copy is kept while a range has a sole voter. Any other stall fails the run.
+func (s *simulation) waitForBlockedSoleVoter() bool {
+	if s.growth.isComplete || s.growth.isSecondNodeRestored || s.parameters.machineCount >= placement.ReplicationFactor ||
+		!slices.ContainsFunc(s.machines, func(m *machine) bool { return m.hasOldDisk }) || s.waitForRecovery() {
+		return false
+	}
+	err := s.checkRecovery()
+	oracle.Require(err == nil || slices.ContainsFunc(s.listRanges(), s.isSoleVoterAwaitingCopy), "no progress within %v: %v", progressTimeout, err)
+	return err != nil
+}
+
+func (s *simulation) isSoleVoterAwaitingCopy(r rangeState) bool {
+	voters := r.Descriptor.GetVoterSet().ListNodes()
+	p := s.findProcess(voters[0])
+	return len(voters) == 1 && p != nil && slices.ContainsFunc(s.machines, func(m *machine) bool {
+		return m.disk.isCopy && slices.Contains(p.node.Store.GetStatus().AwaitedNodes, m.disk.nodeID)
+	})
+}
+
+// recoverBlockedSoleVoter requires that recover restores progress, and keeps every committed write.
+func (s *simulation) recoverBlockedSoleVoter() {
+	s.recoverFromCopies()
+	droppedCount, emptiedCount := s.counts[CounterDroppedWrite], s.counts[CounterEmptiedRange]
+	oracle.Require(droppedCount == 0 && emptiedCount == 0, "the recovery has dropped %d writes and emptied %d ranges, expected 0", droppedCount, emptiedCount)
 }
 
 func (s *simulation) hasWaitingCopy() bool {

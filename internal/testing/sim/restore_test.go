@@ -58,6 +58,39 @@ func TestOldDiskOfOneOfTwoVotersIsRecovered(t *testing.T) {
 	})
 }
 
+// The sole voter cannot exclude that it has promoted the third node, whose copy may then have writes that its own disk lacks.
+func TestRecoverEndsTheWaitOfARestartedSoleVoterForACopy(t *testing.T) {
+	t.Parallel()
+	p := newParameters(1)
+	p.node.System.PlanInterval = time.Hour
+	runScenario(t, p, func(s *scenario) {
+		s.sameBootPercent = 100
+		s.holder.restartAfter(time.Second)
+		s.requireProgress()
+		// A second node with a low disk gets no replica, and does not delay the third.
+		second := s.addMachine()
+		second.startProcess()
+		s.requireEvent(progressTimeout, "the start of the second node", func() bool { return second.process != nil })
+		second.process.node.Store.SetDiskLow(true)
+		s.runFor(time.Second)
+		s.growToThreeNodes()
+		s.isolateMachine(s.holder, snapshotChannel, 5*time.Second)
+		second.process.node.Store.SetDiskLow(false)
+		third := s.machines[2]
+		s.requireEvent(progressTimeout, "the first epoch of the third node", func() bool { return third.process.node.IsLive() })
+		backup := third.copyDisk()
+		backup.isCopy = true
+		third.restoreDisk(backup, 0)
+		s.holder.restartAfter(time.Second)
+		// As after a failed sync of the store log. Without the system log's marker too, the system group would write off the third node.
+		s.holder.markerStates[0].IsCurrent = false
+		s.removeFaults()
+		oracle.Require(s.waitForBlockedSoleVoter(), "the sole voter does not wait for the copy of node %d", backup.nodeID)
+		s.parameters.node.System.PlanInterval = newParameters(1).node.System.PlanInterval
+		s.recoverBlockedSoleVoter()
+	})
+}
+
 // The first copies are those of a sole voter, in the ranges and in the system group.
 func TestOldDiskOfTheFirstOfTwoNodesIsRecovered(t *testing.T) {
 	t.Parallel()
