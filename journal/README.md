@@ -106,6 +106,7 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 - [Interim benchmarks](interim-benchmarks.md)
 - [Huge pages](huge-pages.md)
 - [A third of the CPU](main-job.md)
+- [Where the time goes](time-breakdown.md)
 - [Untuned inputs](wide-inputs.md)
 
 ## Correctness

@@ -116,3 +116,18 @@ The method is that of the last section's first command, again without CPU steal,
 
 The median CPU cost per read is 4% higher, and the median of the disk writes 31%. Both ranges overlap, and neither was traced. The smaller base level is the likely cause of the second.
 The load uses only the Go client, so it does not measure the send timestamp.
+
+## At the customer's size
+
+These are two comparisons with [the breakdown's command](time-breakdown.md), of three alternating pairs each. The later commit's generator drove both builds. No run had a wrong answer.
+
+| Measure, in the order of the runs | 27f54bb7 | 58f9dc29 | 58f9dc29, again | 8ab9c530 |
+|---|---|---|---|---|
+| Highest CPU steal, % | 12; 1; 0 | 1; 2; 1 | 29; 1; 5 | 5; 1; 7 |
+| Load, s | 126; 148; 165 | 199; 175; 146 | 176; 178; 147 | 172; 177; 206 |
+| Cores during the mix | 12.3; 11.7; 10.6 | 12.0; 11.5; 11.9 | 11.6; 11.8; 11.8 | 12.8; 12.4; 12.7 |
+| Thousands of writes accepted per second, of 120 | 83; 98; 116 | 90; 104; 72 | 53; 105; 67 | 67; 78; 76 |
+| Read p99, ms | 566; 99; 15 | 50; 20; 28 | 15,155; 48; 30 | 117; 264; 87 |
+| Restart of all nodes, s | 86; 60; 73 | 123; 69; 69 | 96; 76; 94 | 96; 64; 82 |
+
+All ranges of the first comparison overlap. In the second, 8ab9c530 used 7% more CPU time during the mix, outside the other's range, and had a higher read p99 than its two undisturbed runs. That was not traced.

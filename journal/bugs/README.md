@@ -13,6 +13,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 
 ## Backup, restore and revert
 
+- [A backup that started while the nodes booted missed a rollback](backup-during-boot-missed-rollback.md)
 - [A canceled restore released the start hold of a newer one](canceled-restore-releases-newer-hold.md)
 - [A damaged `head` blocked every restore and backup](damaged-head-blocks-restore.md)
 - [`restore` refused the first time that its dry run had printed](dry-run-prints-rounded-time.md)
@@ -28,11 +29,14 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A repeated `restore` undid deletions, or was refused](restore-loses-its-start.md)
 - [`restore` released the operator's split keys](restore-releases-requested-splits.md)
 - [A chain of many small segments could not be restored](restore-request-too-large.md)
+- [`restore` took the run that followed its advised deletion](restore-takes-run-after-deletion.md)
 - [`restore` and `watch --until` took a time of day that reads refuse](restore-takes-untrusted-time-of-day.md)
 - [`restore`, `revert` and `backup` gave work to a slow node](restore-uses-slow-node.md)
 - [`revert | head` died in the middle of its writes](revert-dies-of-sigpipe-after-writing.md)
 - [`revert` never finished with large rows or on a slow link](revert-of-large-rows.md)
 - [`revert` did not list a later-written key that equalled its earlier state](revert-omits-later-written-key.md)
+- [One empty range of a recovery blocked every `revert`](revert-refused-after-empty-range.md)
+- [Two nodes with a silent destination failed a backup or restore](stalled-destination-fails-backup.md)
 - [A restore's start hold emptied a later restore, and `--cancel` did not stop one](start-hold-misleads-restore.md)
 
 ## Clients and requests
@@ -102,11 +106,14 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [History was collected under a hold](held-history-collected.md)
 - [`hold release` exited with 4, and could still take effect](hold-release-hides-unknown-outcome.md)
 - [A lagging leader shortens the retention](lagging-leader-shortens-retention.md)
+- [A node that had missed two restarts stopped the collection of history](late-node-stops-history-collection.md)
 - [One caller could take every hold (partly open)](one-caller-takes-every-hold.md)
 - [A pause of the system majority expired the holds of running clients](paused-majority-expires-holds.md)
 - [A released hold was stored again](released-hold-is-stored-again.md)
 - [A repeated hold counted as a renewal](repeated-hold-counts-as-renewal.md)
 - [A hold keeps restored voters from learning the collection bound](restored-hold-limits-the-bound.md)
+- [The hold of a step missed the rows from just before a power loss](step-hold-misses-last-rows.md)
+- [The hold of a step missed the last rows of paused replicas](step-hold-misses-rows-of-paused-nodes.md)
 
 ## Import, export and tools
 
@@ -146,20 +153,27 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [Writes failed through a distant relay](distant-relay.md)
 - [Some requests did not go around a failed link](gaps-in-relays.md)
 - [Writes through a gateway timed out across one failed link](gateway-across-failed-link.md)
-- [Follower reads fail as unreachable on a slow link (open)](hedges-on-slow-link.md)
+- [Behind HAProxy, a cut-off region answered no bounded read (partly open)](haproxy-refuses-bounded-reads.md)
+- [Follower reads failed as unreachable on a slow link (partly open)](hedges-on-slow-link.md)
 - [A put of 1 MiB never succeeded at 4 Mbit/s](large-put-on-slow-link.md)
 - [A node tried its last relay after its epoch had ended](last-relay-too-late.md)
 - [A lone call through a delayed gateway never succeeded](lone-call-on-delayed-network.md)
 - [Three replies with a long header made nginx disable every node](long-header-disables-nodes-in-nginx.md)
+- [A load balancer sent every reconnect to the failed node](nginx-prefers-the-failed-node.md)
+- [nginx refused legal large HTTP requests](nginx-refuses-large-requests.md)
 - [A node with heavy packet loss kept its leases](packet-loss-keeps-leases.md)
 - [Every rejection repeated the whole window](rejections-repeat-the-window.md)
 - [A gateway did not reach a distant relay, or try one behind a firewall](relay-never-connects.md)
 - [Silent HTTP watches made nginx disable every node](silent-http-watches-disabled-nodes.md)
+- [A stop did not wait for a new load balancer](stop-ignores-new-load-balancer.md)
+- [A sudden delay looked like a partition](sudden-delay-looks-like-a-partition.md)
 - [With TLS on a slow link, healthy nodes counted as silent](tls-records-hide-progress.md)
 
 ## Old disks, copies and joining
 
-- [A node removed the boot markers of nodes in other containers (partly open)](container-removes-markers-of-others.md)
+- [Clients missed a rollback to before a `recover`](clients-missed-rollback-to-earlier-generation.md)
+- [Python and Node.js missed a rollback if the nodes booted with 27f54bb7 (partly open)](clients-missed-rollback-to-earlier-release.md)
+- [A node removed the boot markers of nodes in other containers](container-removes-markers-of-others.md)
 - [A copy of a single node runs alone under its old command line](copy-with-old-command-line.md)
 - [A cut-off seed delayed a join by 10 s](cut-off-seed-delays-join.md)
 - [Three nodes acknowledged writes with one copy](dead-second-node.md)
@@ -181,6 +195,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [Writing off an old disk destroyed a majority](old-disk-write-off-loses-majority.md)
 - [Old disks formed a range's former quorum](old-disks-form-a-former-quorum.md)
 - [A third node that waited to join suggested `init`](postponed-join-suggests-init.md)
+- [The Python and Node.js clients continued on a rolled-back cluster](python-and-nodejs-clients-miss-a-rollback.md)
 - [`/readyz` succeeded on a node that the cluster could not rely on](ready-without-copies.md)
 - [A replaced process without seeds did not exit](replaced-process-without-seeds.md)
 - [A restarted second node accepted the first one's old disk](restarted-witness-accepts-old-sole-voter.md)
@@ -201,6 +216,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 ## Overload and memory
 
 - [Answered writes still counted towards their connection's share](answered-writes-stay-charged.md)
+- [The write buffers ignored a lowered memory limit](buffers-ignore-lowered-limit.md)
 - [Bulk writers were refused instead of slowed](bulk-writers-refused.md)
 - [A catch-up was applied in one pass](catch-up-in-one-pass.md)
 - [Deletions of intervals stopped the store's thread](deletions-stop-store-thread.md)
@@ -224,6 +240,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [Stalled clients get other clients' large requests refused (reduced, still open)](stalled-clients-refuse-others.md)
 - [Batches that wait for a min_timestamp exceed --memory](waiting-batches-exceed-memory.md)
 - [Watches exceed --memory, and paused ones get writes refused](watches-exceed-memory.md)
+- [Slow watches exceeded a lowered memory limit](watches-ignore-lowered-limit.md)
 
 ## Recovery
 
@@ -247,13 +264,16 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [`recover` shortened the retention](recover-shortens-retention.md)
 - [Recovered copies refused their next start](recovered-copies-refuse-restart.md)
 - [A repeated `recover` missed moved nodes that had committed, and accepted them as lost](repeated-recover-misses-committed-moved-nodes.md)
+- [The rescue export failed once the retention had passed (open)](rescue-export-fails-after-retention.md)
 - [A restore from copies commits a write that was refused (narrowed)](restore-commits-refused-write.md)
+- [The only survivor of a recovery waited after a plain restart (open)](sole-survivor-waits-after-restart.md)
 - [The restarted survivor of two nodes could not be exported or recovered](survivor-of-two-waits.md)
-- [After `recover`, third copies filled disks that had been low for a moment (partly open)](third-copies-fill-low-disks.md)
+- [After `recover`, third copies filled disks that had been low for a moment](third-copies-fill-low-disks.md)
 
 ## Replication and placement
 
 - [A system learner that was removed before its snapshot never left](abandoned-system-learner.md)
+- [A follower panicked if it campaigned during a catch-up](campaign-after-compaction-of-a-split.md)
 - [A node in a crash loop kept its leases](crash-loop-keeps-leases.md)
 - [A dead voter kept a read-only node empty](dead-voter-blocks-non-voters.md)
 - [A delayed first answer made a correct wall clock look slow](delayed-first-answer.md)
@@ -328,15 +348,19 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A clock step that reached the system leader last counted twice](clock-step-counts-twice.md)
 - [A step of the wall clocks hid a rollback from cursors](clock-step-hid-rollback.md)
 - [A clock step stopped the bounded reads of a cut-off node](clock-step-stops-bounded-reads.md)
+- [A command took a rebooted node's wall clock for the cluster time](command-sends-estimated-time.md)
 - [A delayed report confirmed the lagging time of a resumed leader](delayed-report-breaks-notice.md)
 - [A read with an RFC 3339 bound ignored a correction that its node learned of meanwhile](floor-rises-during-a-read.md)
+- [An export, and a clock that was ahead, let a hidden pause through](hidden-pause-fools-export-and-new-commands.md)
 - [The system leader's failure just after a clock step ends all epochs](leader-failure-after-clock-step.md)
 - [A backward step of the wall clock masked a later pause](masked-pause.md)
 - [`max_staleness` got `timestamp_refused` after a quick reboot](max-staleness-refused-after-reboot.md)
 - [Three wrong clocks of nine stepped the time at a reboot](minority-of-clocks-steps-time.md)
 - [Most clocks far ahead expire rows early (partly open)](most-clocks-ahead-expire-rows.md)
 - [A system leader that was elected after a pause stepped the time within its own notice](new-leader-breaks-notice.md)
+- [The lag of a new system leader adds to the error of a staleness (open)](new-leader-lag-adds-to-staleness.md)
 - [One wrong clock and a crash set a staleness floor for all nodes](one-clock-sets-staleness-floor.md)
+- [The oracle credited a new leader with a sample that it had not used](oracle-credits-late-sample-to-leader.md)
 - [The simulation forgot a sample of the time that was still in the network](oracle-forgets-overtaken-sample.md)
 - [An overtaken report confirmed the lagging time of a resumed leader](overtaken-report-breaks-notice.md)
 - [A read at a past time of day ignored that the cluster time had been wrong](past-time-of-day.md)
@@ -346,7 +370,10 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A resumed system leader stepped the time within its own notice](resumed-leader-breaks-notice.md)
 - [A resumed system leader relied on its notice from before the pause](resumed-leader-keeps-notice.md)
 - [A resumed leader sets the cluster time back](resumed-leader-sets-time-back.md)
+- [A resumed leaseholder refused a valid timestamp](resumed-leaseholder-refuses-valid-timestamp.md)
+- [A sample's uncertainty omitted the drift during its round trip](sample-omits-drift.md)
 - [A slew between two pings let a write start after its timeout](slew-delays-write-expiration.md)
+- [One slow wall clock refuses bounded reads if the majority is lost soon after a reboot (open)](slow-wall-clock-refuses-bounded-reads-after-two-minutes.md)
 - [A staleness could exceed its documented error](staleness-exceeds-its-error.md)
 - [A clock step after a failure refuses a staleness for 3 s](staleness-refused-after-failures.md)
 - [The hold of a time step named a timestamp before the last writes](step-hold-names-wrong-timestamp.md)
@@ -360,14 +387,17 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 
 ## Transactions
 
+- [An abandoned commit delays the strong reads of other teams (open)](abandoned-commit-delays-other-teams.md)
 - [A commit grew when it was divided among its ranges (partly open)](commit-grows-by-partition.md)
 - [Commits with many reads cost nodes their epochs](commit-reads-stop-store-thread.md)
 - [A commit starts after its caller has disconnected](commit-starts-after-cancellation.md)
 - [A commit across ranges never succeeded over a slow link](commit-with-slow-upload-never-succeeds.md)
 - [Commits across ranges collapsed at capacity, and while a node was down](commits-collapse-at-capacity.md)
 - [The repeat of a committed commit is refused](committed-repeat-is-refused.md)
+- [A renewal outside its range was logged for one key of the rate](divided-renewal-is-logged.md)
 - [A canceled commit started seconds later](gateways-commit-starts-after-disconnection.md)
 - [Python and Node.js transactions mixed rows from before and after `recover`](grpc-transaction-spans-recovery.md)
+- [Commits of a hot key delayed puts of their other keys for seconds (partly open)](hot-key-commits-delay-puts.md)
 - [One failed link left transactions undecided, and votes undeleted](inquiries-lack-a-relay.md)
 - [A large commit on a slow network degraded each of its leaseholders](large-commit-degrades-its-leaseholders.md)
 - [A transaction whose run took over 1.5 s starved](long-transaction-starves.md)
@@ -382,12 +412,15 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A read-only transaction mixed rows from before and after `recover`](transaction-spans-recovery.md)
 - [An undecided commit stops the recent reads of all keys of its ranges (open)](undecided-commit-stops-other-keys.md)
 - [A commit's validation compared rows, and not their changes](validation-compares-rows.md)
+- [A commit passed a validation from before a split and a merge](validation-outlives-split-and-merge.md)
 - [A commit's validation passed every deleted key of its intervals](validation-walks-deleted-keys.md)
 - [Each lease transfer postponed the deletion of a vote](vote-outlives-lease-transfers.md)
 
 ## Watches
 
 - [Two legal requests broke HTTP watches](http-watch-head-and-binary-bound.md)
+- [Thousands of idle Python watches delayed their changes (partly open)](idle-python-watches-lag.md)
+- [A Python watch ended as a canceled task](python-watch-ends-as-canceled.md)
 - [The simulation expected a watch to pass the cluster time](simulation-expects-watch-ahead-of-time.md)
 - [A few slow snapshot consumers stopped every busy watch of the node](slow-snapshots-stalled-other-watches.md)
 - [An interrupted `watch` left output that looked complete](watch-command-after-interruption.md)
