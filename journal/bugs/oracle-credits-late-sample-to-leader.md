@@ -6,7 +6,7 @@
 A late answer of its predecessor then corrected the node's clock, and the oracle lowered the allowed lag. The keeper takes no samples, so it sent what it would have sent had that answer been lost, which the oracle allows.
 
 n2's own estimate of its lag was too low (0 instead of 37 ms), but only because an injected skew does not widen the uncertainty, as the delays that it stands for would.
-With or without a late sample, the lag that a leader passes on [can break the bound of a staleness](new-leader-lag-adds-to-staleness.md).
+With or without a late sample, the lag that a leader passes on [could break the bound of a staleness](new-leader-lag-adds-to-staleness.md).
 
 **Fix.** For a leader's first answer, the oracle allows the lag of the moment at which it applied the first entry of its term. A later sample neither lowers nor raises that. The rule for further answers is unchanged, and so is the check of the documented bound.
 

@@ -49,6 +49,8 @@ const (
 	ReservedHolds Version = 8
 	// FinishedReverts lets the system group record when a finished revert had begun.
 	FinishedReverts Version = 8
+	// InheritedUncertainty lets the answer to a heartbeat carry the uncertainty of the system leader's time.
+	InheritedUncertainty Version = 8
 
 	// Oldest is the lowest version that this binary can write. It is at most the Latest of the previous release.
 	Oldest = First

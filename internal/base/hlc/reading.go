@@ -46,6 +46,8 @@ type Sample struct {
 	SentAt Instant
 	// Held is the time from the request's arrival to the Reading.
 	Held time.Duration
+	// Uncertainty is that of Time at the sender. Only a system leader sets it.
+	Uncertainty Uncertainty
 }
 
 // ClusterSource supplies the cluster time. Implementations are safe for concurrent use.

@@ -9,6 +9,10 @@
 //   - The time continues above every expiration ever granted, and so above every write. If elapsed time may have gone
 //     uncounted, that expiration becomes the MinStalenessTimestamp, below which no read with a staleness is served.
 //
+// A new leader's clock differs from its predecessor's time by up to its hlc.Uncertainty. The continuous time, to which every
+// hlc.Uncertainty refers, does not follow that jump: it approaches the leader's time at no more than the slew rate. Until they
+// must have met, the answers carry the remaining difference, and each node adds it to the uncertainty of its sample.
+//
 // journal/cluster-time-steps.md has the alternatives and measurements.
 package clustertime
 

@@ -48,6 +48,8 @@ type Keeper struct {
 	// reading is the cluster time at updatedAt, without an Expiration.
 	reading              hlc.Reading
 	startedAt, updatedAt hlc.Instant
+	// uncertainty is the most that reading can differ from the continuation of the earlier leaders' time. See the package comment.
+	uncertainty hlc.Uncertainty
 	// highestExpiration covers every committed heartbeat, and all that this leader has proposed.
 	highestExpiration hlc.Timestamp
 	// mayHaveMissedStep is true if reading may lack the MinTimeOfDay of an earlier leader.
@@ -80,7 +82,9 @@ func NewKeeper(config Config, clock *hlc.ClusterClock, highestExpiration hlc.Tim
 		startedAt: now, updatedAt: now, reports: make(map[meta.NodeID]receivedReport),
 	}
 	clock.CompareWithWall()
-	k.reading = clock.GetReading(now)
+	// No other leader has determined the time since lastGrantAt, so the convergence starts there.
+	k.reading, k.uncertainty = clock.GetReading(now), clock.MeasureUncertainty(lastGrantAt)
+	k.reduceUncertainty(now.Sub(lastGrantAt), 0)
 	if k.mayHaveMissedStep = !k.canContinue(k.reading.Time, k.reading.Expiration); k.mayHaveMissedStep || k.reading.MayLag {
 		k.stopTime(stoppedForOwnClock, now)
 		k.lastGrantAt = lastGrantAt
@@ -161,6 +165,13 @@ func (k *Keeper) GetReading(expiration hlc.Timestamp, now hlc.Instant) hlc.Readi
 	return reading
 }
 
+// GetUncertainty returns that of GetReading, for a heartbeat that arrived held ago. Meanwhile a successor may have taken over,
+// which adds two slews and the difference of two monotonic clocks, 2% each. The receiver adds 4% of held to its lag itself.
+func (k *Keeper) GetUncertainty(held time.Duration) hlc.Uncertainty {
+	maxSlew := held / slewDivisor
+	return hlc.Uncertainty{MaxLag: k.uncertainty.MaxLag + maxSlew, MaxLead: k.uncertainty.MaxLead + 3*maxSlew}
+}
+
 // RecordReport takes a report that has arrived at now. Its delay only makes the node's clocks look slow.
 func (k *Keeper) RecordReport(nodeID meta.NodeID, report Report, now hlc.Instant) {
 	k.reports[nodeID] = receivedReport{report, now}
@@ -176,10 +187,20 @@ func (k *Keeper) UpdateTime(now hlc.Instant, nodeCount int, voters []meta.NodeID
 	elapsed := min(now.Sub(k.updatedAt), k.config.LivenessTTL)
 	k.reading.Time, k.updatedAt = k.getTime(now), now
 	if k.IsRunning() {
+		unslewed := k.reading.Time
 		k.followWallClocks(now, elapsed, nodeCount)
+		k.reduceUncertainty(elapsed, k.reading.Time.Sub(unslewed))
 	} else {
 		k.tryStep(now, nodeCount, voters)
 	}
+}
+
+// reduceUncertainty moves both bounds toward reading, which has moved by slew, at the maximum slew rate.
+func (k *Keeper) reduceUncertainty(elapsed, slew time.Duration) {
+	maxSlew := elapsed / slewDivisor
+	slew = min(max(slew, -maxSlew), maxSlew) // The rounding of slew must not add uncertainty.
+	k.uncertainty.MaxLag = max(k.uncertainty.MaxLag-maxSlew-slew, 0)
+	k.uncertainty.MaxLead = max(k.uncertainty.MaxLead-maxSlew+slew, 0)
 }
 
 // isCorrection reports whether offset exceeds both the clock bound and the error of a node's copy of the cluster time.
@@ -211,6 +232,10 @@ func (k *Keeper) followWallClocks(now hlc.Instant, elapsed time.Duration, nodeCo
 		k.reading.MinTimeOfDay = k.reading.Time
 	}
 	rate := min(max(float64(lead)/float64(slewTimeConstant), -1.0/slewDivisor), 1.0/slewDivisor)
+	// At the full rate, the bound that reading moves away from would never reach it, and failovers would accumulate uncertainty.
+	if rate < 0 && k.uncertainty.MaxLag > 0 || rate > 0 && k.uncertainty.MaxLead > 0 {
+		rate /= 2
+	}
 	k.reading.Time = k.reading.Time.Add(time.Duration(rate * float64(elapsed)))
 }
 
@@ -260,6 +285,7 @@ func (k *Keeper) tryStep(now hlc.Instant, nodeCount int, voters []meta.NodeID) {
 	}
 	k.reading.Time, k.reading.StepID, k.awaitsMajority = start, hlc.StepID(start), !hasQuorum && !isNewCluster
 	k.startedAt, k.stopReason, k.wallLead, k.mayHaveMissedStep = now, notStopped, 0, false
+	k.uncertainty = hlc.Uncertainty{}
 }
 
 func (k *Keeper) mayHaveTrustedClock(nodeID meta.NodeID) bool {

@@ -177,3 +177,40 @@ func TestPauseIsDetectedAfterAnHourWithoutAnswers(t *testing.T) {
 		t.Error("the report of a resumed node has an Expiration")
 	}
 }
+
+// Each successor has one sample, whose whole round trip is in the same direction, so the errors of all leaders add up.
+func TestUncertaintyCoversTheErrorsOfAllEarlierLeaders(t *testing.T) {
+	const roundTrip = 100 * time.Millisecond
+	for _, replyDelay := range []time.Duration{0, roundTrip} {
+		l := newTestLeader()
+		l.startKeeper(testOrigin)
+		for failoverCount := 1; failoverCount <= 6; failoverCount++ {
+			answeredAt := l.now.Add(roundTrip - replyDelay)
+			sample := hlc.Sample{Reading: l.keeper.GetReading(l.keeper.GrantExpiration(answeredAt), answeredAt), SentAt: l.now, Uncertainty: l.keeper.GetUncertainty(0)}
+			l.now = l.now.Add(roundTrip)
+			l.clock = hlc.NewClusterClock(l, hlc.MaxSampleError, 0)
+			l.clock.Synchronize(sample, l.now)
+			l.keeper = NewKeeper(l.keeper.config, l.clock, sample.Expiration, l.now, l.keeper.logger)
+			lead, uncertainty := l.keeper.GetReading(0, l.now).Time.Sub(l.ReadWall()), l.keeper.GetUncertainty(0)
+			if lead.Abs() != time.Duration(failoverCount)*roundTrip/2 || lead > uncertainty.MaxLead || -lead > uncertainty.MaxLag {
+				t.Fatalf("after %d failovers with replyDelay %v, the lead is %v and the uncertainty %+v", failoverCount, replyDelay, lead, uncertainty)
+			}
+		}
+	}
+}
+
+func TestInheritedUncertaintyEndsDuringASlew(t *testing.T) {
+	const inherited = 100 * time.Millisecond
+	for _, wallOffset := range []time.Duration{-time.Second, 0, time.Second} {
+		l := newTestLeader()
+		l.startKeeper(testOrigin).uncertainty = hlc.Uncertainty{MaxLag: inherited, MaxLead: inherited}
+		l.runFor(inherited*slewDivisor/2, wallOffset, wallOffset, wallOffset)
+		if uncertainty := l.keeper.GetUncertainty(0); uncertainty.MaxLag+uncertainty.MaxLead != inherited {
+			t.Errorf("with wallOffset %v, the uncertainty has fallen to %+v, expected a sum of %v", wallOffset, uncertainty, inherited)
+		}
+		l.runFor(2*inherited*slewDivisor, wallOffset, wallOffset, wallOffset)
+		if uncertainty := l.keeper.GetUncertainty(0); uncertainty != (hlc.Uncertainty{}) {
+			t.Errorf("with wallOffset %v, the uncertainty remains %+v", wallOffset, uncertainty)
+		}
+	}
+}

@@ -68,6 +68,8 @@ func convertTimeSample(sample hlc.Sample) *controlv1.TimeSample {
 		MayLag:                sample.MayLag,
 		SentAt:                int64(sample.SentAt),
 		HeldNanos:             int64(sample.Held),
+		MaxLagNanos:           int64(sample.Uncertainty.MaxLag),
+		MaxLeadNanos:          int64(sample.Uncertainty.MaxLead),
 	}
 }
 
@@ -81,8 +83,9 @@ func parseTimeSample(m *controlv1.TimeSample) hlc.Sample {
 			MinTimeOfDay:          hlc.Timestamp(m.GetMinTimeOfDay()),
 			MayLag:                m.GetMayLag(),
 		},
-		SentAt: hlc.Instant(m.GetSentAt()),
-		Held:   time.Duration(m.GetHeldNanos()),
+		SentAt:      hlc.Instant(m.GetSentAt()),
+		Held:        time.Duration(m.GetHeldNanos()),
+		Uncertainty: hlc.Uncertainty{MaxLag: time.Duration(m.GetMaxLagNanos()), MaxLead: time.Duration(m.GetMaxLeadNanos())},
 	}
 }
 

@@ -1478,8 +1478,11 @@ type TimeSample struct {
 	MayLag                bool                   `protobuf:"varint,6,opt,name=may_lag,json=mayLag,proto3" json:"may_lag,omitempty"`
 	SentAt                int64                  `protobuf:"varint,7,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
 	HeldNanos             int64                  `protobuf:"varint,8,opt,name=held_nanos,json=heldNanos,proto3" json:"held_nanos,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The uncertainty that the leader has inherited from its own clock. Zero before cluster version 8.
+	MaxLagNanos   int64 `protobuf:"varint,9,opt,name=max_lag_nanos,json=maxLagNanos,proto3" json:"max_lag_nanos,omitempty"`
+	MaxLeadNanos  int64 `protobuf:"varint,10,opt,name=max_lead_nanos,json=maxLeadNanos,proto3" json:"max_lead_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TimeSample) Reset() {
@@ -1564,6 +1567,20 @@ func (x *TimeSample) GetSentAt() int64 {
 func (x *TimeSample) GetHeldNanos() int64 {
 	if x != nil {
 		return x.HeldNanos
+	}
+	return 0
+}
+
+func (x *TimeSample) GetMaxLagNanos() int64 {
+	if x != nil {
+		return x.MaxLagNanos
+	}
+	return 0
+}
+
+func (x *TimeSample) GetMaxLeadNanos() int64 {
+	if x != nil {
+		return x.MaxLeadNanos
 	}
 	return 0
 }
@@ -2062,7 +2079,7 @@ const file_tidemark_control_v1_agent_proto_rawDesc = "" +
 	"expiration\x12)\n" +
 	"\x10ended_expiration\x18\x04 \x01(\x10R\x0fendedExpiration\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\x12\x18\n" +
-	"\acounter\x18\x06 \x01(\x04R\acounter\"\x89\x02\n" +
+	"\acounter\x18\x06 \x01(\x04R\acounter\"\xd3\x02\n" +
 	"\n" +
 	"TimeSample\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x10R\x04time\x12\x17\n" +
@@ -2075,7 +2092,10 @@ const file_tidemark_control_v1_agent_proto_rawDesc = "" +
 	"\amay_lag\x18\x06 \x01(\bR\x06mayLag\x12\x17\n" +
 	"\asent_at\x18\a \x01(\x03R\x06sentAt\x12\x1d\n" +
 	"\n" +
-	"held_nanos\x18\b \x01(\x03R\theldNanos\"\xa1\x01\n" +
+	"held_nanos\x18\b \x01(\x03R\theldNanos\x12\"\n" +
+	"\rmax_lag_nanos\x18\t \x01(\x03R\vmaxLagNanos\x12$\n" +
+	"\x0emax_lead_nanos\x18\n" +
+	" \x01(\x03R\fmaxLeadNanos\"\xa1\x01\n" +
 	"\n" +
 	"Assignment\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x1a\n" +

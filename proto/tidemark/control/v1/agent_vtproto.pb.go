@@ -1579,6 +1579,16 @@ func (m *TimeSample) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxLeadNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxLeadNanos))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.MaxLagNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxLagNanos))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.HeldNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldNanos))
 		i--
@@ -2493,6 +2503,12 @@ func (m *TimeSample) SizeVT() (n int) {
 	}
 	if m.HeldNanos != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeldNanos))
+	}
+	if m.MaxLagNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxLagNanos))
+	}
+	if m.MaxLeadNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxLeadNanos))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6493,6 +6509,44 @@ func (m *TimeSample) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HeldNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxLagNanos", wireType)
+			}
+			m.MaxLagNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxLagNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxLeadNanos", wireType)
+			}
+			m.MaxLeadNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxLeadNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
