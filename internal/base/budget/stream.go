@@ -188,8 +188,8 @@ func (r *StreamReservation) getCharge(byteCount int64) streamCharge {
 	if r.isSlow {
 		charge[snapshotTier] = min(byteCount, snapshotLimitBytes)
 		charge[unverifiedTier] = charge[snapshotTier]
-	} else if !r.isVerified { // The charge must fit beside those of slow streams.
-		charge[unverifiedTier] = min(byteCount, r.stream.pool.unverifiedMemory.GetLimit()-snapshotLimitBytes)
+	} else if !r.isVerified { // The charge must fit beside those of slow streams. The difference can be negative during SetLimit.
+		charge[unverifiedTier] = min(byteCount, max(r.stream.pool.unverifiedMemory.GetLimit()-snapshotLimitBytes, 0))
 	}
 	return charge
 }

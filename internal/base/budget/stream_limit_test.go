@@ -37,3 +37,19 @@ func TestStreamPoolChangesItsLimitUnderHoldersAndWaiters(t *testing.T) {
 		time.Sleep(2 * streamSweepInterval)
 	})
 }
+
+func TestBatchDuringSetLimitLeaksNoMemory(t *testing.T) {
+	const unitBytes = 1 << 20
+	pool := NewStreamPool(64 * unitBytes)
+	pool.unverifiedMemory.SetLimit(3 * unitBytes) // SetLimit(4 * unitBytes) has not reached snapshotMemory yet.
+	batch := pool.NewStream(Consumer{}).NewReservation()
+	if err := batch.WaitForBytes(t.Context(), unitBytes); err != nil {
+		t.Fatal(err)
+	}
+	batch.ReleaseBytes()
+	pool.SetLimit(4 * unitBytes)
+	if !batch.TryReserve(unitBytes) {
+		t.Fatal("an empty pool has refused a batch")
+	}
+	batch.ReleaseBytes()
+}

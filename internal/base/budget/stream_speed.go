@@ -116,6 +116,7 @@ func (s *streamSpeed) finishBatch(isSlow bool, snapshotBytes int64, holdDuration
 		return
 	case s.probeBytes > 0:
 		if s.remainingBatchCount--; s.remainingBatchCount == 0 {
+			s.shortHoldCount = probeBatchCount // The probe has filled the socket, so a backlog no longer shows a slow consumer.
 			s.endProbeLocked()
 		}
 	}

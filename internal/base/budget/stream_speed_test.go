@@ -208,3 +208,31 @@ func TestKnownIssueFirstBatchesOfSlowConsumersDelayAFastOne(t *testing.T) {
 		testkit.RequireKnownIssue(t, violation)
 	})
 }
+
+// The probe fills the socket, whose backlog then takes longer than slowHoldDuration to drain.
+func TestBacklogOfACompletedProbeMakesNoStreamSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const batchCount, readDuration = 5 * probeBatchCount, 400 * time.Millisecond
+		pool := NewStreamPool(8 * speedTestBatchBytes)
+		consumer, write := newSocketConsumer(4, readDuration)
+		batch := pool.NewStream(consumer).NewReservation()
+		measureBatches(t.Context(), batch, 1, slowHoldDuration)
+		sendBatch(t.Context(), batch, write)
+		// page gets the memory of the probe when that ends.
+		page := pool.NewStream(Consumer{}).NewSnapshotReservation()
+		var waiter sync.WaitGroup
+		waiter.Go(func() { _ = page.WaitForBytes(t.Context(), 4*speedTestBatchBytes) })
+		synctest.Wait()
+		ctx, cancel := context.WithTimeout(t.Context(), batchCount*readDuration)
+		defer cancel()
+		for index := range batchCount {
+			if sendBatch(ctx, batch, write); ctx.Err() != nil {
+				t.Errorf("batch %d of %d has not been sent within %v", index, batchCount, batchCount*readDuration)
+				break
+			}
+		}
+		waiter.Wait()
+		page.ReleaseBytes()
+		time.Sleep(2 * streamSweepInterval)
+	})
+}
