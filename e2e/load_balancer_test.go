@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -100,9 +101,8 @@ func (c balancedCluster) newBalancedCLI(token, key string) program {
 }
 
 // newRequests returns two reads and a write for each protocol, and a conflict. A write fails if its key exists, as after a repetition.
-func (c balancedCluster) newRequests() map[string]func(key string) error {
+func (c balancedCluster) newRequests(token string) map[string]func(key string) error {
 	t, certs := c.t, c.GetManifest().CertsDirectory
-	token := c.createToken()
 	tlsConfig, err := security.LoadClientTLS(certs, "")
 	testkit.RequireNoError(t, err)
 	node, err := rpcclient.New(rpcclient.Config{Address: c.grpcAddress, TLS: tlsConfig, Token: token, Timeout: time.Minute})
@@ -150,7 +150,7 @@ func (c balancedCluster) checkRollingRestart() {
 	defer clients.Wait()
 	ctx, stopClients := context.WithCancel(t.Context())
 	defer stopClients()
-	for name, sendRequest := range c.newRequests() {
+	for name, sendRequest := range c.newRequests(c.createToken()) {
 		// The load balancer must listen.
 		attemptCount := 0
 		clustertest.WaitUntil(t, func() (err error) {
@@ -221,9 +221,13 @@ func TestRollingRestartBehindNginx(t *testing.T) {
 	startNginx(t).checkRollingRestart()
 }
 
-func TestHAProxyForwardsBoundedReadsWhileNoNodeIsReady(t *testing.T) {
+const boundedGetPath = "/v1/get?key=shipment/1&max_staleness=1h"
+
+// startHAProxyWithoutAMajority kills all nodes but the first, and returns once that one has served bounded reads as a backup server.
+func startHAProxyWithoutAMajority(t *testing.T) (_ balancedCluster, _ *backgroundProcess, token string) {
+	t.Helper()
 	cluster, haproxy := startHAProxy(t)
-	token := cluster.createToken()
+	token = cluster.createToken()
 	cli, processes := cluster.newBalancedCLI(token, "shipment/1"), cluster.ListProcesses()
 	clustertest.WaitUntil(t, func() error {
 		reply, err := processes[0].CallHTTP(t.Context(), http.MethodGet, "/v1/get?key=shipment/1&staleness=3s", nil)
@@ -238,8 +242,22 @@ func TestHAProxyForwardsBoundedReadsWhileNoNodeIsReady(t *testing.T) {
 	}
 	haproxy.waitForOutput("tidemark_http/east-1 is DOWN")
 	sendHTTP := cluster.newHTTPSender(token)
-	clustertest.WaitUntil(t, func() error { return sendHTTP(http.MethodGet, "/v1/get?key=shipment/1&max_staleness=1h", "") })
+	clustertest.WaitUntil(t, func() error { return sendHTTP(http.MethodGet, boundedGetPath, "") })
 	cli.waitForOutput("booked", "get", "shipment/1", "--max-staleness", "1h")
+	return cluster, haproxy, token
+}
+
+func TestHAProxyForwardsBoundedReadsWhileNoNodeIsReady(t *testing.T) {
+	startHAProxyWithoutAMajority(t)
+}
+
+func TestKnownIssueHAProxySendsBoundedReadsToANodeWithoutData(t *testing.T) {
+	cluster, haproxy, token := startHAProxyWithoutAMajority(t)
+	haproxy.waitForOutput("tidemark_running/east-2 is DOWN")
+	testkit.RequireNoError(t, cluster.ListProcesses()[1].Restart("--data-dir", filepath.Join(filepath.Dir(cluster.GetManifestPath()), "empty-disk")))
+	haproxy.waitForOutput("tidemark_http/east-2-unready is UP")
+	// Each trial leaves its connection open, so leastconn soon chooses the second node.
+	testkit.SearchForKnownIssue(t, func() error { return cluster.newHTTPSender(token)(http.MethodGet, boundedGetPath, "") })
 }
 
 // newWatchStarters returns a function for each protocol that starts a watch with a snapshot, and leaves it open once it has delivered expectedValue.
@@ -280,16 +298,52 @@ func (c balancedCluster) newWatchStarters(token, expectedValue string) map[strin
 	}
 }
 
+// cutOffLastNode separates the third node from its peers, and returns once those have written "delivered" to shipment/1.
+func (c balancedCluster) cutOffLastNode(token string) {
+	cli, processes := c.newBalancedCLI(token, "shipment/1"), c.ListProcesses()
+	peerIDs := []meta.NodeID{processes[0].GetNode().ID, processes[1].GetNode().ID}
+	testkit.RequireNoError(c.t, processes[2].SetFaults(c.t.Context(), faults.Faults{BlockedNodes: peerIDs}))
+	cli.withVariables("TIDEMARK_HOST="+processes[0].GetNode().Address).waitForOutput("timestamp", "put", "shipment/1", "delivered", "--json")
+}
+
+// The cut-off node holds each request until its timeout, so one request gives it more than the other nodes have.
+func TestPlainRequestsAvoidACutOffNodeBehindNginx(t *testing.T) {
+	// If each request reaches a random node, the test passes with a probability below 1e-5.
+	const requestCount, maxFailureCount, maxSendInterval = 60, 5, time.Second
+	cluster := startNginx(t)
+	token := cluster.createToken()
+	requests := cluster.newRequests(token)
+	cluster.cutOffLastNode(token)
+	var callers sync.WaitGroup
+	t.Cleanup(callers.Wait)
+	for _, name := range []string{"http-get", "grpc-get"} {
+		var successCount atomic.Int64
+		for range requestCount {
+			finished := make(chan struct{})
+			callers.Go(func() {
+				defer close(finished)
+				if requests[name]("shipment/1") == nil {
+					successCount.Add(1)
+				}
+			})
+			select {
+			case <-finished:
+			case <-time.After(maxSendInterval):
+			}
+		}
+		if failureCount := requestCount - successCount.Load(); failureCount > maxFailureCount {
+			t.Errorf("%s: %d of %d requests have not succeeded, expected at most %d", name, failureCount, requestCount, maxFailureCount)
+		}
+	}
+}
+
 // The cut-off node accepts connections and ends each watch, so it always has the fewest streams.
 func TestWatchesLeaveACutOffNodeBehindNginx(t *testing.T) {
 	// If each attempt reaches a random node, a watch needs more attempts with a probability below 1e-9.
 	const watchCount, maxAttemptCount = 4, 20
 	cluster := startNginx(t, "--wait-when-cut-off=false")
 	token := cluster.createToken()
-	cli, processes := cluster.newBalancedCLI(token, "shipment/1"), cluster.ListProcesses()
-	peerIDs := []meta.NodeID{processes[0].GetNode().ID, processes[1].GetNode().ID}
-	testkit.RequireNoError(t, processes[2].SetFaults(t.Context(), faults.Faults{BlockedNodes: peerIDs}))
-	cli.withVariables("TIDEMARK_HOST="+processes[0].GetNode().Address).waitForOutput("timestamp", "put", "shipment/1", "delivered", "--json")
+	cluster.cutOffLastNode(token)
 	for protocol, startWatch := range cluster.newWatchStarters(token, "delivered") {
 		for index := range watchCount {
 			err := startWatch()
