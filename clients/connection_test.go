@@ -54,20 +54,35 @@ func runConnectionCases(t *testing.T, cases map[string]connectionCase) {
 		for name, test := range cases {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
-				node := &fakeNode{}
-				test.configure(node)
-				node.startServer(t)
-				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-				defer cancel()
-				command := exec.CommandContext(ctx, commands.actionCommand[0], commands.actionCommand[1], node.address, test.action)
-				var stderr strings.Builder
-				command.Dir, command.Stderr = os.Getenv(installDirectoryVariable), &stderr
-				if output, err := command.Output(); err != nil || strings.TrimSpace(string(output)) != test.expected {
-					t.Errorf("%s printed %q and ended with %v, expected %q\n%s", test.action, output, err, test.expected, &stderr)
+				if output := test.runAction(t, commands); output != test.expected {
+					t.Errorf("%s printed %q, expected %q", test.action, output, test.expected)
 				}
 			})
 		}
 	})
+}
+
+// runAction returns the action's output. It ends the test if the action's process fails.
+func (c connectionCase) runAction(t *testing.T, commands language) string {
+	t.Helper()
+	node := &fakeNode{}
+	c.configure(node)
+	node.startServer(t)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	command := exec.CommandContext(ctx, commands.actionCommand[0], commands.actionCommand[1], node.address, c.action)
+	var stderr strings.Builder
+	command.Dir, command.Stderr = os.Getenv(installDirectoryVariable), &stderr
+	output, err := command.Output()
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("the standard error of %s:\n%s", c.action, &stderr)
+		}
+	})
+	if err != nil {
+		t.Fatalf("%s printed %q and ended with %v", c.action, output, err)
+	}
+	return strings.TrimSpace(string(output))
 }
 
 // affectFirstStream returns a function that reports whether stream is the first one that has had a get or put.

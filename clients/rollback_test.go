@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 	v1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
@@ -36,6 +38,34 @@ func TestClientStopsAfterARollback(t *testing.T) {
 		"an earlier generation and release":   {"get", "history_collected 0", restartAtFirstCall(&v1.Topology{AgeClock: 600e9, AgeFloor: 40e9})},
 		"a node that has missed a recovery":   {"get", "ok", restartAtFirstCall(&v1.Topology{AgeFloor: 100e9, AgeExpiration: 300e9, Restarts: []*v1.TimeRestart{first}})},
 		"a lost majority without a restart":   {"get", "ok", restartAtFirstCall(&v1.Topology{AgeFloor: 40e9, AgeExpiration: 604e9, Restarts: []*v1.TimeRestart{{AgeFloor: 40e9, StepStart: 50e9}}})},
+	})
+}
+
+// The snapshot precedes the restart that gave the client's mark its floor of 100 s, and nodes of 27f54bb7 list no restarts.
+func TestKnownIssueRestartHidesARollbackToAnEarlierRelease(t *testing.T) {
+	test := connectionCase{"get", "history_collected 0", func(n *fakeNode) {
+		restartAtFirstCall(&v1.Topology{Generation: 1, AgeClock: 600e9, AgeFloor: 40e9})(n)
+		interceptRestart := n.interceptCall
+		n.interceptCall = func(stream *fakeStream, call *v1.Call) (bool, error) {
+			if _, err := interceptRestart(stream, call); err != nil || call.GetGetEach() == nil {
+				return false, err
+			}
+			// The default ReadTimestamp is too far below AgeClock for the staleness of the get.
+			response := n.newResponse(stream, call)
+			response.GetReplies()[0].GetGet().ReadTimestamp = 600e9
+			stream.sendResponse(response)
+			return true, nil
+		}
+	}}
+	runForEachLanguage(t, func(t *testing.T, commands language) {
+		t.Helper()
+		var violation error
+		if output := test.runAction(t, commands); output == "ok" {
+			violation = fmt.Errorf("%s succeeded after the rollback, expected %q", test.action, test.expected)
+		} else if output != test.expected {
+			t.Fatalf("%s printed %q, expected %q", test.action, output, test.expected)
+		}
+		testkit.RequireKnownIssue(t, violation)
 	})
 }
 

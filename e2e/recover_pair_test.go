@@ -1,8 +1,6 @@
 package e2e
 
 import (
-	"errors"
-	"os"
 	"path/filepath"
 	"testing"
 
@@ -42,9 +40,7 @@ func TestRecoverEndsASoleSurvivorsWaitForItsJoinAddresses(t *testing.T) {
 	_, err = coordinator.Recover(coordinator.Preview(), func(*recovery.Plan) error { return nil })
 	testkit.RequireNoError(t, err)
 
-	// A boot marker belongs to one path, so the renamed directory starts as after a reboot.
-	directory := survivors[0].GetNode().DataDirectory
-	testkit.RequireNoError(t, errors.Join(survivors[0].Kill(), os.Rename(directory, directory+"-renamed"), survivors[0].Restart("--data-dir", directory+"-renamed")))
+	restartNode(t, survivors[0])
 	cli := newCLI(t, survivors[0].GetNode())
 	requireContains(t, cli.requireSuccess("recover", "--lost-nodes", "2,3", "--timeout", "1m"), "Nothing has changed")
 	cli.waitForOutput("waiting for the --join addresses", "get", "a")

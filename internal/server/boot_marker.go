@@ -9,7 +9,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/restartcheck"
 	"github.com/tidemark-db/tidemark/internal/server/node"
 	"github.com/tidemark-db/tidemark/internal/storage/datadir"
-	"github.com/tidemark-db/tidemark/internal/storage/raftlog"
 )
 
 // markerCurrentBit is above the counter in a slot of a datadir.MarkerFile.
@@ -35,17 +34,4 @@ func (p *process) openBootMarkers() (_ node.BootMarkers, closeMarkers func()) {
 		})
 	}
 	return node.BootMarkers{StoreLog: loadMarker(datadir.StoreLogSlot), SystemLog: loadMarker(datadir.SystemLogSlot)}, func() { _ = file.Close() }
-}
-
-// isSystemLogCurrent reports whether the boot marker matches the system log, which has every join that the node has admitted.
-// It changes neither. The start of the node reports an unreadable log.
-func (p *process) isSystemLogCurrent() bool {
-	markers, closeMarkers := p.openBootMarkers()
-	defer closeMarkers()
-	log, err := raftlog.Open(p.fs, p.directory.GetSystemLogPath())
-	if err != nil {
-		return false
-	}
-	defer func() { _ = log.Close() }()
-	return log.Replay(log.GetOldestSegment(), func([]byte) error { return nil }) == nil && markers.SystemLog.MatchesLog(log.GetCounter())
 }

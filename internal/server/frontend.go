@@ -95,7 +95,6 @@ func (p *process) startFrontend(seedAddresses []string) (*frontend, error) {
 		StoredView:        storedView,
 		ExpectedClusterID: p.config.ClusterID,
 		IsRecovered:       p.isRecovered,
-		IsLogCurrent:      p.isSystemLogCurrent,
 		FormerClusterIDs:  p.directory.FormerClusterIDs.GetValues(),
 		HasAdvertised:     p.directory.AdvertisedAddresses.ContainsValue,
 		SeedAddresses:     seedAddresses,

@@ -1,6 +1,9 @@
 package server
 
 import (
+	"errors"
+	"net/http"
+	"os"
 	"strings"
 	"testing"
 
@@ -66,18 +69,55 @@ func TestLastRemainingNodeWaitsForItsJoinAddresses(t *testing.T) {
 	n.waitForHTTP("/readyz", "", "waiting for the --join addresses")
 }
 
-func TestSoleNodeWithItsBootMarkerWaitsForNoJoinAddress(t *testing.T) {
+func TestKnownIssueSoleNodeWaitsForItsJoinAddressesWithoutAReboot(t *testing.T) {
 	markerDirectory := t.TempDir()
 	n := startNodes(t, 1, func(c *Config) { c.markerDirectory = markerDirectory })[0]
 	testkit.RequireNoError(t, n.requestInit(1))
 	waitUntilReady(n)
 	n.putValue("a", "kept")
-	absent := newTestNode(t)
-	n.restartWithSeeds(n, absent)
+	n.restartWithSeeds(n, newTestNode(t))
+	testkit.RequireKnownIssue(t, n.detectJoinWait())
+
+	n.restartWithSeeds(n)
 	waitUntilReady(n)
 	n.waitForLocalValue("a", "kept")
+}
 
-	n.config.markerDirectory = t.TempDir()
-	n.restartWithSeeds(n, absent)
-	n.waitForHTTP("/readyz", "", "waiting for the --join addresses")
+// A boot marker belongs to one path, so the cluster's growth at another path leaves the marker that matches the snapshot.
+func TestSnapshotWithAMatchingBootMarkerWaitsForItsJoinAddresses(t *testing.T) {
+	testkit.SkipInQuickRun(t)
+	markerDirectory := t.TempDir()
+	first, second := startNodes(t, 1, func(c *Config) { c.markerDirectory = markerDirectory })[0], newTestNode(t)
+	testkit.RequireNoError(t, first.requestInit(1))
+	waitUntilReady(first)
+	first.putValue("a", "in transit")
+	stopNodes(first)
+	originalPath, snapshotPath := first.config.DataDirectory, first.copyFiles()
+	first.shareSeal(snapshotPath)
+	first.config.DataDirectory = snapshotPath + "-moved"
+	testkit.RequireNoError(t, os.Rename(originalPath, first.config.DataDirectory))
+	nodes := []*testNode{first, second}
+	startWithSeeds(nodes, nodes...)
+	waitUntilReady(nodes...)
+	second.putValue("a", "delivered")
+	stopNodes(nodes...)
+
+	first.config.DataDirectory = originalPath
+	testkit.RequireNoError(t, os.Rename(snapshotPath, originalPath))
+	if first.startNode().detectJoinWait() == nil {
+		t.Error("the snapshot is ready, expected it to wait for its --join addresses")
+	}
+}
+
+// detectJoinWait returns nil once n is ready, or the body of /readyz once n waits for its --join addresses.
+func (n *testNode) detectJoinWait() (waitError error) {
+	n.t.Helper()
+	testkit.WaitUntil(n.t, testTimeout, "the node is ready, or waits for its --join addresses", func() bool {
+		status, body := n.callHTTP("/readyz", "")
+		if strings.Contains(body, "waiting for the --join addresses") {
+			waitError = errors.New(body)
+		}
+		return waitError != nil || status == http.StatusOK
+	})
+	return waitError
 }

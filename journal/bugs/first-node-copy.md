@@ -19,7 +19,7 @@ Only `--join` leads such a copy to its witnesses, and nothing required the flag.
 
 ## Cost
 
-Growing from one node takes a restart of that node. The only survivor of a recovery waits for its `--join` addresses when it [reboots](sole-survivor-waits-after-restart.md) alone.
+Growing from one node takes a restart of that node. The only survivor of a recovery waits for its `--join` addresses when it [restarts alone](sole-survivor-waits-after-restart.md).
 A restore of the command line together with the disk remains undetectable.
 
 ## Tests

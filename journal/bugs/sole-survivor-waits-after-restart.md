@@ -1,14 +1,15 @@
-# The only survivor of a recovery waited after a plain restart
+# The only survivor of a recovery waits after a plain restart
 
-**Found by** an independent tester (a model). Case: `operator-single-survivor-waits-after-restart`.
-Restarted with its unchanged flags, it waited for the lost nodes in its `--join`, although the machine had not rebooted.
+**Open.** Found by an independent tester (a model). Case: `operator-single-survivor-waits-after-restart`.
+Restarted with its unchanged flags, it waits for the lost nodes in its `--join`, although the machine has not rebooted. The runbook tells the operator to correct that flag.
 
-**Cause.** A node that knows no other waits for those addresses, because its directory [may be an old copy](first-node-copy.md). That wait preceded the check of the boot marker, which rules this out.
+**Cause.** A node that knows no other waits for those addresses, because its directory [may be an old copy](first-node-copy.md).
 
-**Fix.** If an address does not answer, the node compares its system log with the marker, and starts if they match. Such a restart equals a pause of the process.
+**Failed attempt.** The node started without its seeds if its system log matched the boot marker. That was undone, because it gave wrong answers in order to end a wait.
+Another independent tester (a model) stopped a sole node, took a snapshot with its seal, moved the volume to another path, and grew the cluster there. Case: `snapshot-with-matching-marker-runs-alone`.
+At the first path, the snapshot matched the marker that was left there, and ran alone while its seeds were down. A strong get returned an overwritten value, and an acknowledged put was lost, in three of three runs.
+A marker proves only that the log has not advanced on this host and path.
 
-**Not done.** The addresses of removed nodes still count after a reboot. Their replacements often reuse them, and are then the only nodes that can expose an old copy.
+**Rejected.** Ignoring the addresses of removed nodes: their replacements often reuse them, and are then the only nodes that can expose an old copy.
 
-**Cost.** Such a start reads the system log twice.
-
-**Test.** `TestSoleNodeWithItsBootMarkerWaitsForNoJoinAddress`. `TestRecoverEndsASoleSurvivorsWaitForItsJoinAddresses` now restarts its node without a marker.
+**Tests.** `TestKnownIssueSoleNodeWaitsForItsJoinAddressesWithoutAReboot` shows the wait. `TestSnapshotWithAMatchingBootMarkerWaitsForItsJoinAddresses` fails with the attempt.

@@ -52,7 +52,7 @@ func (r *AnnounceResult) listOtherAddresses(stored meta.NodeRecord) (addresses [
 // or with system.ErrDuplicateNode.
 //
 // Before the start of a node that knows of no verifier, it waits until all seeds have answered or one names a verifier.
-// The data directory may be a copy from before the cluster grew, and only the seeds can be its verifiers, unless Config.IsLogCurrent.
+// The data directory may be a copy from before the cluster grew, and only the seeds can be its verifiers.
 func (s *Service) AnnounceSelf(ctx context.Context, nodeID meta.NodeID, view *system.View) (AnnounceResult, error) {
 	_, running := s.getState()
 	stored, _ := view.GetNode(nodeID)
@@ -65,7 +65,7 @@ func (s *Service) AnnounceSelf(ctx context.Context, nodeID meta.NodeID, view *sy
 	for attemptCount := 0; ; attemptCount++ {
 		result, failures, err := s.announceOnce(ctx, nodeID, view)
 		isRestart := running == nil && !s.config.IsRecovered
-		isAnswered := !result.View.IsSoleNode(nodeID) || len(failures) == 0 || isRestart && attemptCount == 0 && s.config.IsLogCurrent()
+		isAnswered := !result.View.IsSoleNode(nodeID) || len(failures) == 0
 		if err == nil && isRestart && isAnswered && result.View.IsFirstRequiredMember(nodeID) && len(s.listSeeds()) > 0 {
 			err = s.addViewsOfAnnouncers(ctx, &result)
 		}

@@ -45,8 +45,6 @@ type Config struct {
 	StoredView *system.View
 	// IsRecovered is true right after a recover command, which has taken the data directory as current.
 	IsRecovered bool
-	// IsLogCurrent reports whether the boot marker proves that the data directory is no old copy. It is called only before the node runs.
-	IsLogCurrent func() bool
 	// SeedAddresses are where the node asks to join, and announces itself.
 	SeedAddresses []string
 	// MemoryBytes is --memory, which bounds the split keys of Init.

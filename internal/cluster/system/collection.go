@@ -102,9 +102,6 @@ func (l *leader) addCollectionReport(node *nodeState, report meta.CollectionRepo
 // If it fails, the next heartbeats repeat the reports.
 func (l *leader) enqueueCollectionBound() {
 	if l.pendingRaise != nil {
-		if l.isCollectionPaused() {
-			l.pendingRaise.RequestedThreshold = 0
-		}
 		reading := l.timekeeper.GetReading(0, l.Time.ReadMonotonic())
 		observation := collection.ObserveTime{Time: reading.Time, StepStart: hlc.Timestamp(reading.StepID), LastExpiry: l.lastExpiry}
 		if l.config.Versions.IsActive(clusterversion.LastingStepHolds) {
@@ -114,28 +111,6 @@ func (l *leader) enqueueCollectionBound() {
 		l.proposals.enqueueCommand(l.createCollectionCommand(*l.pendingRaise), func(error) {})
 		l.pendingRaise = nil
 	}
-}
-
-// isCollectionPaused reports whether a range has no live majority, and no live node's disk is low. That range closes no
-// later timestamp, so the other ranges must keep the history of its last one, which is the only snapshot of all keys.
-func (l *leader) isCollectionPaused() bool {
-	var absentVoters []meta.NodeID
-	for _, node := range l.state.nodes {
-		switch isLive := node.liveness.IsLive && !node.isReplaced(); {
-		case isLive && node.report.load.IsDiskLow:
-			return false
-		case !isLive && l.state.counts.GetVoterCount(node.id) > 0:
-			absentVoters = append(absentVoters, node.id)
-		}
-	}
-	if len(absentVoters) == 0 {
-		return false
-	}
-	// The scan costs O(distinct voter sets).
-	if now := l.Time.ReadMonotonic(); now >= l.nextMajorityCheck {
-		l.lacksRangeMajority, l.nextMajorityCheck = !l.state.counts.HasMajorityWithout(absentVoters), now.Add(l.config.LivenessTTL)
-	}
-	return l.lacksRangeMajority
 }
 
 // enqueueStepHoldExtension precedes the heartbeat. A node's first one after a restart of the cluster time reports its rows from before that restart.

@@ -39,18 +39,13 @@ func (m *BootMarker) ProvesRollback(counter meta.DiskCounter) bool {
 	return m != nil && m.state.IsCurrent && counter < m.state.Counter
 }
 
-// MatchesLog reports whether a log that was opened with counter is current. It precedes VerifyLog.
+// VerifyLog reports whether a log that was opened with counter is current. It precedes the first sync.
 // The last process may have ended within a sync. A log with further syncs has run without this marker.
-func (m *BootMarker) MatchesLog(counter meta.DiskCounter) bool {
-	return m != nil && m.state.IsCurrent && (counter == m.state.Counter || counter == m.state.Counter+1)
-}
-
-// VerifyLog returns MatchesLog, and continues the marker from counter. It precedes the first sync.
 func (m *BootMarker) VerifyLog(counter meta.DiskCounter) bool {
 	if m == nil {
 		return false
 	}
-	isCurrent := m.MatchesLog(counter)
+	isCurrent := m.state.IsCurrent && (counter == m.state.Counter || counter == m.state.Counter+1)
 	m.state.Counter = counter
 	m.SetCurrent(isCurrent)
 	m.saveState(m.state)
