@@ -19,8 +19,8 @@ An independent tester (a model) read that the shorter of two voters' logs cannot
 **What remains, and why.** Let A be the leaseholder, B a follower that lacks the entry, and C a voter without a copy. In one execution C had the entry, the write was acknowledged, and all nodes then lost power before A synced its commit index. In the other C lacked it, and the write was refused later.
 The copies of A and B are equal in both, so one of them gets the wrong result. The plan keeps the acknowledged write.
 
-An entry on a majority of the copies also looks acknowledged, and can still be replaced in two ways. A copy can have the entry before its sync, which a power loss then prevents, and the leaseholder is decommissioned: a scripted simulation showed that, but the oracle cannot continue past it.
+An entry on a majority of the copies also looks acknowledged, and can still be replaced in two ways. A copy can have the entry before its sync, which a power loss then prevents, and the leaseholder is decommissioned: the last test below shows that, and ends at the oracle's report of the write. Without the entry in the follower's copy, the restore omits it.
 Or a later leader has replicated an entry of an earlier term, and the voter with a newer entry was copied before it had that. This was only argued.
 
-**Tests.** `TestRestoreFromAllCopiesOmitsAWriteThatOnlyOneHas`, `TestRestoreOfTwoVotersOmitsAWriteThatOnlyOneHas`, `TestRestoreFromCopiesOfDifferentTermsOmitsAWriteThatOnlyOneHas`, `TestRestoreKeepsAWriteThatWasAcknowledgedJustBeforeTheCopies`, `TestRestoreCommitsEveryEntryThatAMajorityMayHave` and `TestKnownIssueRestoreFromCopiesCommitsARefusedWrite`.
+**Tests.** `TestRestoreFromAllCopiesOmitsAWriteThatOnlyOneHas`, `TestRestoreOfTwoVotersOmitsAWriteThatOnlyOneHas`, `TestRestoreFromCopiesOfDifferentTermsOmitsAWriteThatOnlyOneHas`, `TestRestoreKeepsAWriteThatWasAcknowledgedJustBeforeTheCopies`, `TestRestoreCommitsEveryEntryThatAMajorityMayHave`, `TestKnownIssueRestoreFromCopiesCommitsARefusedWrite` and `TestKnownIssueRestoreCommitsARefusedWriteThatMostCopiesHave`.
 Case: `restore-of-different-terms-commits-refused-write`.

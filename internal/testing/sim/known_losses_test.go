@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -40,6 +41,33 @@ func TestKnownIssueRestoreFromCopiesCommitsARefusedWrite(t *testing.T) {
 		delete(copies, s.follower)
 		return put, copies
 	}))
+}
+
+// The follower loses the put in a power loss, and the leaseholder loses its disk. The oracle reports the restored put as a write below a closed timestamp.
+func TestKnownIssueRestoreCommitsARefusedWriteThatMostCopiesHave(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runScenario(t, newParameters(3), func(s *scenario) {
+		s.cutOneWay(s.holder, s.otherFollower, raftChannel|snapshotChannel, time.Second)
+		s.waitUntil(time.Second, func() bool { return s.follower.disk.storeLog.GetUnsyncedCount() == 0 })
+		s.follower.diskStalledUntil = s.now + time.Second
+		put, copies := s.startConditionalPut(), s.cloneAllDisks()
+		s.follower.disk.storeLog.Crash(0)
+		s.follower.restartAfter(0)
+		s.loseDisk(s.holder, 0)
+		s.requireProgress()
+		s.requireRefusedRetry(put)
+		defer func() {
+			failure := recover()
+			if err, isViolation := failure.(oracle.ViolationError); isViolation && strings.Contains(err.Error(), "commits a write to key a ") {
+				violation = fmt.Errorf("the restore commits the put that got condition_failed: %w", err)
+			} else if failure != nil {
+				panic(failure)
+			}
+		}()
+		s.restoreCopies(copies)
+	})
+	testkit.RequireKnownIssue(t, violation)
 }
 
 // The system group keeps its majority, and the right half has no replica on the failed node, so only the shared range waits.

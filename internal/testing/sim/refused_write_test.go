@@ -115,18 +115,23 @@ func restoreCopiesWithARefusedWrite(t *testing.T, machineCount int, takeCopies f
 	t.Helper()
 	runScenario(t, newParameters(machineCount), func(s *scenario) {
 		put, copies := takeCopies(s)
-		s.requireEvent(availabilityTimeout, "a serving leaseholder", func() bool {
-			successor := s.getLeaseholder(0)
-			return successor.process != nil && successor.getReplicaStatus(0).IsServing
-		})
-		s.writeKeys(0)
-		put.sendAttempt(s.getLeaseholder(0), 0, func() {})
-		s.requireEvent(5*time.Second, "the result of the retry", func() bool { return put.isDecided })
-		oracle.Require(s.counts[getErrorCounter(meta.CodeConditionFailed)] == 1 && !put.call.IsInHistory(), "the retry did not get condition_failed")
+		s.requireRefusedRetry(put)
 		s.restoreCopies(copies)
 		if put.call.IsInHistory() {
 			violation = fmt.Errorf("the restored cluster has the put of %q, which got condition_failed", put.write.Value)
 		}
 	})
 	return violation
+}
+
+// requireRefusedRetry writes the key of put, and requires that a retry of put then gets condition_failed.
+func (s *scenario) requireRefusedRetry(put *writer) {
+	s.requireEvent(availabilityTimeout, "a serving leaseholder", func() bool {
+		successor := s.getLeaseholder(0)
+		return successor.process != nil && successor.getReplicaStatus(0).IsServing
+	})
+	s.writeKeys(0)
+	put.sendAttempt(s.getLeaseholder(0), 0, func() {})
+	s.requireEvent(5*time.Second, "the result of the retry", func() bool { return put.isDecided })
+	oracle.Require(s.counts[getErrorCounter(meta.CodeConditionFailed)] == 1 && !put.call.IsInHistory(), "the retry did not get condition_failed")
 }
