@@ -131,3 +131,17 @@ These are two comparisons with [the breakdown's command](time-breakdown.md), of 
 | Restart of all nodes, s | 86; 60; 73 | 123; 69; 69 | 96; 76; 94 | 96; 64; 82 |
 
 All ranges of the first comparison overlap. In the second, 8ab9c530 used 7% more CPU time during the mix, outside the other's range, and had a higher read p99 than its two undisturbed runs. That was not traced.
+
+## From 58f9dc29 to c0b7d856
+
+The method is that of the first section's first command, without CPU steal, failed requests or wrong answers.
+
+| Measure, in the order of the runs | 58f9dc29 | c0b7d856 |
+|---|---|---|
+| Reads per CPU-second | 184,116; 229,417; 228,698 | 185,361; 257,820; 234,318 |
+| Read p99, ms | 10.49; 5.02; 5.00 | 4.64; 4.12; 4.90 |
+| Write p99, ms | 236; 231; 231 | 231; 229; 231 |
+| Bytes written to the disk per byte of data | 3.15; 4.16; 4.65 | 4.71; 4.79; 5.88 |
+
+The higher CPU time at the customer's size does not show here. The median of the disk writes is 15% higher, outside the earlier range; that was not traced.
+The load has no commits and no pipeline, so it measures neither their fixes nor the cancellation of pipeline writes.
