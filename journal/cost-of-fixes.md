@@ -134,7 +134,7 @@ All ranges of the first comparison overlap. In the second, 8ab9c530 used 7% more
 
 ## From 58f9dc29 to c0b7d856
 
-The method is that of the first section's first command, without CPU steal, failed requests or wrong answers.
+The command is `go run ./benchmarks/steady --pacing-interval 500us --reads-per-second 400000 --retention 5s --warm-up 15s --duration 20s`. Three pairs ran without CPU steal, failed requests or wrong answers.
 
 | Measure, in the order of the runs | 58f9dc29 | c0b7d856 |
 |---|---|---|

@@ -160,6 +160,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A lone call through a delayed gateway never succeeded](lone-call-on-delayed-network.md)
 - [Three replies with a long header made nginx disable every node](long-header-disables-nodes-in-nginx.md)
 - [A load balancer sent every reconnect to the failed node](nginx-prefers-the-failed-node.md)
+- [Behind nginx, a third of plain requests failed while a node was cut off](nginx-random-fails-plain-requests.md)
 - [nginx refused legal large HTTP requests](nginx-refuses-large-requests.md)
 - [A node with heavy packet loss kept its leases](packet-loss-keeps-leases.md)
 - [Every rejection repeated the whole window](rejections-repeat-the-window.md)
@@ -264,9 +265,9 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [`recover` shortened the retention](recover-shortens-retention.md)
 - [Recovered copies refused their next start](recovered-copies-refuse-restart.md)
 - [A repeated `recover` missed moved nodes that had committed, and accepted them as lost](repeated-recover-misses-committed-moved-nodes.md)
-- [The rescue export failed once the retention had passed (open)](rescue-export-fails-after-retention.md)
+- [The rescue export fails once the retention has passed (open)](rescue-export-fails-after-retention.md)
 - [A restore from copies commits a write that was refused (narrowed)](restore-commits-refused-write.md)
-- [The only survivor of a recovery waited after a plain restart (open)](sole-survivor-waits-after-restart.md)
+- [The only survivor of a recovery waits after a plain restart (open)](sole-survivor-waits-after-restart.md)
 - [The restarted survivor of two nodes could not be exported or recovered](survivor-of-two-waits.md)
 - [After `recover`, third copies filled disks that had been low for a moment](third-copies-fill-low-disks.md)
 
@@ -358,7 +359,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [Three wrong clocks of nine stepped the time at a reboot](minority-of-clocks-steps-time.md)
 - [Most clocks far ahead expire rows early (partly open)](most-clocks-ahead-expire-rows.md)
 - [A system leader that was elected after a pause stepped the time within its own notice](new-leader-breaks-notice.md)
-- [The lag of a new system leader adds to the error of a staleness (open)](new-leader-lag-adds-to-staleness.md)
+- [The lag of a new system leader adds to the error of a staleness](new-leader-lag-adds-to-staleness.md)
 - [One wrong clock and a crash set a staleness floor for all nodes](one-clock-sets-staleness-floor.md)
 - [The oracle credited a new leader with a sample that it had not used](oracle-credits-late-sample-to-leader.md)
 - [The simulation forgot a sample of the time that was still in the network](oracle-forgets-overtaken-sample.md)
@@ -418,8 +419,10 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 
 ## Watches
 
+- [An HTTP watch that was catching up became slow again after each probe](catching-up-watch-becomes-slow-again.md)
 - [Two legal requests broke HTTP watches](http-watch-head-and-binary-bound.md)
 - [Thousands of idle Python watches delayed their changes (partly open)](idle-python-watches-lag.md)
+- [A lowered memory limit could block the large batches of new watches](negative-stream-charge.md)
 - [A Python watch ended as a canceled task](python-watch-ends-as-canceled.md)
 - [The simulation expected a watch to pass the cluster time](simulation-expects-watch-ahead-of-time.md)
 - [A few slow snapshot consumers stopped every busy watch of the node](slow-snapshots-stalled-other-watches.md)
