@@ -103,6 +103,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A bounded read chose a collected timestamp](bounded-read-of-collected-timestamp.md)
 - [A complete hold renewed a partial one](complete-hold-renews-partial-hold.md)
 - [A hold that had timed out undid a later call](expired-hold-undoes-later-call.md)
+- [The hold of a step lags by the absence of the nodes with the first row that has a TTL (open)](first-step-hold-lags-by-absence.md)
 - [History was collected under a hold](held-history-collected.md)
 - [`hold release` exited with 4, and could still take effect](hold-release-hides-unknown-outcome.md)
 - [A lagging leader shortens the retention](lagging-leader-shortens-retention.md)
@@ -172,6 +173,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 
 ## Old disks, copies and joining
 
+- [Clients miss a rollback that undoes a period of wall clocks ahead (open)](clients-miss-rollback-after-clocks-ahead.md)
 - [Clients missed a rollback to before a `recover`](clients-missed-rollback-to-earlier-generation.md)
 - [Python and Node.js missed a rollback if the nodes booted with 27f54bb7 (partly open)](clients-missed-rollback-to-earlier-release.md)
 - [A node removed the boot markers of nodes in other containers](container-removes-markers-of-others.md)
@@ -351,6 +353,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A clock step stopped the bounded reads of a cut-off node](clock-step-stops-bounded-reads.md)
 - [A command took a rebooted node's wall clock for the cluster time](command-sends-estimated-time.md)
 - [A delayed report confirmed the lagging time of a resumed leader](delayed-report-breaks-notice.md)
+- [An inherited uncertainty ends the bounded reads of new clients without a system majority (open)](failover-ends-bounded-reads-of-new-clients.md)
 - [A read with an RFC 3339 bound ignored a correction that its node learned of meanwhile](floor-rises-during-a-read.md)
 - [An export, and a clock that was ahead, let a hidden pause through](hidden-pause-fools-export-and-new-commands.md)
 - [The system leader's failure just after a clock step ends all epochs](leader-failure-after-clock-step.md)
