@@ -13,3 +13,8 @@ The first change alone left 78 MiB.
 **Cost.** A store gets each further level at a quarter of the former size. Over the whole scenario, with its load of 1 M rows, the nodes read 1,277 to 1,463 MiB, against 1,458 to 1,530 with the first change alone, in one run each. Larger stores were not measured.
 
 **Tests.** The scenario, `TestFewOverwritesRenewNoSample` and `TestSmallChangesAddUpToANewSample`.
+
+## What remains
+
+On a busy machine, commit ab6661a6 failed the scenario in 2 of 10 runs, with 25.7 and 119 MiB; the others read 8 to 24. Commit 58f9dc29 read 4 to 24 MiB in nine runs beside them.
+The cause was not traced. Neither the sampling nor the levels changed between those commits.
