@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
@@ -258,6 +259,27 @@ func TestKnownIssueHAProxySendsBoundedReadsToANodeWithoutData(t *testing.T) {
 	haproxy.waitForOutput("tidemark_http/east-2-unready is UP")
 	// Each trial leaves its connection open, so leastconn soon chooses the second node.
 	testkit.SearchForKnownIssue(t, func() error { return cluster.newHTTPSender(token)(http.MethodGet, boundedGetPath, "") })
+}
+
+func TestKnownIssueNginxSendsRequestsToANodeThatHasNotJoined(t *testing.T) {
+	const requestCount = 30
+	cluster := startNginx(t)
+	token := cluster.createToken()
+	testkit.RequireNoError(t, cluster.newRequests(token)["http-put"]("shipment/1"))
+	sendHTTP := cluster.newHTTPSender(token)
+	clustertest.WaitUntil(t, func() error { return sendHTTP(http.MethodGet, boundedGetPath, "") })
+	// The other two nodes keep their majority. The third expects another cluster, and so never joins.
+	process, directory := cluster.ListProcesses()[2], filepath.Join(filepath.Dir(cluster.GetManifestPath()), "empty-disk")
+	testkit.RequireNoError(t, process.Restart("--data-dir", directory, "--cluster-id", uuid.NewString()))
+	clustertest.WaitUntil(t, func() error {
+		_, err := process.CallHTTP(t.Context(), http.MethodGet, "/healthz", nil)
+		return err
+	})
+	var err error
+	for index := 0; index < requestCount && err == nil; index++ {
+		err = sendHTTP(http.MethodGet, boundedGetPath, "")
+	}
+	testkit.RequireKnownIssue(t, err)
 }
 
 // newWatchStarters returns a function for each protocol that starts a watch with a snapshot, and leaves it open once it has delivered expectedValue.

@@ -12,3 +12,5 @@
 
 **What remains.** nginx has no health checks, so the cut-off node gets a new request whenever it has ended one.
 By reading, a node with `--wait-when-cut-off=false` holds no request, so `least_conn` does not avoid it, and under load prefers it. Use HAProxy with that option.
+An independent tester (a model) showed the same for a node on an empty disk that cannot join, in the case `last4-nginx-prefers-node-without-data`: with 16 callers, 50 to 89% of the puts failed, against 34% with `random`.
+No fix was tried. `TestKnownIssueNginxSendsRequestsToANodeThatHasNotJoined`.
