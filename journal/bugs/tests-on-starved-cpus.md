@@ -30,3 +30,8 @@ Two deterministic tests each show one way to miss them, but not that it is the o
 
 `TestClientWithoutAFastReplyTriesAnotherReplica` failed once on a busy machine, and in 72 of 72 runs whose process was paused several times a second.
 A client restarts its hedge delay after each pause of its own process, and the test raises that delay to 700 ms. The five tests of a throttled node now run in virtual time, with the same values.
+
+## The scenario `overload`
+
+At commit ab6661a6, it failed three times beside builds and other tests, with a closed timestamp lag p99 of up to 5 s. In the run whose logs were read, syncs of the shared disk took up to 1.5 s, and the system group lost its leader twice.
+It passed eight other runs. Commit 58f9dc29 passed beside seven of those, and was not run beside the failures.
