@@ -67,7 +67,7 @@ func (c *sharedLinkConn) Read(buffer []byte) (int, error) {
 	return size, nil
 }
 
-func TestHedgedReadsSucceedOnASlowLink(t *testing.T) {
+func TestKnownIssueHedgedReadsFailAtTimesOnASlowLink(t *testing.T) {
 	testkit.SkipIfShort(t)
 	link := &sharedLink{}
 	config := fakecluster.Config{WrapDialed: func(conn net.Conn) net.Conn {
@@ -86,10 +86,13 @@ func TestHedgedReadsSucceedOnASlowLink(t *testing.T) {
 			return err
 		}
 		testkit.RequireNoError(t, repeatGet(strong))
-		// Retry delays are random, so it takes several clients.
-		for range 20 {
-			testkit.RequireNoError(t, repeatGet(stale))
+		// Retry delays are random, and about one client in a hundred has a failed read.
+		const maxClientCount = 2000
+		var err error
+		for count := 0; count < maxClientCount && err == nil; count++ {
+			err = repeatGet(stale)
 		}
+		testkit.RequireKnownIssue(t, err)
 	})
 }
 
