@@ -89,3 +89,41 @@ func restartAtFirstCall(restarted *v1.Topology) func(*fakeNode) {
 		}
 	}
 }
+
+// The snapshot follows the topologies of the connection, and the nodes stop long before the periodic refresh.
+func TestClientStopsAfterARollbackToARecentSnapshot(t *testing.T) {
+	runConnectionCases(t, map[string]connectionCase{
+		"a rollback":                {"get", "history_collected 0", restartAfterGets(502e9)},
+		"a reboot on current disks": {"get", "ok", restartAfterGets(504e9)},
+	})
+}
+
+// restartAfterGets raises the expiration from 500 s to 504 s at the first get. Gets find no row until the node has restarted with ageFloor.
+func restartAfterGets(ageFloor int64) func(*fakeNode) {
+	return func(n *fakeNode) {
+		const restartGetCount = 20
+		var getCount atomic.Int64
+		n.getTopologyFields = func() *v1.Topology {
+			topology := &v1.Topology{Generation: 1, Clock: time.Now().UnixNano(), AgeFloor: 100e9, AgeExpiration: 500e9}
+			if count := getCount.Load(); count >= restartGetCount {
+				topology.AgeFloor, topology.AgeExpiration = ageFloor, 604e9
+				topology.Restarts = []*v1.TimeRestart{{AgeFloor: ageFloor, StepStart: 600e9}}
+			} else if count > 0 {
+				topology.AgeExpiration = 504e9
+			}
+			return topology
+		}
+		n.interceptCall = func(stream *fakeStream, call *v1.Call) (bool, error) {
+			if call.GetGetEach() == nil {
+				return false, nil
+			}
+			count := getCount.Add(1)
+			if count == restartGetCount {
+				return false, status.Error(codes.Unavailable, "the fake node restarts")
+			} else if count < restartGetCount {
+				stream.sendResponse(newGetResponse(call))
+			}
+			return count < restartGetCount, nil
+		}
+	}
+}

@@ -10,7 +10,7 @@
 
 **Cost.** One pass over at most 64 restarts per topology.
 
-**What remains.** They fetch a topology every 5 s, so they can miss a snapshot from their last 5 s. A node that has no cluster time yet at the connection can answer a call before its next topology.
+**What remains.** They can miss a snapshot from [the last second](clients-missed-rollback-to-recent-snapshot.md) before the nodes stop. A node that has no cluster time yet at the connection can answer a call before its next topology.
 A topology does not say whether its restart is recorded. So after a rollback to before `finalize` and a second restart, they depend on a node that has seen the first.
 
 **Test.** `TestClientStopsAfterARollback` in `clients`.

@@ -58,6 +58,7 @@ export interface GatewayOwner {
   readonly clock: ClusterClock;
   retryCall(call: Call, address: string, failure: Failure): void;
   reportForwarding(key: Buffer, servingNodeId: number): void;
+  reportReply(gateway: Gateway): void;
   rankGateways(): void;
 }
 
@@ -411,6 +412,7 @@ export class Gateway {
         continue;
       }
       call.resolveReply(reply);
+      this.owner.reportReply(this);
       const nodeId = call.request ? undefined : reply.get?.servedBy[0]?.nodeId;
       if (nodeId && nodeId !== this.node?.id) this.owner.reportForwarding(call.key, nodeId);
     }

@@ -23,6 +23,8 @@ const replacementMs = reconnectMs / 16;
 // A new connection has this long for its first answer. A load balancer may have chosen a paused node.
 const [minConnectMs, maxConnectMs] = [1000, 6000];
 const topologyRefreshMs = 5000;
+// The interval is that of the heartbeats, so the samples after a reply include a later heartbeat.
+const [timeSampleIntervalMs, timeSampleCount] = [500, 3];
 const rangeLookupIntervalMs = 100;
 // A page of ranges delays the replies on its connection, so the pages grow only while they arrive within this time.
 const maxRangeLookupMs = 250;
@@ -54,6 +56,9 @@ export class Router implements GatewayOwner {
   readonly #ranges = new RangeCache();
   #isLoadingRanges = false;
   #pageRangeCount = firstPageRanges;
+  /** The gateway of the last reply, while #sampleClusterTime runs. */
+  #sampledGateway?: Gateway;
+  #remainingSampleCount = 0;
   // #queued calls are sent in this iteration of the event loop, and #delayed ones at a later tick.
   #queued: Call[] = [];
   #delayed: Call[] = [];
@@ -166,6 +171,13 @@ export class Router implements GatewayOwner {
     if (!this.#isLoadingRanges && this.#preferred.has(servingNodeId)) void this.#loadRanges(key, minPageRanges);
   }
 
+  reportReply(gateway: Gateway): void {
+    const isSampling = this.#sampledGateway !== undefined;
+    this.#sampledGateway = gateway;
+    this.#remainingSampleCount = timeSampleCount;
+    if (!isSampling) void this.#sampleClusterTime();
+  }
+
   rankGateways(): void {
     const getTier = (gateway: Gateway) => 2 * Number(gateway.isOutdated) + Number(!this.#isInRegion(gateway));
     this.#ranked = [...this.#gateways]
@@ -251,6 +263,15 @@ export class Router implements GatewayOwner {
     else if (limit === this.#pageRangeCount) this.#pageRangeCount = Math.min(2 * limit, maxPageRanges);
     await this.sleepWhileOpen(rangeLookupIntervalMs);
     this.#isLoadingRanges = false;
+  }
+
+  /** Only an expiration from after a snapshot exposes a rollback to it. */
+  async #sampleClusterTime(): Promise<void> {
+    do {
+      this.#remainingSampleCount--;
+      if (this.#sampledGateway?.isUsable()) await this.#sampledGateway.fetchTopology().catch(requireTidemarkError);
+    } while ((await this.sleepWhileOpen(timeSampleIntervalMs)) && this.#remainingSampleCount > 0);
+    this.#sampledGateway = undefined;
   }
 
   async #refreshTopology(): Promise<void> {

@@ -26,6 +26,8 @@ _REPLACEMENT_SECONDS = _RECONNECT_SECONDS / 16
 # A new connection has this long for its first answer. A load balancer may have chosen a paused node.
 _MIN_CONNECT_SECONDS, _MAX_CONNECT_SECONDS = 1, 6
 _TOPOLOGY_REFRESH_SECONDS = 5
+# The interval is that of the heartbeats, so the samples after a reply include a later heartbeat.
+_TIME_SAMPLE_INTERVAL_SECONDS, _TIME_SAMPLE_COUNT = 0.5, 3
 _RANGE_LOOKUP_INTERVAL_SECONDS = 0.1
 # A page of ranges delays the replies on its connection, so the pages grow only while they arrive within this time.
 _MAX_RANGE_LOOKUP_SECONDS = 0.25
@@ -65,6 +67,9 @@ class Router:
         self.clock = ClusterClock()
         self._page_range_count = _FIRST_PAGE_RANGES
         self._range_lookup: asyncio.Task[object] | None = None
+        self._sampled_gateway: Gateway | None = None
+        """The gateway of the last reply, while _sample_cluster_time runs."""
+        self._remaining_sample_count = 0
         # _queued calls are sent in the next iteration of the event loop, and _delayed ones at a later tick.
         self._queued: list[Call] = []
         self._delayed: list[Call] = []
@@ -164,6 +169,11 @@ class Router:
         if serving_node_id in self._preferred:
             self._start_range_lookup(key, range_count=_MIN_PAGE_RANGES)
 
+    def report_reply(self, gateway: Gateway) -> None:
+        if self._sampled_gateway is None and not self._is_closed:
+            self.start_task(self._sample_cluster_time())
+        self._sampled_gateway, self._remaining_sample_count = gateway, _TIME_SAMPLE_COUNT
+
     def rank_gateways(self) -> None:
         self._ranked = sorted(
             (gateway for gateway in self._gateways if gateway.is_usable()),
@@ -247,6 +257,16 @@ class Router:
 
         if self._range_lookup is None or self._range_lookup.done():
             self._range_lookup = self.start_task(load_ranges())
+
+    async def _sample_cluster_time(self) -> None:
+        """Only an expiration from after a snapshot exposes a rollback to it."""
+        while self._sampled_gateway and self._remaining_sample_count:
+            self._remaining_sample_count -= 1
+            if self._sampled_gateway.is_usable():
+                with suppress(TidemarkError):
+                    await self._sampled_gateway.fetch_topology()
+            await asyncio.sleep(_TIME_SAMPLE_INTERVAL_SECONDS)
+        self._sampled_gateway = None
 
     async def _refresh_topology(self) -> None:
         while True:
