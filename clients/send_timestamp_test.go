@@ -13,6 +13,11 @@ func TestWritesHaveTheClusterTimeOfTheirSending(t *testing.T) {
 	runConnectionCases(t, map[string]connectionCase{
 		"steady time":  {"put-large-without-id", "ok", requireSendTimestamp(0)},
 		"forward step": {"put-large-without-id", "ok", requireSendTimestamp(24 * time.Hour)},
+		"only an outdated node": {"put-large-without-id", "ok", func(n *fakeNode) {
+			requireSendTimestamp(0)(n)
+			n.isOutdated = func(*fakeStream) bool { return true }
+			n.getTopologyFields = func() *v1.Topology { return &v1.Topology{Clock: n.readClock()} }
+		}},
 	})
 }
 

@@ -17,6 +17,19 @@ Resetting the connection at the timeout leaves requests in proxies, and grpc-js 
 **Cost.** 10 bytes and one clock reading per write of these clients; not timed. A write command takes one more round trip.
 A client whose estimate lags by over 500 ms loses the excess from its timeout.
 
-**What remains.** Plain HTTP and gRPC callers need `max_timestamp`, as documented. A client that has not yet had a sample sends no timestamp.
+**What remains.** Plain HTTP and gRPC callers need `max_timestamp`, as documented.
 
 **Tests.** `TestWriteThatTheNetworkHasDelayedBeyondItsTimeoutDoesNotStart`, `TestWriteCommandsSendTheClusterTime` and `TestWritesHaveTheClusterTimeOfTheirSending`.
+
+## A client that had seen no live node
+
+**Found by** a developer (a model), by reading. Case: `first-write-has-no-send-timestamp`.
+Python and Node.js clients connected while the cluster had no majority, and their link then delayed all requests by 7 s. 8 of 8 puts committed 6 s after their timeout, over another caller's write. None did if the clients had connected earlier.
+
+**Cause.** The estimate came from the bound for stale reads, which takes no sample from an outdated node. Without one, the clients sent no `send_timestamp`.
+
+**Fix.** Until that bound exists, the estimate follows the `clock` of the last topology, as in the command line. None of 8 puts committed, in three runs.
+
+**Cost.** If the outdated node's clock lags, writes lose that lag from their timeout, or get `unavailable` and are retried, until a live node answers a probe. If it is ahead, it hides as much of a delay.
+
+**Test.** The case `only an outdated node` of `TestWritesHaveTheClusterTimeOfTheirSending`.

@@ -33,12 +33,15 @@ export class ClusterClock {
   #ageFloor = -1n;
   /** The part of #sampledTime that comes from the wall clock of this client. */
   #wallLeadMs = 0;
+  /** The last node's clock less the local time. It is no bound, because that node may be outdated. */
+  #nodeOffsetMs = 0;
   /** The first sample of each node since the last one of any node that agreed with the bound. */
   readonly #laggingTimes = new Map<number, number>();
 
   /** Lowers the bound only if the cluster time itself has lost time, as in a downtime of all system voters. */
   recordSample({ topology, isOutdated }: GetTopologyResponse, localTime: number): void {
     if (topology) this.rollback.recordTopology(topology, isOutdated);
+    if (topology?.clock) this.#nodeOffsetMs = Number(topology.clock) / 1e6 - localTime;
     if (!topology?.ageClock) return;
     const sampledTime = Number(topology.ageClock) / 1e6;
     if (!this.#sampledTime && topology.ageExpiration) {
@@ -70,9 +73,10 @@ export class ClusterClock {
     return createUnavailable(`${message}; its clocks may have stopped in a pause`);
   }
 
-  /** Returns the cluster time in nanoseconds, or 0 before the first sample. */
+  /** Returns the cluster time in nanoseconds, or 0 before the first topology. */
   estimateTimestamp(localTime: number): bigint {
-    return this.#sampledTime ? BigInt(Math.round((this.#sampledTime - this.#wallLeadMs + localTime - this.#localTime) * 1e6)) : 0n;
+    const offsetMs = this.#sampledTime ? this.#sampledTime - this.#wallLeadMs - this.#localTime : this.#nodeOffsetMs;
+    return offsetMs ? BigInt(Math.round((localTime + offsetMs) * 1e6)) : 0n;
   }
 
   #computeBound(localTime: number): number {

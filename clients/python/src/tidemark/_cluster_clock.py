@@ -37,6 +37,8 @@ class ClusterClock:
         self._age_floor = -1
         self._wall_lead = 0.0
         """The part of _sampled_time that comes from the wall clock of this client."""
+        self._node_offset = 0.0
+        """The last node's clock less the local time. It is no bound, because that node may be outdated."""
         self._lagging_times: dict[int, float] = {}
         """The first sample of each node since the last one of any node that agreed with the bound."""
 
@@ -44,6 +46,8 @@ class ClusterClock:
         """Lowers the bound only if the cluster time itself has lost time, as in a downtime of all system voters."""
         topology, sampled_time = response.topology, response.topology.age_clock / 1e9
         self.rollback.record_topology(topology, response.is_outdated)
+        if topology.clock:
+            self._node_offset = topology.clock / 1e9 - local_time
         if not self._sampled_time and topology.age_expiration:
             wall_lead = _measure_wall_lead(topology)
             if wall_lead > _TOLERANCE_SECONDS:
@@ -78,9 +82,9 @@ class ClusterClock:
         return types_pb2.Error(code="unavailable", message=f"{message}; its clocks may have stopped in a pause")
 
     def estimate_timestamp(self, local_time: float) -> int:
-        """Returns the cluster time in nanoseconds, or 0 before the first sample."""
-        node_time = self._sampled_time - self._wall_lead
-        return round((node_time + local_time - self._local_time) * 1e9) if self._sampled_time else 0
+        """Returns the cluster time in nanoseconds, or 0 before the first topology."""
+        offset = self._sampled_time - self._wall_lead - self._local_time if self._sampled_time else self._node_offset
+        return round((local_time + offset) * 1e9) if offset else 0
 
     def _compute_bound(self, local_time: float) -> float:
         elapsed = local_time - self._local_time
