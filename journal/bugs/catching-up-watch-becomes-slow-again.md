@@ -12,3 +12,5 @@ The probe filled the socket, which took over a second to drain, so the stream wa
 **Test.** `TestBacklogOfACompletedProbeMakesNoStreamSlow`.
 
 **What remains.** The one gap is a turn among the slow watches. It took 46 to 48 s, and 7 s at commit 58f9dc29.
+No change is lost. In virtual time it takes 33 s (`TestKnownIssueOnePauseDelaysAFastConsumerBehindSlowOnes`).
+No fix was tried: after one slow batch, such a consumer looks like a slow one, and [taking those for fast too early](slow-snapshots-stalled-other-watches.md) delayed all fast ones.

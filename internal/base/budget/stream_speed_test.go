@@ -209,6 +209,35 @@ func TestKnownIssueFirstBatchesOfSlowConsumersDelayAFastOne(t *testing.T) {
 	})
 }
 
+// One pause makes a consumer slow, so its next batch queues behind one turn of each slow consumer.
+func TestKnownIssueOnePauseDelaysAFastConsumerBehindSlowOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slowCount, readDuration, pauseDuration = 30, 5 * time.Second, 1500 * time.Millisecond
+		pool := NewStreamPool(8 * speedTestBatchBytes)
+		ctx, cancel := context.WithCancel(t.Context())
+		var consumers sync.WaitGroup
+		defer consumers.Wait()
+		defer cancel()
+		for range slowCount {
+			consumers.Go(func() {
+				for batch := pool.NewStream(Consumer{}).NewReservation(); ctx.Err() == nil; {
+					measureBatches(ctx, batch, 1, readDuration)
+				}
+			})
+		}
+		time.Sleep(slowCount * readDuration)
+		batch := pool.NewStream(Consumer{}).NewReservation()
+		if duration := measureBatches(ctx, batch, 1, pauseDuration); duration != pauseDuration {
+			t.Fatalf("the batch with the pause has taken %v, expected %v", duration, pauseDuration)
+		}
+		var violation error
+		if duration := measureBatches(ctx, batch, 1, 0); duration > 2*readDuration {
+			violation = fmt.Errorf("the batch after a pause of %v has waited for %v, expected at most %v", pauseDuration, duration, 2*readDuration)
+		}
+		testkit.RequireKnownIssue(t, violation)
+	})
+}
+
 // The probe fills the socket, whose backlog then takes longer than slowHoldDuration to drain.
 func TestBacklogOfACompletedProbeMakesNoStreamSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
