@@ -143,5 +143,27 @@ The command is `go run ./benchmarks/steady --pacing-interval 500us --reads-per-s
 | Write p99, ms | 236; 231; 231 | 231; 229; 231 |
 | Bytes written to the disk per byte of data | 3.15; 4.16; 4.65 | 4.71; 4.79; 5.88 |
 
-The higher CPU time at the customer's size does not show here. The median of the disk writes is 15% higher, outside the earlier range; that was not traced.
+The higher CPU time at the customer's size does not show here. The median of the disk writes is 15% higher, outside the earlier range, which [a count per put](#bytes-per-put) does not confirm.
 The load has no commits and no pipeline, so it measures neither their fixes nor the cancellation of pipeline writes.
+
+### Bytes per put
+
+From 58f9dc29 to 6a7bd3f4, the encoding of commands, the Raft log, the tables and the compaction settings did not change. Two measurements with `tidemark demo` and `tidemark bench` agree with that.
+Each has three pairs of runs, with three nodes and 500 ranges on three shared cores and a memory file system.
+
+| Bytes per row and replica, in the order of the runs | 58f9dc29 | 6a7bd3f4 |
+|---|---|---|
+| *The records in the Raft log, before any checkpoint:* | | |
+| Load of 50,000 rows | 290.8; 290.8; 290.9 | 290.8; 290.9; 290.9 |
+| 20,000 puts in 10 s | 321.9; 321.9; 322.0 | 321.5; 321.5; 321.7 |
+| *The write calls in `strace`, at a retention of 5 s, until 12 s or more after the last row:* | | |
+| Load of 200,000 rows: log and tables | 983; 898; 867 | 1,000; 948; 836 |
+| 100,000 puts in 20 s: log, with its padding and formatting | 770; 761; 757 | 802; 774; 792 |
+| The same: checkpoints and merges | 757; 775; 793 | 790; 778; 802 |
+| The same: compactions | 498; 580; 432 | 584; 578; 422 |
+| The same: all | 2,025; 2,116; 1,982 | 2,176; 2,130; 2,015 |
+
+The records have the same size. The puts' mean total is 3% higher, and the ranges overlap. The log's write calls are 3% larger in the mean, outside the earlier range; that was not traced.
+The 15% above is probably noise: that command samples the disk for only 10 s, in which a node may or may not compact, and the runs of 58f9dc29 alone differ by 48%.
+
+During the puts, the nodes used 9.0, 11.3 and 11.1 s of CPU time at 58f9dc29, and 9.2, 10.8 and 10.8 s at 6a7bd3f4, both under `strace`. That does not exclude the 7% at the customer's size, which was not measured again.

@@ -14,7 +14,30 @@ The first change alone left 78 MiB.
 
 **Tests.** The scenario, `TestFewOverwritesRenewNoSample` and `TestSmallChangesAddUpToANewSample`.
 
+## A compaction renewed all samples
+
+**Found by** the same scenario, which failed in 2 of 10 runs at commit ab6661a6, with 25.7 and 119 MiB. Commit 58f9dc29 has the same sampling and levels, and read 4 to 24 MiB in nine runs.
+A log of each compaction and sample showed three causes. This is one, and the others are [open](#what-remains).
+
+**Cause.** The output of a compaction has the sequence number of its newest entry. So all its 60,000 entries counted as new, although 600 were, and every table below it was sampled again.
+That read 7 MiB beside the compaction's 15.
+
+**Fix.** No more entries count as new than the engine has ingested since the sample. That costs one counter, which a restart resets together with the samples.
+
+| Nodes whose only large compaction rewrote 15 to 16 MB | Read during six expiries, MiB |
+|---|---|
+| Before: 2 of 12 | 26.4 and 28.2 |
+| After: 7 of 24 | 18.7 to 20.7 |
+
+**Tests.** `TestCompactionOfFewOverwritesRenewsNoSample` fails without the fix. `TestTablesOfAnotherIngestionRenewASample` and `TestShortenedValuesFreeTheirSpaceAfterARestart` check that the bound omits no sample.
+
 ## What remains
 
-On a busy machine, commit ab6661a6 failed the scenario in 2 of 10 runs, with 25.7 and 119 MiB; the others read 8 to 24. Commit 58f9dc29 read 4 to 24 MiB in nine runs beside them.
-The cause was not traced. Neither the sampling nor the levels changed between those commits.
+With that fix, the scenario failed in 1 of 8 runs, for the first of these causes. The run with 119 MiB has no log, and fits both.
+
+- **The level below level 0 exceeds its 16 MiB.** A load can leave it just under that limit, and it has keys from all ranges. After another 173 kB, Pebble merged it with both lower levels, and the node read 244 MiB.
+  That empties the level, so it recurs only after 16 MiB of writes. Another limit would only move the threshold. `TestKnownIssueFewOverwritesStartACompactionOfTheLastLevel` shows it.
+- **The compactions of the load outlast the 30 s that the scenario waits for them.** With twelve nodes on three cores, the [paced](../background-pacing.md) compactions wrote 12 to 23 MB/s and ended over 10 s late. The node read 230 MiB.
+  No metric shows pending compactions, so the scenario cannot wait for their end. Its limit and timing are unchanged.
+
+Sampling still reads about 3% of the data per 1,800 scattered writes of 256 bytes, because each write counts for every table that its own table overlaps.

@@ -35,3 +35,4 @@ A client restarts its hedge delay after each pause of its own process, and the t
 
 At commit ab6661a6, it failed three times beside builds and other tests, with a closed timestamp lag p99 of up to 5 s. In the run whose logs were read, syncs of the shared disk took up to 1.5 s, and the system group lost its leader twice.
 It passed eight other runs. Commit 58f9dc29 passed beside seven of those, and was not run beside the failures.
+Commits 58f9dc29 and 6a7bd3f4 write [about as much per put](../cost-of-fixes.md#bytes-per-put), though that was not measured under an overload.

@@ -30,6 +30,8 @@ type tableSample struct {
 	hiddenBytes     uint64
 	// toleratedEntryCount newer entries hide at most the share of one sample, at the size of the largest sampled row.
 	toleratedEntryCount uint64
+	// ingestedEntryCount is that of the engine before the measurement.
+	ingestedEntryCount uint64
 }
 
 func (e *Engine) getHiddenBytes(table tableSpan) uint64 {
@@ -41,17 +43,18 @@ func (e *Engine) getHiddenBytes(table tableSpan) uint64 {
 func (e *Engine) updateSamples(tables []tableSpan) (isComplete bool, err error) {
 	overlapSequences := make([]pebble.SeqNum, len(tables))
 	newEntryCounts := make([]uint64, len(tables))
+	hasNewRangeDeletions := make([]bool, len(tables))
+	ingestedEntryCount := e.ingestedEntryCount.Load()
 	for index, otherIndex := range listOverlaps(tables) {
 		table, other := tables[index].info, tables[otherIndex].info
 		if index == otherIndex || other.LargestSeqNum <= table.SmallestSeqNum {
 			continue
 		}
 		overlapSequences[index] = max(overlapSequences[index], other.LargestSeqNum)
-		if sample := e.samples[table.FileNum]; other.LargestSeqNum > sample.overlapSequence {
+		if other.LargestSeqNum > e.samples[table.FileNum].overlapSequence {
 			// The statistics of a new table may still be zero.
-			if newEntryCounts[index] += max(other.TableStats.NumEntries, 1); e.properties[other.FileNum].hasRangeDeletions {
-				newEntryCounts[index] += sample.toleratedEntryCount
-			}
+			newEntryCounts[index] += max(other.TableStats.NumEntries, 1)
+			hasNewRangeDeletions[index] = hasNewRangeDeletions[index] || e.properties[other.FileNum].hasRangeDeletions
 		}
 	}
 	var outdated []int
@@ -61,7 +64,11 @@ func (e *Engine) updateSamples(tables []tableSpan) (isComplete bool, err error) 
 			continue
 		}
 		sample := e.samples[table.info.FileNum]
-		if samples[table.info.FileNum] = sample; newEntryCounts[index] > sample.toleratedEntryCount {
+		if sample.overlapSequence != 0 {
+			// The output of a compaction also has the entries that the sample has seen.
+			newEntryCounts[index] = min(newEntryCounts[index], ingestedEntryCount-sample.ingestedEntryCount)
+		}
+		if samples[table.info.FileNum] = sample; hasNewRangeDeletions[index] || newEntryCounts[index] > sample.toleratedEntryCount {
 			outdated = append(outdated, index)
 		}
 	}
@@ -76,7 +83,7 @@ func (e *Engine) updateSamples(tables []tableSpan) (isComplete bool, err error) 
 		if err != nil && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, errUnsupportedTable) {
 			return false, err
 		}
-		sample.overlapSequence = overlapSequences[index]
+		sample.overlapSequence, sample.ingestedEntryCount = overlapSequences[index], ingestedEntryCount
 		samples[tables[index].info.FileNum] = sample
 	}
 	return len(outdated) <= maxSampledTableCount, nil

@@ -34,8 +34,15 @@ type ingestion struct {
 	isUrgent           func() bool
 	hasFullCompression bool
 	writers            []*tableWriter
-	paths              []string
-	err                error
+	tableSet
+	err error
+}
+
+// tableSet is the form of engine.Tables.
+type tableSet struct {
+	paths []string
+	// entryCount counts the entries that start in rewritableSpan.
+	entryCount uint64
 }
 
 // NewIngestion implements engine.Engine.
@@ -81,13 +88,15 @@ func (i *ingestion) MakeRequired() error {
 }
 
 func (i *ingestion) TakeTables() engine.Tables {
-	paths := i.paths
-	i.paths = nil
-	return paths
+	tables := i.tableSet
+	i.tableSet = tableSet{}
+	return tables
 }
 
 func (i *ingestion) AddTables(tables engine.Tables) {
-	i.paths = append(i.paths, tables.([]string)...)
+	added := tables.(tableSet)
+	i.paths = append(i.paths, added.paths...)
+	i.entryCount += added.entryCount
 }
 
 func (i *ingestion) Commit() error {
@@ -102,7 +111,8 @@ func (i *ingestion) Commit() error {
 	if err := e.applyChange(func() error { return e.db.Ingest(context.Background(), i.paths) }); err != nil {
 		return err
 	}
-	i.paths = nil
+	e.ingestedEntryCount.Add(i.entryCount)
+	i.tableSet = tableSet{}
 	return nil
 }
 
@@ -111,7 +121,7 @@ func (i *ingestion) Discard() {
 	for _, path := range i.paths {
 		_ = i.engine.options.FS.Remove(path) // The next Open removes what is left.
 	}
-	i.paths = nil
+	i.tableSet = tableSet{}
 }
 
 // tableWriter starts a new table whenever one is full.
@@ -176,6 +186,9 @@ func (w *tableWriter) prepareTable(key []byte, valueBytes int) bool {
 		w.createTable(engine.HasVersions(key[0]))
 	}
 	w.freeBytes -= len(key) + valueBytes
+	if key[0] >= rewritableSpan.Start[0] && key[0] < rewritableSpan.End[0] {
+		w.ingestion.entryCount++
+	}
 	return w.ingestion.err == nil
 }
 

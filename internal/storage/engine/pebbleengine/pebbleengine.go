@@ -50,6 +50,8 @@ type Engine struct {
 	properties map[pebble.TableNum]tableProperties
 	// samples belongs to it too. It has the tables that newer ones overlap.
 	samples map[pebble.TableNum]tableSample
+	// ingestedEntryCount counts the entries in rewritableSpan that have become visible since Open.
+	ingestedEntryCount atomic.Uint64
 
 	// lacksCompactionSpace is true if the last compaction has failed for lack of space.
 	lacksCompactionSpace atomic.Bool
