@@ -13,11 +13,10 @@ If its node has missed a restart of the cluster time, and no hold has known of t
 A node that has missed several restarts gets one hold for their sum. The first version extended only the hold of the last, which lacks the rows that the first has expired.
 Extending the hold by every later report was rejected: rows from after the step would keep it for the whole step, or forever.
 
-Two later corrections: [the hold counts the node's absence](late-node-stops-history-collection.md), and [a process that survives the step extends it too](step-hold-misses-rows-of-paused-nodes.md).
+Later corrections: [the hold counts the node's absence](late-node-stops-history-collection.md), [a process that survives the step extends it too](step-hold-misses-rows-of-paused-nodes.md), and [it covers unapplied rows and steps toward the wall clocks](step-hold-misses-step-to-wall-clocks.md).
 
 **Cost.** One new command in the system log, from cluster version 8 on. A start decodes the unapplied entries once more. A released hold can return if a late node has a later expiry than any known, or has missed several restarts.
 
-**What remains.** By reading, two cases. The record of restarts merges a restart with the later steps toward the wall clocks, so if both are long and the node misses both, only the later hold is extended.
-And if the node returns after the retention, the new hold keeps only the ranges that have not collected its timestamp, so the export needs `--prefix`.
+**What remains.** By reading: if the node returns after the retention, the new hold keeps only the ranges that have not collected its timestamp, so the export needs `--prefix`.
 
 **Tests.** `TestClockStepKeepsARowFromJustBeforeAPowerLoss`, `TestStepHoldCoversTheRowsOfANodeThatReturnsLate`, `TestStepHoldCoversTheRowsOfANodeThatMissesTwoRestarts` and those in `late_expiry_test.go`.

@@ -10,7 +10,6 @@
 
 **Cost.** Such a process can receive rows from after the step before that heartbeat, and reports them too. The hold then lasts for the step plus their TTL, or returns after its release. It still keeps at most twice the step of history.
 
-**What remains.** By reading: that heartbeat lacks a row that the process has logged but not applied, so the row depends on a replica that has applied it, or that restarts.
-A heartbeat from before the row that is delayed past the step counts as the first one. A step toward the wall clocks without a restart extends no hold.
+**What remains.** A heartbeat from before the row that is [delayed past the step](step-hold-misses-step-to-wall-clocks.md#what-remains) counts as the first one.
 
 **Test.** `TestStepHoldCoversTheRowsOfAProcessThatSurvivesTheStep`.

@@ -113,8 +113,8 @@ func (l *leader) enqueueCollectionBound() {
 	}
 }
 
-// enqueueStepHoldExtension precedes the heartbeat. A node's first one after a restart of the cluster time reports its rows from before that restart.
-// A process that has survived the restart can also report later rows, which only prolong the hold.
+// enqueueStepHoldExtension precedes the heartbeat. A node's first one after a step of the cluster time reports its rows from before that step.
+// A process that has survived the step can also report later rows, which only prolong the hold.
 func (l *leader) enqueueStepHoldExtension(received *receivedHeartbeat) {
 	node, retention := l.state.getNode(received.command.nodeID), l.state.getSettings()[settings.Retention]
 	if node.checkRevocation() != nil || retention == 0 || !l.config.Versions.IsActive(clusterversion.LastingStepHolds) {
@@ -122,13 +122,21 @@ func (l *leader) enqueueStepHoldExtension(received *receivedHeartbeat) {
 	}
 	reading, expiration := l.timekeeper.GetReading(0, l.Time.ReadMonotonic()), max(node.liveness.Expiration, node.liveness.EndedExpiration)
 	operation := collection.ExtendStepHold{LastExpiry: received.lastExpiry, Retention: retention}
+	wasAbsent := !node.liveness.IsLive || node.liveness.Incarnation != received.command.heartbeat.Incarnation
 	for _, restart := range l.state.restarts.AppendRestart(reading.GetRestart()) {
 		switch from, to := restart.MinStalenessTimestamp, hlc.Timestamp(restart.StepID); {
-		case from <= expiration: // The node has had a heartbeat since.
+		case to <= expiration: // The node has had a heartbeat since.
+		case from <= expiration && !wasAbsent: // It has reported during the wait before a step toward the wall clocks.
 		case operation.From == 0:
-			operation.From, operation.To = from, to
+			operation.From, operation.To = max(from, expiration), to
 		default:
 			operation.To, operation.HasSeveralSteps = operation.To.Add(to.Sub(from)), true
+		}
+	}
+	if operation.From != 0 && !operation.HasSeveralSteps {
+		operation.HasSeveralSteps = hlc.Timestamp(l.state.findPreviousStep(reading.GetRestart())) > expiration
+		if operation.HasSeveralSteps || operation.From == expiration {
+			operation.To++ // The hold of the last step begins after From, so this one needs another ID.
 		}
 	}
 	if expiration != 0 && l.state.collection.NeedsExtension(operation) {

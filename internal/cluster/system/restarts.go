@@ -20,10 +20,22 @@ type recordRestartCommand struct{ restart hlc.Restart }
 // applyTo ignores a restart without a heartbeat. The next one would have no higher floor, and so look like a rollback.
 func (c recordRestartCommand) applyTo(s *state) error {
 	if c.restart.StepID > s.restarts.GetLast().StepID && s.getHighestExpiration() > hlc.Timestamp(c.restart.StepID) {
+		s.previousStepID = s.findPreviousStep(c.restart)
 		s.restarts = s.restarts.AppendRestart(c.restart)
 		s.viewVersion++
 	}
 	return nil
+}
+
+// findPreviousStep returns previousStepID as of the step of restart, which need not be recorded yet.
+// It ignores a restart that has only continued the time, as one does until most nodes are back.
+func (s *state) findPreviousStep(restart hlc.Restart) hlc.StepID {
+	last := s.restarts.GetLast()
+	hasOnlyContinued := hlc.Timestamp(last.StepID).Sub(last.MinStalenessTimestamp) <= hlc.MaxSampleError
+	if restart.StepID <= last.StepID || restart.MinStalenessTimestamp == last.MinStalenessTimestamp && hasOnlyContinued {
+		return s.previousStepID
+	}
+	return last.StepID
 }
 
 func (c recordRestartCommand) toCommandProto() *controlv1.Command {

@@ -40,6 +40,9 @@ type state struct {
 	readOnlyRegions []meta.Region
 	backup          backupstate.State
 	restarts        hlc.Restarts
+	// previousStepID is at or above the step before the last one of restarts, which omits it if both have the same floor.
+	// A snapshot lacks it, so members can differ, and only the leader's proposals may depend on it.
+	previousStepID hlc.StepID
 	// explicitSettings has the values that an operator has set.
 	explicitSettings settings.Values
 	// activeVersion is the highest cluster version that was finalized.

@@ -69,6 +69,7 @@ func parseCore(v *wire.Validator, m *controlv1.SystemCore) *state {
 	s.explicitSettings = settings.ParseValues(m.GetExplicitSettings())
 	s.activeVersion = clusterversion.Version(m.GetActiveVersion())
 	s.restarts = apiconvert.DecodeRestarts(m.GetRestarts())
+	s.previousStepID = s.restarts.GetLast().StepID
 	return s
 }
 

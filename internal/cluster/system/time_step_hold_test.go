@@ -1,6 +1,7 @@
 package system
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -196,4 +197,85 @@ func TestRemovedNodeExtendsNoStepHold(t *testing.T) {
 	late.process.store.collectionReport = meta.CollectionReport{FlagRetention: 10 * time.Minute, LastExpiry: start.Add(5 * time.Hour)}
 	c.runFor(10 * time.Second)
 	c.requireStepHoldTTL(5 * time.Minute)
+}
+
+// The wall clocks step by an hour while a non-member is down. It then reports a row with a TTL of 45 minutes from before its absence.
+func TestStepHoldCoversTheRowsOfANodeThatMissesAStepToTheWallClocks(t *testing.T) {
+	for name, test := range map[string]struct {
+		// restartOffset is the size of a restart of the cluster time that precedes the step, or zero without one.
+		restartOffset time.Duration
+		// otherTTL is that of the other nodes' last row before the step.
+		otherTTL time.Duration
+	}{
+		"without a restart":               {0, 5 * time.Minute},
+		"after a restart":                 {time.Hour, 65 * time.Minute},
+		"after a restart and a later row": {time.Hour, 9 * time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startTestCluster(t, 7, 1, func(config *Config) {
+				config.Versions = clusterversion.NewTracker(clusterversion.Range{Min: clusterversion.Latest, Max: clusterversion.Latest}, nil)
+			})
+			start, late := c.nodes[0].ReadWall(), c.listNonMembers()[0]
+			others := slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node == late })
+			reportExpiry := func(nodes []*testNode, ttl time.Duration) {
+				for _, node := range nodes {
+					node.process.store.collectionReport = meta.CollectionReport{FlagRetention: 10 * time.Minute, LastExpiry: start.Add(ttl)}
+				}
+				c.runFor(15 * time.Second)
+			}
+			reportExpiry(c.nodes, -time.Hour)
+			late.killProcess()
+			if test.restartOffset != 0 {
+				for _, node := range others {
+					node.killProcess()
+					node.clockOffset = test.restartOffset
+					node.startProcess()
+				}
+				reportExpiry(others, 5*time.Minute)
+			}
+			reportExpiry(others, test.otherTTL)
+			// A jump of the leader's own wall clock would look like a pause.
+			leader, previous := c.getLeaderNode(), c.getState().restarts.GetLast()
+			for _, node := range c.nodes {
+				if node != leader {
+					node.clockOffset = test.restartOffset + time.Hour
+				}
+			}
+			c.runFor(90 * time.Second)
+			if last := c.getState().restarts.GetLast(); last.MinStalenessTimestamp != previous.MinStalenessTimestamp || last.StepID == previous.StepID {
+				t.Fatalf("the last restart is %+v, expected a later step with the floor of %+v", last, previous)
+			}
+			late.startProcess()
+			reportExpiry([]*testNode{late}, 45*time.Minute)
+			holds := c.getState().collection.ListTimeStepHolds()
+			if !slices.ContainsFunc(holds, func(hold collection.Hold) bool {
+				return hold.Timestamp < start.Add(time.Minute) && hold.TTL > 42*time.Minute
+			}) {
+				t.Errorf("the holds are %+v, expected one from before the first step with a TTL of 45m", holds)
+			}
+		})
+	}
+}
+
+// The leader takes the delayed heartbeat for the node's first one after the step, although a later one has the row.
+func TestKnownIssueHeartbeatDelayedPastAStepHidesARowFromItsHold(t *testing.T) {
+	var delayed []byte
+	c, late, start := stepTimeWithoutNode(t, func(c *testCluster, node *testNode) {
+		c.interceptMessage = func(from, _ meta.NodeID, channel meta.Channel, payload []byte) bool {
+			if from == node.id && channel == meta.ChannelSystemRequest && delayed == nil {
+				delayed = slices.Clone(payload)
+			}
+			return from == node.id
+		}
+		c.runFor(time.Second)
+	})
+	late.process.store.collectionReport = meta.CollectionReport{FlagRetention: 10 * time.Minute, LastExpiry: start.Add(5 * time.Hour)}
+	c.interceptMessage = nil
+	late.Send(c.getLeaderNode().id, meta.ChannelSystemRequest, delayed)
+	c.runFor(15 * time.Second)
+	var violation error
+	if holds := c.getState().collection.ListTimeStepHolds(); !slices.ContainsFunc(holds, func(hold collection.Hold) bool { return hold.TTL > 4*time.Hour }) {
+		violation = fmt.Errorf("the holds are %+v, expected one with a TTL of 5h", holds)
+	}
+	testkit.RequireKnownIssue(t, violation)
 }

@@ -1,37 +1,50 @@
 package store
 
 import (
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
 
-// findLastLoggedExpiry returns the highest expiry of the stored, prepared and logged rows. After a crash, each can be an acknowledged one.
-func (s *Store) findLastLoggedExpiry() hlc.Timestamp {
-	last := s.storage.versions.GetLastExpiry()
-	addWrite := func(write *replica.StampedWrite) {
-		last = max(last, write.GetExpiresAt(write.Timestamp))
-		if write.Step != nil {
-			for i := range write.Step.Part.Writes {
-				converted := write.Step.Part.Writes[i].ConvertToWrite()
-				last = max(last, converted.GetExpiresAt(write.Timestamp))
-			}
+// expiryTracker keeps the highest expiry of logged writes. Each can be acknowledged before this node applies it.
+type expiryTracker struct {
+	lastExpiry hlc.Timestamp
+	command    replica.Command
+}
+
+func (t *expiryTracker) recordWrite(write *replica.StampedWrite) {
+	t.lastExpiry = max(t.lastExpiry, write.GetExpiresAt(write.Timestamp))
+	if write.Step != nil {
+		for i := range write.Step.Part.Writes {
+			converted := write.Step.Part.Writes[i].ConvertToWrite()
+			t.lastExpiry = max(t.lastExpiry, converted.GetExpiresAt(write.Timestamp))
 		}
 	}
-	var command replica.Command
+}
+
+func (t *expiryTracker) recordEntries(entries []raftpb.Entry) {
+	for i := range entries {
+		// The applier reports an error if the entry commits.
+		if replica.DecodeEntry(&entries[i], &t.command) == nil {
+			for j := range t.command.Writes {
+				t.recordWrite(&t.command.Writes[j])
+			}
+		}
+		clear(t.command.Writes) // They alias the entry's data.
+	}
+}
+
+// findLastLoggedExpiry returns the highest expiry of the stored, prepared and logged rows. After a crash, each can be an acknowledged one.
+func (s *Store) findLastLoggedExpiry() hlc.Timestamp {
+	tracker := expiryTracker{lastExpiry: s.storage.versions.GetLastExpiry()}
 	s.replicas.visitAll(func(r *localReplica) {
 		for _, part := range r.machine.Transactions.ListPrepared() {
-			addWrite(&part.StampedWrite)
+			tracker.recordWrite(&part.StampedWrite)
 		}
-		for _, entry := range r.group.Log.GetEntriesAfter(r.state.AppliedIndex) {
-			if replica.DecodeEntry(&entry, &command) != nil {
-				continue // The applier reports the error if the entry commits.
-			}
-			for i := range command.Writes {
-				addWrite(&command.Writes[i])
-			}
-		}
+		tracker.recordEntries(r.group.Log.GetEntriesAfter(r.state.AppliedIndex))
 	})
-	return last
+	return tracker.lastExpiry
 }
 
 // getReportedExpiry returns meta.CollectionReport.LastExpiry. Until a heartbeat is answered, it omits the rows that have arrived since Open:
@@ -40,5 +53,5 @@ func (s *Store) getReportedExpiry() hlc.Timestamp {
 	if !s.deps.Time.GetReading(s.now).HasSample() {
 		return s.merges.expiryAtOpen
 	}
-	return s.storage.versions.GetLastExpiry()
+	return max(s.storage.versions.GetLastExpiry(), s.merges.expiryAtOpen, s.pipeline.loggedExpiry.lastExpiry)
 }
