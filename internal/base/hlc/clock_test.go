@@ -12,6 +12,8 @@ func (s *fixedSource) ReadMonotonic() Instant     { return 1 }
 
 func (s *fixedSource) DetectSuspension(Instant) {}
 
+func (s *fixedSource) AdvanceExpiredReading(Instant) Reading { return Reading{} }
+
 func (s *fixedSource) MeasureUncertainty(Instant) Uncertainty { return Uncertainty{} }
 
 func TestNextIsAboveEverythingClosedAfterABackwardStep(t *testing.T) {

@@ -62,6 +62,9 @@ type ClusterSource interface {
 	// MeasureUncertainty returns that of the time at now, with the drift since the last sample and any pause too short to be detected.
 	// It omits the drift after Reading.Expiration, for which the tolerance of a staleness grows.
 	MeasureUncertainty(now Instant) Uncertainty
+	// AdvanceExpiredReading returns the reading at now, advanced by the part of its Uncertainty.MaxLag above MaxSampleError.
+	// It returns the zero value through Reading.Expiration, or if that part is too large or unknown.
+	AdvanceExpiredReading(now Instant) Reading
 }
 
 // ReadTime returns the present cluster time of source.

@@ -41,3 +41,53 @@ func TestUncertaintyCoversTheDriftAndAShortPause(t *testing.T) {
 		t.Error("expected a reading that is trusted here, but not by another process")
 	}
 }
+
+// Each pause is within the tolerance for the wall clock's rate, so the clock stays trusted, and MaxLag counts only MaxSampleError of their sum.
+func TestExpiredReadingIsForwardedOnlyWhileItsLagIsBounded(t *testing.T) {
+	const interval, pause = time.Second, 30 * time.Millisecond
+	source := &manualSource{now: 1}
+	clock := NewClusterClock(source, testBound, 0)
+	clock.Synchronize(Sample{Reading: Reading{Time: testStartTime, StepID: 1, Expiration: testStartTime.Add(3 * time.Second)}, SentAt: source.now}, source.now)
+	sampledAt := source.now
+	for pauseSum := time.Duration(0); pauseSum < 2*MaxSampleError; pauseSum += pause {
+		source.now = source.now.Add(interval)
+		forwarded := GetForwardedReading(clock, source.now)
+		if expected := pauseSum < MaxSampleError; forwarded.IsTrusted() != expected {
+			t.Fatalf("after pauses of %v, IsTrusted is %t, expected %t", pauseSum, !expected, expected)
+		}
+		if lag := testStartTime.Add(source.now.Sub(sampledAt) + pauseSum).Sub(forwarded.Time); forwarded.IsTrusted() && lag > MaxSampleError {
+			t.Fatalf("after pauses of %v, the forwarded reading lags by %v, expected at most %v", pauseSum, lag, MaxSampleError)
+		}
+		source.wallOffset += pause
+		source.now = source.now.Add(interval)
+		clock.CompareWithWall()
+	}
+}
+
+// The leader's time lags by all of the uncertainty that it has inherited.
+func TestInaccurateReadingIsForwardedOnlyAfterItsExpiration(t *testing.T) {
+	const livenessTTL = 3 * time.Second
+	for name, test := range map[string]struct {
+		leaderLag, elapsed, pause time.Duration
+		isTrusted                 bool
+	}{
+		"expired":          {700 * time.Millisecond, time.Minute, 0, true},
+		"live":             {700 * time.Millisecond, time.Second, 0, false},
+		"suspended":        {700 * time.Millisecond, time.Minute, time.Minute, false},
+		"large excess lag": {time.Second, time.Minute, 0, false},
+	} {
+		source := &manualSource{now: 1}
+		clock := NewClusterClock(source, testBound, 0)
+		reading := Reading{Time: testStartTime, StepID: 1, Expiration: testStartTime.Add(livenessTTL)}
+		clock.Synchronize(Sample{Reading: reading, SentAt: source.now, Uncertainty: Uncertainty{MaxLag: test.leaderLag}}, source.now)
+		// A backward step of the wall clock does not undo the sign of a suspension.
+		source.wallOffset += test.pause
+		clock.CompareWithWall()
+		source.now, source.wallOffset = source.now.Add(test.elapsed), source.wallOffset-test.pause
+		forwarded := GetForwardedReading(clock, source.now)
+		lag := testStartTime.Add(test.leaderLag + test.elapsed + test.pause).Sub(forwarded.Time)
+		if forwarded.IsTrusted() != test.isTrusted || test.isTrusted && lag > MaxSampleError {
+			t.Errorf("%s: IsTrusted is %t with a lag of %v, expected %t", name, forwarded.IsTrusted(), lag, test.isTrusted)
+		}
+	}
+}

@@ -10,7 +10,7 @@ import (
 )
 
 // A new client measures no staleness from a reading with MayLag.
-func TestKnownIssueInheritedUncertaintyOutlastsTheSystemMajority(t *testing.T) {
+func TestInheritedUncertaintyIsForwardedWithoutTheSystemMajority(t *testing.T) {
 	const roundTrip, outage = 400 * time.Millisecond, time.Minute
 	l := newTestLeader()
 	exchangeHeartbeat := func() hlc.Sample {
@@ -29,9 +29,23 @@ func TestKnownIssueInheritedUncertaintyOutlastsTheSystemMajority(t *testing.T) {
 		t.Fatal("the reading has MayLag before the loss of the majority")
 	}
 	l.now = l.now.Add(outage)
+	forwarded, latest := hlc.GetForwardedReading(l.clock, l.now), hlc.ReadTime(l.clock).Add(l.clock.MeasureUncertainty(l.now).MaxLag)
+	if maxLag := latest.Sub(forwarded.Time); forwarded.MayLag || maxLag != hlc.MaxSampleError {
+		t.Errorf("%v after the last heartbeat, MayLag is %t and the reading can lag by %v, expected false and %v", outage, forwarded.MayLag, maxLag, hlc.MaxSampleError)
+	}
+}
+
+func TestKnownIssueInheritedUncertaintyRefusesNewClientsUntilTheExpiration(t *testing.T) {
+	const inheritedLag, outage = 450 * time.Millisecond, 2 * time.Second
+	l := newTestLeader()
+	l.startKeeper(testOrigin)
+	sample := hlc.Sample{Reading: l.keeper.GetReading(l.keeper.GrantExpiration(l.now), l.now), SentAt: l.now, Uncertainty: hlc.Uncertainty{MaxLag: inheritedLag}}
+	clock := hlc.NewClusterClock(l, hlc.MaxSampleError, 0)
+	clock.Synchronize(sample, l.now)
+	l.now = l.now.Add(outage)
 	var violation error
-	if hlc.GetForwardedReading(l.clock, l.now).MayLag {
-		violation = fmt.Errorf("%v after the last heartbeat, the reading has MayLag, with the uncertainty %+v", outage, l.clock.MeasureUncertainty(l.now))
+	if hlc.GetForwardedReading(clock, l.now).MayLag {
+		violation = fmt.Errorf("%v after the last heartbeat, the reading has MayLag, with the uncertainty %+v", outage, clock.MeasureUncertainty(l.now))
 	}
 	testkit.RequireKnownIssue(t, violation)
 }

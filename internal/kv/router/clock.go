@@ -65,6 +65,11 @@ func (c *Client) chooseReading(now hlc.Instant) (reading hlc.Reading, isOwn bool
 // getReadingWithLag also returns the most that the reading can lag. That includes the lag of a node that has forwarded the time.
 func (c *Client) getReadingWithLag(now hlc.Instant) (reading hlc.Reading, maxLag time.Duration) {
 	reading, isOwn := c.chooseReading(now)
+	if isOwn && reading.MayLag {
+		if advanced := c.gateway.Clock.AdvanceExpiredReading(now); advanced.IsTrusted() {
+			return advanced, hlc.MaxSampleError
+		}
+	}
 	if isOwn {
 		return reading, c.gateway.Clock.MeasureUncertainty(now).MaxLag
 	}

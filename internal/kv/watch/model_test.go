@@ -37,9 +37,10 @@ func newTestNode(t rapid.TB, memoryBytes, batchBytes int) *testNode {
 	return n
 }
 
-func (n *testNode) ReadMonotonic() hlc.Instant         { return hlc.Instant(n.now) }
-func (n *testNode) GetReading(hlc.Instant) hlc.Reading { return hlc.Reading{Time: n.now} }
-func (*testNode) DetectSuspension(hlc.Instant)         {}
+func (n *testNode) ReadMonotonic() hlc.Instant                  { return hlc.Instant(n.now) }
+func (n *testNode) GetReading(hlc.Instant) hlc.Reading          { return hlc.Reading{Time: n.now} }
+func (*testNode) DetectSuspension(hlc.Instant)                  {}
+func (*testNode) AdvanceExpiredReading(hlc.Instant) hlc.Reading { return hlc.Reading{} }
 
 func (*testNode) MeasureUncertainty(hlc.Instant) hlc.Uncertainty { return hlc.Uncertainty{} }
 

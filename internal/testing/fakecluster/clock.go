@@ -37,6 +37,9 @@ func (c *clock) MeasureUncertainty(hlc.Instant) hlc.Uncertainty {
 	return hlc.Uncertainty{MaxLag: time.Duration(c.maxLag.Load())}
 }
 
+// AdvanceExpiredReading implements hlc.ClusterSource.
+func (*clock) AdvanceExpiredReading(hlc.Instant) hlc.Reading { return hlc.Reading{} }
+
 // SetMaxClockLag sets by how much the node thinks that its cluster time can lag.
 func (n *Node) SetMaxClockLag(maxLag time.Duration) { n.time.maxLag.Store(int64(maxLag)) }
 
