@@ -33,6 +33,8 @@ type recoveredRangeOutput struct {
 	Start           string `json:"start"`
 	End             string `json:"end"`
 	CompleteThrough string `json:"complete_through,omitempty"`
+	// RestoreFlags is set for a range without a survivor.
+	RestoreFlags string `json:"restore_flags,omitempty"`
 }
 
 func (r *recoverRun) printNothingToDo(generation meta.ClusterGeneration) error {
@@ -78,13 +80,28 @@ func (r *recoverRun) describeRanges(ranges []recovery.Loss) ([]recoveredRangeOut
 		if err := cmp.Or(startErr, endErr); err != nil {
 			return nil, err
 		}
-		if !loss.IsEmpty && r.output.isJSON {
+		switch {
+		case loss.IsEmpty:
+			outputs[i].RestoreFlags = formatRestoreFlags(loss.Span)
+		case r.output.isJSON:
 			outputs[i].CompleteThrough = loss.CompleteThrough.String()
-		} else if !loss.IsEmpty {
+		default:
 			outputs[i].CompleteThrough = formatCompleteThrough(loss.CompleteThrough)
 		}
 	}
 	return outputs, nil
+}
+
+// formatRestoreFlags returns the flags that select exactly span. No command decodes the escape sequences of a printed key.
+func formatRestoreFlags(span meta.Span) string {
+	flags := "--encoding base64"
+	if len(span.Start) > 0 {
+		flags += " --start " + encodingBase64.formatText(span.Start)
+	}
+	if len(span.End) > 0 {
+		flags += " --end " + encodingBase64.formatText(span.End)
+	}
+	return flags
 }
 
 // lowestTimestamp is Outcome.CompleteThrough if a range has no closed timestamp.
@@ -113,8 +130,10 @@ func printRecoveryText(output io.Writer, outcome *recovery.Outcome, document *re
 	if outcome.NewClusterID != "" {
 		fmt.Fprintf(&text, "Cluster: %s, because all nodes are copies at other addresses. Update --cluster-id before you add a node\n", cmp.Or(document.NewClusterID, "a new ID"))
 	}
-	err := errors.Join(printRangeOutputs(&text, "Oldest ranges with a minority", document.OldestRanges), printRangeOutputs(&text, "Ranges without a survivor", document.EmptyRanges))
-	err = errors.Join(err, printTransactionLosses(&text, &document.transactionLossOutput))
+	err := errors.Join(
+		printRangeOutputs(&text, "Oldest ranges with a minority", "COMPLETE THROUGH", document.OldestRanges),
+		printRangeOutputs(&text, "Ranges without a survivor", "FLAGS FOR RESTORE", document.EmptyRanges),
+		printTransactionLosses(&text, &document.transactionLossOutput))
 	switch {
 	case document.IsRecovered:
 		fmt.Fprintf(&text, "\nRecovered as cluster generation %d. New writes are above %s.\n", document.Generation, formatTimestamp(int64(outcome.WriteLowerBound)))
@@ -130,14 +149,14 @@ func printRecoveryText(output io.Writer, outcome *recovery.Outcome, document *re
 	return cmp.Or(err, writeErr)
 }
 
-func printRangeOutputs(text *strings.Builder, title string, ranges []recoveredRangeOutput) error {
+func printRangeOutputs(text *strings.Builder, title, lastHeading string, ranges []recoveredRangeOutput) error {
 	if len(ranges) == 0 {
 		return nil
 	}
 	fmt.Fprintf(text, "\n%s:\n", title)
-	rows := newTable(text, "START", "END", "COMPLETE THROUGH")
+	rows := newTable(text, "START", "END", lastHeading)
 	for _, document := range ranges {
-		rows.addRow(cmp.Or(document.Start, "(first key)"), cmp.Or(document.End, "(no end)"), cmp.Or(document.CompleteThrough, "-"))
+		rows.addRow(cmp.Or(document.Start, "(first key)"), cmp.Or(document.End, "(no end)"), cmp.Or(document.CompleteThrough, document.RestoreFlags))
 	}
 	return rows.flushRows()
 }
