@@ -21,7 +21,7 @@ Case: `follower-reads-fail-on-slow-link`, at 128 kbit/s with queues of 0.2 to 2 
 
 **Cost.** One slow node looks like a slow link. For 10 s, the reads in flight at another node that fails then need their hedges.
 
-**Tests.** `TestKnownIssueHedgedReadsFailAtTimesOnASlowLink` models the starvation by bursts, not by lost packets. `TestSlowReplyDoesNotDelayTheFailoverOfAWrite` covers the limit.
+**Tests.** `TestHedgedReadOutlastsStarvedConnectionsOnASlowLink` fails without the fix. `TestKnownIssueHedgedReadsFailAtTimesOnASlowLink` models the starvation by bursts, not by lost packets. `TestSlowReplyDoesNotDelayTheFailoverOfAWrite` covers the limit.
 
 ## A paused node
 
@@ -41,4 +41,4 @@ With the default timeout, no read took over 3 s. With 60 s, 8 to 12 of 109 did, 
 The hedges still take their share of the link: a transfer of 6 s took up to 39 s. With a first version of the fix, which overrated the speed of a download's first TLS record, one read in about 220 took its whole 60 s. That this was the cause is not shown.
 
 **The fix is incomplete with long timeouts too.** Its test, with 20 clients and a timeout of a minute, failed in 17 of 96 runs: reads timed out, or a node was silent for over 10 s.
-That is about one client in a hundred. The test is therefore expected to fail again, and no test guards the improvement.
+That is about one client in a hundred. The test is therefore expected to fail again. It tries up to 2,000 clients, and needed at most 233 in 52 runs.

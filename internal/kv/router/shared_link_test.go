@@ -92,6 +92,9 @@ func TestKnownIssueHedgedReadsFailAtTimesOnASlowLink(t *testing.T) {
 		for count := 0; count < maxClientCount && err == nil; count++ {
 			err = repeatGet(stale)
 		}
+		if err != nil {
+			expectError(t, err, router.ErrUnavailable)
+		}
 		testkit.RequireKnownIssue(t, err)
 	})
 }
@@ -149,4 +152,32 @@ func TestFollowerReadsLeaveAPausedNodeOnASlowLink(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The pause stands for TCP's backoff on all connections. It exceeds the silence that ends a read on a fast link.
+func TestHedgedReadOutlastsStarvedConnectionsOnASlowLink(t *testing.T) {
+	const starvationDuration = 7 * time.Second
+	config := fakecluster.Config{WrapDialed: func(conn net.Conn) net.Conn {
+		return &sharedLinkConn{Conn: conn, link: &sharedLink{}, closed: make(chan struct{})}
+	}}
+	runInVirtualTime(t, config, func(t *testing.T, cluster *fakecluster.Cluster) {
+		cluster.Load("a", string(make([]byte, 20_000)))
+		db, ctx := dialNode(t, cluster, 1), router.WithTimeout(t.Context(), time.Minute)
+		time.Sleep(4 * time.Second)
+		_, err := db.Get(ctx, []byte("a"), stale)
+		testkit.RequireNoError(t, err)
+
+		setPaused := func(isPaused bool) {
+			for nodeID := router.NodeID(1); nodeID <= 3; nodeID++ {
+				cluster.GetNode(nodeID).SetPaused(isPaused)
+			}
+		}
+		setPaused(true)
+		defer setPaused(false)
+		defer time.AfterFunc(starvationDuration, func() { setPaused(false) }).Stop()
+		startedAt := time.Now()
+		_, err = db.Get(ctx, []byte("a"), stale)
+		testkit.RequireNoError(t, err)
+		expectEqual(t, "the read has waited for the end of the pause", time.Since(startedAt) >= starvationDuration, true)
+	})
 }
