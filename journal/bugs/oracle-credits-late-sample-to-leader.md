@@ -8,6 +8,6 @@ A late answer of its predecessor then corrected the node's clock, and the oracle
 n2's own estimate of its lag was too low (0 instead of 37 ms), but only because an injected skew does not widen the uncertainty, as the delays that it stands for would.
 With or without a late sample, the lag that a leader passes on [could break the bound of a staleness](new-leader-lag-adds-to-staleness.md).
 
-**Fix.** For a leader's first answer, the oracle allows the lag of the moment at which it applied the first entry of its term. A later sample neither lowers nor raises that. The rule for further answers is unchanged, and so is the check of the documented bound.
+**Fix.** For a leader's first answer, the oracle allows the lag of the moment at which it applied the first entry of its term. But it exceeds the present lag only by as much as later samples have advanced the clock, and only for an answer of that term. The rule for further answers is unchanged, and so is the check of the documented bound.
 
 **Test.** `TestLeaderMaySetTheTimeBackOnlyByItsLagAtTheStartOfItsTerm`. Both seeds pass at their commits with only this change.

@@ -66,6 +66,8 @@ type ClockChecker struct {
 	appliedTerm meta.Term
 	// termBaseLag is baseLag at the start of appliedTerm, or nil once the process has set the cluster time in that term.
 	termBaseLag *time.Duration
+	// termOrigin is origin at the start of appliedTerm.
+	termOrigin hlc.Timestamp
 	// origin is the last argument of ObserveStep.
 	origin hlc.Timestamp
 	// skewedUntil ends a fault that overrides the samples. A restart or a step ends it too.
@@ -139,7 +141,7 @@ func (c *ClockChecker) ObserveSkew(offset, duration time.Duration) {
 // With the first of its own term, a leader copies its clock. No later sample corrects that copy.
 func (c *ClockChecker) ObserveSystemEntry(term meta.Term) {
 	if term != c.appliedTerm {
-		c.appliedTerm, c.termBaseLag = term, new(c.baseLag)
+		c.appliedTerm, c.termBaseLag, c.termOrigin = term, new(c.baseLag), c.origin
 	}
 }
 
@@ -149,7 +151,7 @@ func (c *ClockChecker) ObserveAnswer(answer system.TimeAnswer, destination *Cloc
 	if answer.Term >= c.model.term {
 		c.recordAnswer(answer)
 	} else {
-		sent.leaderLag = c.getMaxLeaderLag()
+		sent.leaderLag = c.getMaxLeaderLag(answer.Term)
 	}
 	if destination == nil {
 		return
@@ -172,8 +174,8 @@ func (c *ClockChecker) recordAnswer(answer system.TimeAnswer) {
 		Require(excess <= 0, "%s advances the cluster time by %v beyond every clock, without a step", c.name, excess)
 		m.totalRise += max(offset-m.offset, 0)
 	}
-	Require(fall <= c.getMaxLeaderLag() || answer.MinStalenessTimestamp >= m.highestExpiration,
-		"%s sets the cluster time back by %v, of which its clocks and samples explain %v", c.name, fall, c.getMaxLeaderLag())
+	Require(fall <= c.getMaxLeaderLag(answer.Term) || answer.MinStalenessTimestamp >= m.highestExpiration,
+		"%s sets the cluster time back by %v, of which its clocks and samples explain %v", c.name, fall, c.getMaxLeaderLag(answer.Term))
 	c.termBaseLag = nil
 	m.term, m.stepID, m.offset, m.highestOffset = answer.Term, answer.StepID, offset, max(m.highestOffset, offset)
 	m.totalFall, m.highestExpiration = m.totalFall+fall, max(m.highestExpiration, answer.Expiration)
@@ -183,11 +185,12 @@ func (c *ClockChecker) recordAnswer(answer system.TimeAnswer) {
 	m.answers = append(m.answers, pastAnswer{at: now, level: offset + m.totalFall, highestExpiration: m.highestExpiration})
 }
 
-// getMaxLeaderLag is GetMaxLag for a process that answers heartbeats. Its last slew, which covers up to a TTL, may not have reached its own clock.
-func (c *ClockChecker) getMaxLeaderLag() time.Duration {
+// getMaxLeaderLag is GetMaxLag for a process that answers heartbeats in term. Its last slew, which covers up to a TTL, may not have reached its own clock.
+func (c *ClockChecker) getMaxLeaderLag(term meta.Term) time.Duration {
 	baseLag := c.baseLag
-	if c.termBaseLag != nil {
-		baseLag = *c.termBaseLag
+	if c.termBaseLag != nil && term == c.appliedTerm {
+		// The leader's copy is behind the clock only by the corrections since the start of the term.
+		baseLag = min(*c.termBaseLag, baseLag+max(c.origin.Sub(c.termOrigin), 0))
 	}
 	return baseLag + c.getAccruedLag() + c.model.TTL*c.model.MaxSlewPPM/1_000_000
 }

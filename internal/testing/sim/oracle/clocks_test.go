@@ -38,13 +38,18 @@ func TestLeaderMaySetTheTimeBackOnlyByItsLagAtTheStartOfItsTerm(t *testing.T) {
 	const origin, lag = hlc.Timestamp(time.Hour), 200 * time.Millisecond
 	for name, test := range map[string]struct {
 		isSampleLate, isFirstAnswer bool
-		fall                        time.Duration
-		isAllowed                   bool
+		// correction is how far the sample advances the clock.
+		correction, fall     time.Duration
+		isEntryOfAnotherTerm bool
+		isAllowed            bool
 	}{
-		"sample after the start":  {isSampleLate: true, isFirstAnswer: true, fall: lag, isAllowed: true},
-		"sample before the start": {isFirstAnswer: true, fall: lag},
-		"fall above the lag":      {isSampleLate: true, isFirstAnswer: true, fall: lag + 1},
-		"second answer":           {isSampleLate: true, fall: lag},
+		"sample after the start":    {isSampleLate: true, isFirstAnswer: true, correction: lag, fall: lag, isAllowed: true},
+		"sample before the start":   {isFirstAnswer: true, correction: lag, fall: lag},
+		"fall above the lag":        {isSampleLate: true, isFirstAnswer: true, correction: lag, fall: lag + 1},
+		"second answer":             {isSampleLate: true, correction: lag, fall: lag},
+		"fall above the correction": {isSampleLate: true, isFirstAnswer: true, correction: lag - 1, fall: lag},
+		"correction above the lag":  {isSampleLate: true, isFirstAnswer: true, correction: 2 * lag, fall: lag + 1},
+		"entry of another term":     {isSampleLate: true, isFirstAnswer: true, isEntryOfAnotherTerm: true, correction: lag, fall: lag},
 	} {
 		var now time.Duration
 		model := NewClockModel(ClockConfig{Origin: origin, TTL: 3 * time.Second}, func() time.Duration { return now })
@@ -58,11 +63,15 @@ func TestLeaderMaySetTheTimeBackOnlyByItsLagAtTheStartOfItsTerm(t *testing.T) {
 		now += time.Second
 		sample := newAnswer(1, 0)
 		predecessor.ObserveAnswer(sample, successor)
-		if test.isSampleLate {
-			successor.ObserveSystemEntry(2)
+		entryTerm := meta.Term(2)
+		if test.isEntryOfAnotherTerm {
+			entryTerm = 1
 		}
-		successor.ObserveStep(hlc.Reading{}, sample.Reading, hlc.Instant(now), 1)
-		successor.ObserveSystemEntry(2)
+		if test.isSampleLate {
+			successor.ObserveSystemEntry(entryTerm)
+		}
+		successor.ObserveStep(hlc.Reading{}, sample.Reading, hlc.Instant(now), hlc.Timestamp(test.correction))
+		successor.ObserveSystemEntry(entryTerm)
 		if !test.isFirstAnswer {
 			successor.ObserveAnswer(newAnswer(2, 0), nil)
 		}
