@@ -16,7 +16,7 @@
 | 5202403768 at b7e487f8, with `-pauses-and-restores` | The simulation decommissioned the only node of a region that a recovery had promoted, which the cluster refuses | It no longer asks for that |
 | 2905420617 at 985e6437 | The simulated log kept unsynced records through a crash without advancing its counter. The next process applied them, and a copy without them then matched the boot marker and asked no verifier. Each block of the real log has its own counter | Such a crash advances the simulated counter, and the real log's crash test requires the same |
 | 5204002558 at d74aee47, with `-pauses-and-restores` | A restore committed a transaction that was prepared in the copies, and that the original cluster never committed. The oracle compared it with later versions that the restore drops | The oracle inserts such a commit below those versions. Only the seed checked this |
-| 15500000920 at 8ab9c530, with `-disaster restore` | While a cluster grew, the third node got a copy, and the ranges' sole voter restarted after a failed sync. It waited for that node, which it might have promoted, and the copy is kept while a range has a sole voter. Only an operator ends that. The simulation ran `recover` only for a copy of the second node | It also runs `recover` if a sole voter waits for a copy, and requires that no write is dropped. See `TestRecoverEndsTheWaitOfARestartedSoleVoterForACopy`. The product is unchanged: without its guard, a write-off can [destroy a majority](bugs/old-disk-write-off-loses-majority.md) |
+| 15500000920 at 8ab9c530, with `-disaster restore` | While a cluster grew, the third node got a copy, and the ranges' sole voter restarted after a failed sync. It waited for that node, which it might have promoted, and the copy is kept while a range has a sole voter. Only an operator ends that. The simulation ran `recover` only for a copy of the second node | It also runs `recover` if a sole voter waits for a copy, counts that, and requires that no write is dropped. The nodes and ranges that do not depend on the copy must be healthy before. See `TestRecoverEndsTheWaitOfARestartedSoleVoterForACopy`. The product is unchanged: without its guard, a write-off can [destroy a majority](bugs/old-disk-write-off-loses-majority.md) |
 
 In seed 15500000920, a range also added and removed learners every 10 ms. The simulation's merge requests assigned it its neighbor's one voter, and each waiting write assigned three.
 The planner colocates no range with a neighbor that needs repair.

@@ -2,8 +2,10 @@ package sim
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/placement"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/kv/restartcheck"
@@ -16,6 +18,8 @@ const (
 	CounterCopyRetired Counter = "copy retired"
 	// CounterCopyRecovered counts the copies that were survivors of a recovery.
 	CounterCopyRecovered Counter = "copy recovered"
+	// CounterBlockedSoleVoter counts the recoveries that ended a sole voter's wait for a copy.
+	CounterBlockedSoleVoter Counter = "sole voter blocked by a copy"
 	// CounterSameBootRestart counts the processes that started with a current boot marker.
 	CounterSameBootRestart Counter = "restart within a boot"
 )
@@ -80,21 +84,65 @@ func (s *simulation) waitForBlockedSoleVoter() bool {
 		return false
 	}
 	err := s.checkRecovery()
-	oracle.Require(err == nil || slices.ContainsFunc(s.listRanges(), s.isSoleVoterAwaitingCopy), "no progress within %v: %v", progressTimeout, err)
-	return err != nil
+	if err == nil {
+		return false
+	}
+	oracle.Require(slices.ContainsFunc(s.listRanges(), s.isSoleVoterAwaitingCopy), "no progress within %v: %v", progressTimeout, err)
+	err = s.checkNodesWithoutCopies()
+	oracle.Require(err == nil, "no progress within %v, and the wait for a copy does not explain it: %v", progressTimeout, err)
+	s.requireWritable(availabilityTimeout, slices.DeleteFunc(s.listRanges(), s.dependsOnCopy))
+	return true
+}
+
+// checkNodesWithoutCopies is the part of checkRecovery that no wait for a copy excuses.
+func (s *simulation) checkNodesWithoutCopies() error {
+	for _, m := range s.machines {
+		if m.isRetired || m.disk.isCopy {
+			continue
+		}
+		if m.process == nil {
+			return fmt.Errorf("%v on %s does not run", m, m.getAddress())
+		}
+		awaited := m.process.listAwaitedNodes()
+		if len(awaited) == 0 && !m.process.node.IsLive() {
+			return fmt.Errorf("%v waits for no node, and is not live", m)
+		}
+		if others := slices.DeleteFunc(slices.Clone(awaited), s.isOnCopy); len(others) > 0 {
+			return fmt.Errorf("%v is waiting for nodes %v, which are not on copies", m, others)
+		}
+		if err := m.process.checkClusterTime(); err != nil {
+			return err
+		}
+	}
+	if s.findSystemLeader() == nil {
+		return errNoSystemLeader
+	}
+	return nil
+}
+
+func (s *simulation) isOnCopy(nodeID meta.NodeID) bool {
+	return slices.ContainsFunc(s.machines, func(m *machine) bool { return m.disk.isCopy && m.disk.nodeID == nodeID })
+}
+
+// dependsOnCopy reports whether r has no quorum without the nodes that are on a copy or wait for one.
+func (s *simulation) dependsOnCopy(r rangeState) bool {
+	return !r.Descriptor.HasQuorum(func(member meta.Replica) bool {
+		p := s.findProcess(member.NodeID)
+		return p != nil && len(p.listAwaitedNodes()) == 0
+	})
 }
 
 func (s *simulation) isSoleVoterAwaitingCopy(r rangeState) bool {
 	voters := r.Descriptor.GetVoterSet().ListNodes()
 	p := s.findProcess(voters[0])
-	return len(voters) == 1 && p != nil && slices.ContainsFunc(s.machines, func(m *machine) bool {
-		return m.disk.isCopy && slices.Contains(p.node.Store.GetStatus().AwaitedNodes, m.disk.nodeID)
-	})
+	return len(voters) == 1 && p != nil && slices.ContainsFunc(p.node.Store.GetStatus().AwaitedNodes, s.isOnCopy)
 }
 
 // recoverBlockedSoleVoter requires that recover restores progress, and keeps every committed write.
 func (s *simulation) recoverBlockedSoleVoter() {
+	s.counts[CounterBlockedSoleVoter]++
 	s.recoverFromCopies()
+	s.requireWithin(progressTimeout, s.checkUpgrade)
 	droppedCount, emptiedCount := s.counts[CounterDroppedWrite], s.counts[CounterEmptiedRange]
 	oracle.Require(droppedCount == 0 && emptiedCount == 0, "the recovery has dropped %d writes and emptied %d ranges, expected 0", droppedCount, emptiedCount)
 }
