@@ -50,4 +50,4 @@ That is still 2 to 5% of those reads. The next section has the cause.
 
 **Cost.** A cold node gets up to 200 pings a second from each client, but no more than the reads that avoid it. A flapping node that is still slow makes 16 reads per client and recovery wait for their hedges.
 
-**What remains.** A node that resumes after more than the staleness must catch up first, and can only redirect until then.
+**What remains.** A node that resumes after more than the staleness must catch up first, and can only redirect until then. In the simulation that takes 240 to 560 ms, with round trips of about 60 ms (`TestKnownIssueResumedNodeRefusesReadsOfItsRegion`).
