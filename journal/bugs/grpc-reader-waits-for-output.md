@@ -13,7 +13,7 @@ Above two, which takes unread refusals, the reader waits as before. The stall ti
 
 **Cost.** One `poll` per 12 KiB of inline replies, and one write per 12 KiB of a larger batch. A client whose socket is full can get `overloaded` where it used to be slowed.
 
-**Limit.** Outside Linux, a writable socket may take less than 12 KiB, so the reader can still wait for its own write.
+**Limit.** Outside Linux, a writable socket may take less than 12 KiB, so the reader can still wait for its own write. `TestKnownIssueSmallSendBufferBlocksTheReader` shows that on Linux, with its smallest send buffer.
 
 **Tests.** `TestBlockedOutputDoesNotStopInput`, `TestOutputQueueIsBoundedChargedAndOrdered`, `TestCanceledCallKeepsItsMemoryDuringABlockedWrite` and `TestSocketTakesItsWritableBytesAtOnce`.
 The tester's case then hung in 0 of 18 trials, against 3 of 3 at 0114cf0.
