@@ -18,7 +18,7 @@ Reading the former value of each merged key was rejected on paper, since it woul
 
 ## The cost
 
-After each merge of [more than a few rows](light-writes.md), an index and about 64 blocks are read per overlapped table, for at most 16 tables a second. A terabyte therefore takes about an hour. Overwrites of similar size still wait for Pebble's compactions.
+After each merge of [more than a few rows](light-writes.md), an index and about 64 blocks are read per overlapped table, for at most 16 tables a second. A terabyte therefore takes about an hour, by calculation. `TestKnownIssueHiddenRowsOfManyTablesAreFoundLate` counts 15 s for 256 tables. Overwrites of similar size still wait for Pebble's compactions.
 
 ## Tests
 
