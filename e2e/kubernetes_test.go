@@ -13,6 +13,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"go.yaml.in/yaml/v3"
 
@@ -54,25 +55,36 @@ type podSpec struct {
 	}
 }
 
-func readStatefulSet(t *testing.T) (pod podSpec, replicaCount int) {
+// manifestSpec has the fields of a StatefulSet and of a Service.
+type manifestSpec struct {
+	Replicas                 int
+	Template                 struct{ Spec podSpec }
+	PublishNotReadyAddresses bool `yaml:"publishNotReadyAddresses"`
+}
+
+func readManifestSpec(t *testing.T, kind, name string) manifestSpec {
 	t.Helper()
 	decoder := yaml.NewDecoder(strings.NewReader(readFile(t, clustertest.GetModuleRoot(t), "deploy/kubernetes/nodes.yaml")))
 	for {
 		var object struct {
-			Kind string
-			Spec struct {
-				Replicas int
-				Template struct{ Spec podSpec }
-			}
+			Kind     string
+			Metadata struct{ Name string }
+			Spec     manifestSpec
 		}
 		err := decoder.Decode(&object)
 		if errors.Is(err, io.EOF) {
-			t.Fatal("nodes.yaml has no StatefulSet")
+			t.Fatalf("nodes.yaml has no %s named %s", kind, name)
 		}
-		if testkit.RequireNoError(t, err); object.Kind == "StatefulSet" {
-			return object.Spec.Template.Spec, object.Spec.Replicas
+		if testkit.RequireNoError(t, err); object.Kind == kind && object.Metadata.Name == name {
+			return object.Spec
 		}
 	}
+}
+
+func readStatefulSet(t *testing.T) (pod podSpec, replicaCount int) {
+	t.Helper()
+	spec := readManifestSpec(t, "StatefulSet", "tidemark")
+	return spec.Template.Spec, spec.Replicas
 }
 
 // mountCertificates issues the secrets' certificates, and projects them as the kubelet does: as symbolic links into a hidden directory.
@@ -166,4 +178,31 @@ func TestStatefulSetFormsAClusterAndRestarts(t *testing.T) {
 		waitForProbe(t, container.ReadinessProbe, getHTTPAddress(index), http.StatusOK)
 	}
 	requireContains(t, cli.requireSuccess("get", "shipment/1"), "booked")
+}
+
+// The endpoints of a service are the pods that pass their readiness probe, or all pods with publishNotReadyAddresses.
+func TestKnownIssueClientServiceHasNoEndpointWithoutAMajority(t *testing.T) {
+	testkit.SkipIfShort(t)
+	t.Parallel()
+	pod, replicaCount := readStatefulSet(t)
+	probePath, service := pod.Containers[0].ReadinessProbe.HTTPGet.Path, readManifestSpec(t, "Service", "kv")
+	processes := clustertest.Start(t, localcluster.Config{NodeCount: replicaCount}).ListProcesses()
+	checkSurvivor := func(path string) error {
+		_, err := processes[0].CallHTTP(t.Context(), http.MethodGet, path, nil)
+		return err
+	}
+	clustertest.WaitUntil(t, func() error {
+		return errors.Join(checkSurvivor(probePath), checkSurvivor("/v1/get?key=shipment/1&staleness=3s"))
+	})
+	for _, process := range processes[1:] {
+		testkit.RequireNoError(t, process.Kill())
+	}
+	var violation error
+	for deadline := time.Now().Add(clustertest.Timeout); violation == nil && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		if err := checkSurvivor(probePath); err != nil && !service.PublishNotReadyAddresses {
+			violation = fmt.Errorf("the only running pod serves bounded reads, and is no endpoint of the service: %w", err)
+		}
+	}
+	clustertest.WaitUntil(t, func() error { return checkSurvivor(boundedGetPath) })
+	testkit.RequireKnownIssue(t, violation)
 }

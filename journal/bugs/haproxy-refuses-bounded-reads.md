@@ -15,6 +15,6 @@
 A node on an empty disk passes `/healthz`, although it has joined no cluster. An independent tester (a model) found that with `haproxy-backup-includes-node-without-data --blank`: 7 of 21 bounded reads got `unavailable`.
 No fix was tried. It needs a check between `/healthz` and `/readyz`, and without the backup servers all such reads fail. `TestKnownIssueHAProxySendsBoundedReadsToANodeWithoutData` shows it.
 
-By reading, the Kubernetes service `kv` has the same fault, and a service has no backup endpoints.
+The Kubernetes service `kv` has the same fault, and a service has no backup endpoints. `TestKnownIssueClientServiceHasNoEndpointWithoutAMajority` shows it with the manifest's probe on real processes, without a kubelet.
 With `publishNotReadyAddresses`, it would send requests to starting and cut-off pods beside healthy ones. A weaker readiness probe would let a rollout stop the next pod too early.
 The node certificate now also names the service `nodes`, which has all pods, so that clients can use it as a second address. That has not been run on Kubernetes.
