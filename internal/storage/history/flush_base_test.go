@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/storage/engine"
+	"github.com/tidemark-db/tidemark/internal/storage/engine/memengine"
 	"github.com/tidemark-db/tidemark/internal/storage/engine/pebbleengine"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
@@ -52,4 +53,32 @@ func TestConcurrentSortedLoadsLeaveNoSortedRun(t *testing.T) {
 	for index, expected := range map[int]bool{0: false, 2*rowsPerFlush - 1: false, 2 * rowsPerFlush: true, rowsPerLoad - 1: true} {
 		requireEqual(t, store.hasBaseVersionsAbove(meta.NewPrefixSpan(formatKey(1, index)), 2*rowsPerFlush), expected)
 	}
+}
+
+// A lookup probes the sorted runs first, so a version there would hide a newer one in the base.
+func TestFlushKeepsAVersionAboveAnOlderOneInASortedRun(t *testing.T) {
+	const rowCount = 1000
+	formatKey := func(index int) []byte { return fmt.Appendf(nil, "%03d", index) }
+	storage, canFlushToBase := memengine.New(), false
+	store, err := Open(storage, Config{BufferBytes: 1 << 20, MaxSortedRunCount: 4, CanFlushToBase: func() bool { return canFlushToBase }})
+	testkit.RequireNoError(t, err)
+	store.AddVersion(formatKey(rowCount/2), Version{Timestamp: 1})
+	testkit.RequireNoError(t, store.FlushNow())
+
+	canFlushToBase = true
+	for index := range rowCount {
+		store.AddVersion(formatKey(index), Version{Timestamp: 2, Value: make([]byte, 100)})
+	}
+	testkit.RequireNoError(t, store.FlushNow())
+	if countEntries(t, storage, engine.PrefixBase) == 0 {
+		t.Fatal("the flush wrote no row to the base")
+	}
+	c, err := store.OpenCursor(meta.Span{})
+	testkit.RequireNoError(t, err)
+	for index := range rowCount {
+		if !c.SeekVersion(formatKey(index), 2) || c.Timestamp != 2 {
+			t.Errorf("key %s has the timestamp %d, expected 2", formatKey(index), c.Timestamp)
+		}
+	}
+	testkit.RequireNoError(t, c.Close())
 }

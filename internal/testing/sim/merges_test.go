@@ -260,6 +260,37 @@ func TestMergeKeepsTheHigherCollectionThreshold(t *testing.T) {
 	})
 }
 
+// The collection threshold of the emptied range is the timestamp of the recovery, and a merge keeps the higher threshold.
+func TestMergeWithAnEmptiedRangeWaitsForTheRetentionPeriod(t *testing.T) {
+	t.Parallel()
+	const retention = 3 * time.Minute
+	p := newParameters(4)
+	p.initialRangeCount, p.node.Store.Retention = 2, retention
+	runScenario(t, p, func(s *scenario) {
+		s.writeKeys(0)
+		read := meta.Read{Mode: meta.ReadExact, Timestamp: s.model.GetVersionTimestamp(0), Keys: [][]byte{oracle.KeyIndex(0).GetKey()}}
+		readableUntil := s.now + retention - time.Second
+		s.runFor(time.Second)
+		for _, member := range s.model.GetRange(splitKey).Descriptor.Replicas {
+			m := s.machinesByNode[member.NodeID]
+			m.crashProcess()
+			m.isRetired = true
+		}
+		s.recoverFromLoss(0)
+		oracle.Require(s.counts[CounterEmptiedRange] == 1, "the recovery empties %d ranges, expected 1", s.counts[CounterEmptiedRange])
+
+		oracle.Require(s.now < readableUntil-time.Minute, "the recovery ends %v before the retention period, expected at least 1m", readableUntil-s.now)
+		for ; s.now < readableUntil; s.runFor(time.Second) {
+			s.advanceMerge(0, splitKey)
+			holder := s.getLeaseholder(0).process
+			requestErr := holder.serveRead(s.model.BeginRead(read), read)
+			oracle.Require(requestErr == nil, "a read within the retention period fails: %v", requestErr)
+		}
+		s.requireRangeCount(0, 2)
+		s.requireRangeCount(time.Minute, 1) // advanceMerge has released splitKey, so the planner merges the ranges.
+	})
+}
+
 func TestFrozenReplicaStaysWhileItsMergeIsLogged(t *testing.T) {
 	t.Parallel()
 	runScenario(t, newMergeParameters(3), func(s *scenario) {

@@ -25,7 +25,7 @@ var historyMutations = []Mutation{
 		newEdit("storage/history/flush_base.go", "l.getFences().listOverlapping(span)", "versions.getFences().listOverlapping(span)")),
 	newMutation("History: a flush writes to the base below a range tombstone", historyModel,
 		newEdit("storage/history/flush_base.go", "l.getTombstones().listClipped(span)", "versions.getTombstones().listClipped(span)")),
-	newMutation("History: a flush writes to the base below an older version", historyModel,
+	newMutation("History: a flush writes to the base below an older version", inPackage("storage/history", "TestFlushKeepsAVersionAboveAnOlderOneInASortedRun"),
 		newEdit("storage/history/flush_base.go", "stored != nil {", "stored != nil && l == older.layers[len(older.layers)-1] {")),
 	newMutation("History: a restart forgets the changes that a flush wrote to the base", inPackage("storage/history", "TestConcurrentSortedLoadsLeaveNoSortedRun"),
 		newEdit("storage/history/series_bounds.go", "if iterator.SeekGE([]byte(seriesBoundsKey)) {", "if false {")),

@@ -1,7 +1,7 @@
 package mutation
 
 var rangeMergeMutations = []Mutation{
-	newMutation("Range merges: a range that a recovery has emptied takes its neighbor's history", inPackage("testing/sim", "TestRecoveryFromAMinority"),
+	newMutation("Range merges: a range that a recovery has emptied takes its neighbor's history", inPackage("testing/sim", "TestMergeWithAnEmptiedRangeWaitsForTheRetentionPeriod"),
 		newEdit("kv/store/merge.go", " || !rm.keepsRetainedHistory(left, right)", "")),
 	newMutation("Range merges: a frozen replica follows later promises", inPackage("testing/sim", "TestFrozenRangeServesNothingAboveItsFreezeUntilTheAbort"),
 		newEdit("kv/replica/merge_state.go", "return m.State.IsFrozen() || m.Transactions.HasPrepared()", "return m.Transactions.HasPrepared()")),
