@@ -3,7 +3,7 @@ package mutation
 var concurrentModel = inPackage("storage/mvcc", "TestConcurrentReadsMatchModelAcrossCrashes")
 
 var deletionMutations = []Mutation{
-	newMutation("Deletions: a step of the cluster time holds no expired row", inPackage("testing/sim", "TestClockStepKeepsARowUntilItsTTLHasElapsed"),
+	newMutation("Deletions: a step of the cluster time holds no expired row", inPackage("cluster/system", "TestStepHoldIsAboveEveryEarlierWrite"),
 		newEdit("cluster/system/collection.go", "max(l.lastExpiry, report.LastExpiry)", "0")),
 	newMutation("Deletions: a recovery holds no expired row", inPackage("testing/sim", "TestRecoveryWithWrongClocksKeepsARowUntilItsTTLHasElapsed"),
 		newEdit("cluster/recovery/plan.go", " TimeStep: p.getTimeStep(),", "")),
