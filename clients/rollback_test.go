@@ -57,13 +57,19 @@ func TestKnownIssueRestartHidesARollbackToAnEarlierRelease(t *testing.T) {
 			return true, nil
 		}
 	}}
+	test.requireMissedRollback(t)
+}
+
+// requireMissedRollback declares the known issue that the action succeeds.
+func (c connectionCase) requireMissedRollback(t *testing.T) {
+	t.Helper()
 	runForEachLanguage(t, func(t *testing.T, commands language) {
 		t.Helper()
 		var violation error
-		if output := test.runAction(t, commands); output == "ok" {
-			violation = fmt.Errorf("%s succeeded after the rollback, expected %q", test.action, test.expected)
-		} else if output != test.expected {
-			t.Fatalf("%s printed %q, expected %q", test.action, output, test.expected)
+		if output := c.runAction(t, commands); output == "ok" {
+			violation = fmt.Errorf("%s succeeded after the rollback, expected %q", c.action, c.expected)
+		} else if output != c.expected {
+			t.Fatalf("%s printed %q, expected %q", c.action, output, c.expected)
 		}
 		testkit.RequireKnownIssue(t, violation)
 	})
@@ -71,15 +77,20 @@ func TestKnownIssueRestartHidesARollbackToAnEarlierRelease(t *testing.T) {
 
 // restartAtFirstCall ends the pipeline of the first get, and of every put. Later topologies have the fields of restarted.
 func restartAtFirstCall(restarted *v1.Topology) func(*fakeNode) {
+	return replaceTopologyAtFirstCall(&v1.Topology{Generation: 1, AgeFloor: 100e9, AgeExpiration: 500e9}, restarted)
+}
+
+// replaceTopologyAtFirstCall is restartAtFirstCall for a node whose first topologies have the fields of initial.
+func replaceTopologyAtFirstCall(initial, restarted *v1.Topology) func(*fakeNode) {
 	return func(n *fakeNode) {
 		var hasRestarted atomic.Bool
 		n.getTopologyFields = func() *v1.Topology {
+			topology := proto.CloneOf(initial)
 			if hasRestarted.Load() {
-				topology := proto.CloneOf(restarted)
-				topology.Clock = time.Now().UnixNano()
-				return topology
+				topology = proto.CloneOf(restarted)
 			}
-			return &v1.Topology{Generation: 1, Clock: time.Now().UnixNano(), AgeFloor: 100e9, AgeExpiration: 500e9}
+			topology.Clock = time.Now().UnixNano()
+			return topology
 		}
 		n.interceptCall = func(_ *fakeStream, call *v1.Call) (bool, error) {
 			if call.GetGetTopology() == nil && (!hasRestarted.Swap(true) || call.GetPut() != nil) {
@@ -126,4 +137,43 @@ func restartAfterGets(ageFloor int64) func(*fakeNode) {
 			return count < restartGetCount, nil
 		}
 	}
+}
+
+// newRestartedTopology returns the topology of a node whose last heartbeat follows the last of restarts.
+func newRestartedTopology(generation uint32, unrecorded []*v1.TimeRestart, restarts ...*v1.TimeRestart) *v1.Topology {
+	last := restarts[len(restarts)-1]
+	return &v1.Topology{
+		Generation: generation, AgeFloor: last.GetAgeFloor(), AgeExpiration: last.GetStepStart() + 3e9, Restarts: restarts, UnrecordedRestarts: unrecorded,
+	}
+}
+
+func TestClientStopsAfterARollbackBelowItsFloor(t *testing.T) {
+	first, ahead := &v1.TimeRestart{AgeFloor: 100e9, StepStart: 200e9}, &v1.TimeRestart{AgeFloor: 300e9, StepStart: 3900e9}
+	last, rollback := &v1.TimeRestart{AgeFloor: 4000e9, StepStart: 4010e9}, &v1.TimeRestart{AgeFloor: 290e9, StepStart: 500e9}
+	recorded := newRestartedTopology(1, nil, first, ahead, last)
+	unrecorded, recovered := newRestartedTopology(1, []*v1.TimeRestart{first, ahead}, last), newRestartedTopology(2, []*v1.TimeRestart{first, ahead}, last)
+	newCase := func(expected string, initial *v1.Topology, restarts ...*v1.TimeRestart) connectionCase {
+		return connectionCase{"get", expected, replaceTopologyAtFirstCall(initial, newRestartedTopology(1, nil, restarts...))}
+	}
+	const stopped = "history_collected 0"
+	runConnectionCases(t, map[string]connectionCase{
+		"two reboots":                    newCase(stopped, recorded, first, rollback),
+		"two reboots before finalize":    newCase(stopped, unrecorded, rollback),
+		"a reboot and a recovery":        newCase(stopped, recovered, first, rollback),
+		"a snapshot with the time ahead": newCase(stopped, recorded, first, ahead, &v1.TimeRestart{AgeFloor: 3950e9, StepStart: 3950e9 + 1}),
+
+		"a reboot on current disks":                   newCase("ok", recorded, first, ahead, last, &v1.TimeRestart{AgeFloor: 4013e9 + 1, StepStart: 4013e9 + 2}),
+		"a node that has missed two reboots":          newCase("ok", recorded, first),
+		"a node that has missed a step":               newCase("ok", recorded, first, &v1.TimeRestart{AgeFloor: 300e9, StepStart: 301e9}),
+		"a node that has missed a recovery":           newCase("ok", recovered, first, ahead),
+		"a node in a gap of the unrecorded restarts":  newCase("ok", newRestartedTopology(1, []*v1.TimeRestart{first}, last), ahead),
+		"a restart from before the first of the list": newCase("ok", recorded, &v1.TimeRestart{AgeFloor: 40e9, StepStart: 50e9}),
+	})
+}
+
+// The snapshot is from 3950 s, while the cluster time is ahead. The restart on it fits into a gap of the client's unrecorded restarts.
+func TestKnownIssueClientMissesARollbackBetweenUnrecordedRestarts(t *testing.T) {
+	initial := newRestartedTopology(1, []*v1.TimeRestart{{AgeFloor: 300e9, StepStart: 3900e9}}, &v1.TimeRestart{AgeFloor: 4000e9, StepStart: 4010e9})
+	rolledBack := newRestartedTopology(1, initial.GetUnrecordedRestarts(), &v1.TimeRestart{AgeFloor: 3950e9, StepStart: 3950e9 + 1})
+	connectionCase{"get", "history_collected 0", replaceTopologyAtFirstCall(initial, rolledBack)}.requireMissedRollback(t)
 }

@@ -2,7 +2,7 @@ package server
 
 import (
 	"errors"
-	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
@@ -10,37 +10,73 @@ import (
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
-// findMissedRollback reboots a node twice at clockOffset, and then with a correct clock on an earlier snapshot.
-// It returns nil if a client that has written in between gets history_collected.
-func findMissedRollback(t *testing.T, clockOffset time.Duration) error {
-	t.Helper()
-	testkit.SkipIfShort(t)
-	n := startCluster(t, 1)[0]
-	n.config.ClockOffset = clockOffset
-	snapshots := takeSnapshots(n)
+func rebootNode(n *testNode) {
 	n.waitForHeartbeats(1)
 	stopNodes(n)
 	rebootStoppedNodes(n)
+}
+
+// checkClientStopsAfterClocksAhead reboots n with its clock an hour ahead, and calls restartTime.
+// A client from after that must continue after a reboot on the current disk, and stop after one on an earlier snapshot. Both have a correct clock.
+func checkClientStopsAfterClocksAhead(t *testing.T, n *testNode, restartTime func(*testNode)) {
+	t.Helper()
+	n.config.ClockOffset = time.Hour
+	snapshots := takeSnapshots(n)
+	restartTime(n)
 	database := n.dialClient()
 	requireValue(database.Put(newContext(t), []byte("c"), []byte("delivered"), client.WriteOptions{}))
+	n.config.ClockOffset = 0
+	rebootNode(n)
+	for range 2 {
+		requireValue(database.Get(newContext(t), []byte("c"), client.ReadOptions{}))
+		n.waitForHeartbeats(1)
+	}
+
+	stopNodes(n)
+	n.config.DataDirectory = snapshots[0]
+	rebootStoppedNodes(n)
+	testkit.WaitUntil(t, testTimeout, "the client stops", func() bool {
+		_, err := database.Get(newContext(t), []byte("c"), client.ReadOptions{})
+		return errors.Is(err, client.ErrHistoryCollected)
+	})
+}
+
+func TestGoClientStopsAfterARollbackOfRebootsWithClocksAhead(t *testing.T) {
+	testkit.SkipIfShort(t)
+	checkClientStopsAfterClocksAhead(t, startCluster(t, 1)[0], rebootNode)
+}
+
+func TestGoClientStopsAfterARollbackOfRebootsWithClocksAheadWithoutFinalize(t *testing.T) {
+	checkClientStopsAfterClocksAhead(t, startNodeBeforeFinalize(t), rebootNode)
+}
+
+func TestGoClientStopsAfterARollbackOfARecoveryWithClocksAhead(t *testing.T) {
+	testkit.SkipIfShort(t)
+	checkClientStopsAfterClocksAhead(t, startCluster(t, 1)[0], func(n *testNode) {
+		n.waitForHeartbeats(1)
+		stopNodes(n)
+		n.config.DataDirectory = n.copyFiles()
+		recoverCluster(n.startNode())
+		waitUntilReady(n)
+	})
+}
+
+// The cursor gets timestamp_refused until the cluster time has reached it again.
+func TestCursorExposesARollbackOfRebootsWithClocksAhead(t *testing.T) {
+	testkit.SkipIfShort(t)
+	n := startCluster(t, 1)[0]
+	n.config.ClockOffset = 10 * time.Second
+	snapshots := takeSnapshots(n)
+	rebootNode(n)
+	cursor := n.readScanCursor()
 	stopNodes(n)
 	n.config.DataDirectory, n.config.ClockOffset = snapshots[0], 0
 	rebootStoppedNodes(n)
+	n.waitForHTTP("/v1/scan?cursor="+cursor, "", rollbackMessage)
 
-	// The client confirms a rollback in the background.
-	const heartbeatCount = 3
-	var result client.GetResult
-	var err error
-	for range heartbeatCount {
-		n.waitForHeartbeats(1)
-		if result, err = database.Get(newContext(t), []byte("c"), client.ReadOptions{}); errors.Is(err, client.ErrHistoryCollected) {
-			return nil
-		}
-	}
-	testkit.RequireNoError(t, err)
-	return fmt.Errorf("%d heartbeats after the rollback, a get of the client's put has IsFound %t, expected history_collected", heartbeatCount, result.IsFound)
-}
-
-func TestKnownIssueClientMissesARollbackAfterClocksAhead(t *testing.T) {
-	testkit.RequireKnownIssue(t, findMissedRollback(t, time.Hour))
+	// The floor of the next restart is above the cursor's expiration.
+	n.waitForHeartbeats(3)
+	rebootNode(n)
+	n.putValue("c", "present")
+	n.expectHTTP("/v1/scan?cursor="+cursor, "", http.StatusGone, rollbackMessage)
 }

@@ -1,15 +1,27 @@
-# Clients miss a rollback that undoes a period of wall clocks ahead (open)
+# Clients missed a rollback that undid a period of wall clocks ahead
 
 **Found by** an independent tester (a model). Case: `clients-miss-rollback-after-clocks-ahead`.
 
-**How it shows.** After sealed snapshots, all nodes reboot with wall clocks an hour ahead, and then reboot again or run `recover`. Clients put rows. All nodes then boot on the snapshots, with correct clocks.
-The Go, Python and Node.js clients find no row for their own puts, instead of stopping with `history_collected`. After `recover`, the Go client gets `unavailable`. A backup chain does stop.
-That showed in 3 of 3 runs, in 2 of 2 with `recover`, and in 0 of 2 without the second reboot.
+**How it showed.** After sealed snapshots, all nodes rebooted with wall clocks an hour ahead, and then rebooted again or ran `recover`. Clients put rows. All nodes then booted on the snapshots, with correct clocks.
+The Go, Python and Node.js clients found no row for their own puts, instead of stopping with `history_collected`. After `recover`, the Go client got `unavailable`. A backup chain did stop.
 
-**Cause.** Each check takes a restart whose step is below the floor of the client's mark for the report of a node that has missed a restart. The second reboot has raised that floor by an hour, so the restart on the snapshots is below it too.
-The checks are `Reading.IsRolledBackFrom`, `isLiveAfterRestart`, and `RollbackDetector` in Python and Node.js. Cursors use the first. A scan cursor got `timestamp_refused`, because its timestamp was an hour ahead; by reading, it continues once that hour has passed. A watch cursor was not tried.
+**Cause.** Each check took a restart whose step was below the floor of the client's mark for the report of a node that had missed a restart. The second reboot had raised that floor by an hour, so the restart on the snapshots was below it too.
 
-**Fix left to try.** None was attempted. Timestamps alone cannot tell the two cases apart, but the list of restarts can: that of a node that lags ends with a restart that the client's own list has, and that after a rollback ends with one that it lacks.
-A client would keep the list of its mark, and stop at a restart that is missing from it, and is after its first entry and below the mark's floor. The risk is a false stop, as from the gaps in a list from before `finalize`. A cursor has no list, and `recover` starts a new one.
+**Fix.** In one history, the periods of two restarts never overlap. A client checked that only for the restart of its mark. It now makes the same check for each earlier restart in the topology of that mark.
 
-**Test.** `TestKnownIssueClientMissesARollbackAfterClocksAhead`, for the Go client and two reboots. With a clock offset of 0, its client stops.
+- A recorded restart lasts until the floor of the next one. So a node stores the list of a reply before its sample, which would otherwise show a gap for a moment.
+- The unrecorded restarts can have gaps, so each counts only until its own step. They now survive `recover`, and expose a live node of the former generation that has another history.
+- A cursor has no list. A gateway refuses it if one of its own restarts has an earlier floor, and has lasted beyond the cursor's. That holds before the cursor's timestamp can be read.
+
+**Rejected.** Stopping at every restart that the client's list lacks: a lagging node can report one from a gap in the unrecorded restarts.
+Comparing the unrecorded restarts of two nodes: after a `recover` from disks of two histories, every new client would stop.
+The rule for cursors in a client's check of pongs: a pong has no generation, and a lost node can have heartbeats beyond the floor of the recovery.
+
+**Cost.** A client keeps up to 63 more marks. The Go client decodes them once per heartbeat. No format changes.
+
+**What remains.** If the cluster time was already ahead in the snapshot, the restart on it has no step, and can fit into a gap of the unrecorded restarts. That matters if the rollback undoes a `recover`, or a restart before `finalize`.
+The previous release stops at a command that records a restart, so no list before `finalize` is complete. After `recover`, such a cluster reports the same as a lost majority that has restarted without the survivors.
+A node that joined after the `recover` has no restart of the former generation. A new Go client that continues a gateway's scan cursor makes only the earlier checks.
+
+**Tests.** `TestGoClientStopsAfterARollbackOfRebootsWithClocksAhead`, the same `...WithoutFinalize`, `TestGoClientStopsAfterARollbackOfARecoveryWithClocksAhead`, `TestCursorExposesARollbackOfRebootsWithClocksAhead`, `TestViewHasTheMissedRestartsBeforeTheSample`, and `TestClientStopsAfterARollbackBelowItsFloor` in `clients`.
+The case `clients-continue-without-rollback` looks for false stops. `TestKnownIssueClientMissesARollbackBetweenUnrecordedRestarts` shows what remains, against a fake node; it was not run on real processes.

@@ -75,3 +75,15 @@ func (list Restarts) HasRestartBelow(mark TimeMark) bool {
 		return Reading{MinStalenessTimestamp: restart.MinStalenessTimestamp, StepID: restart.StepID}.IsRolledBackFrom(mark)
 	})
 }
+
+// ListEarlierMarks returns the marks of the restarts before the last one. Each ends where the next restart can begin at the earliest.
+// list has no gaps, so that is the floor of its next entry. unrecorded precedes list and may have gaps, so there it is the restart's own step.
+func (list Restarts) ListEarlierMarks(unrecorded Restarts) (marks []TimeMark) {
+	for _, restart := range unrecorded {
+		marks = append(marks, TimeMark{MinStalenessTimestamp: restart.MinStalenessTimestamp, Expiration: Timestamp(restart.StepID)})
+	}
+	for i := 1; i < len(list); i++ {
+		marks = append(marks, TimeMark{MinStalenessTimestamp: list[i-1].MinStalenessTimestamp, Expiration: list[i].MinStalenessTimestamp - maxFloorOffset})
+	}
+	return marks
+}

@@ -32,3 +32,9 @@ func (r Reading) IsRolledBackFrom(mark TimeMark) bool {
 	hasRestarted := floor != mark.MinStalenessTimestamp && Timestamp(r.StepID) > mark.MinStalenessTimestamp-maxFloorOffset
 	return hasRestarted && 0 < floor && floor < mark.Expiration
 }
+
+// HasPassedFloorOf reports whether m ends after the floor of other, although it has an earlier floor.
+// That proves a rollback only if both are of the same cluster generation, because a recovery can lose heartbeats.
+func (m TimeMark) HasPassedFloorOf(other TimeMark) bool {
+	return m.MinStalenessTimestamp < other.MinStalenessTimestamp && other.MinStalenessTimestamp < min(m.Expiration, other.Expiration)
+}

@@ -23,3 +23,22 @@ func TestOnlyARestartBelowTheMarkIsARollback(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAHeartbeatOfAnEarlierRestartPassesTheFloorOfAMark(t *testing.T) {
+	mark := TimeMark{MinStalenessTimestamp: 100e9, Expiration: 500e9}
+	for name, test := range map[string]struct {
+		present  TimeMark
+		mark     TimeMark
+		expected bool
+	}{
+		"a rollback":                       {TimeMark{MinStalenessTimestamp: 40e9, Expiration: 100e9 + 1}, mark, true},
+		"a node that has missed a restart": {TimeMark{MinStalenessTimestamp: 40e9, Expiration: 100e9}, mark, false},
+		"the same restart":                 {TimeMark{MinStalenessTimestamp: 100e9, Expiration: 600e9}, mark, false},
+		"a later restart":                  {TimeMark{MinStalenessTimestamp: 500e9, Expiration: 600e9}, mark, false},
+		"a restart without a heartbeat":    {TimeMark{MinStalenessTimestamp: 40e9, Expiration: 600e9}, TimeMark{100e9, 100e9, false}, false},
+	} {
+		if actual := test.present.HasPassedFloorOf(test.mark); actual != test.expected {
+			t.Errorf("%s: HasPassedFloorOf returns %t, expected %t", name, actual, test.expected)
+		}
+	}
+}

@@ -62,7 +62,10 @@ func (p *NodePlan) Apply(stopped *node.Node, disk Disk) error {
 	if err := stopped.Member.Rebuild(p.System); err != nil {
 		return fmt.Errorf("rebuild the system group for cluster generation %d: %w", p.Generation, err)
 	}
-	if err := disk.WriteNodes(p.View.Encode()); err != nil {
+	// The restarts of the former generation let a client notice a rollback to it.
+	view := *p.View
+	view.ObservedRestarts = stopped.GetView().ObservedRestarts
+	if err := disk.WriteNodes(view.Encode()); err != nil {
 		return err
 	}
 	if err := p.storeOutcome(disk); err != nil {

@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
@@ -23,7 +24,7 @@ func newRollbackError(advice string) *Error {
 // It follows each read, because the node may learn the cluster time only while the read waits.
 func (c *Client) advanceTimeMark(mark *hlc.TimeMark) *Error {
 	reading := c.getReading(c.time.ReadMonotonic())
-	if reading.IsRolledBackFrom(*mark) || mark.Expiration != 0 && c.getRestarts().IsRolledBackFrom(*mark) {
+	if reading.IsRolledBackFrom(*mark) || mark.Expiration != 0 && (c.getRestarts().IsRolledBackFrom(*mark) || c.hasNodePassedFloorOf(*mark)) {
 		return newRollbackError("start the scan again, or the watch with a snapshot")
 	}
 	if present := reading.GetTimeMark(); present.Expiration > mark.Expiration &&
@@ -32,6 +33,19 @@ func (c *Client) advanceTimeMark(mark *hlc.TimeMark) *Error {
 		*mark = present
 	}
 	return nil
+}
+
+// hasNodePassedFloorOf exposes a rollback whose restart is below the floor of mark. Only a gateway knows the cluster generation of its samples.
+func (c *Client) hasNodePassedFloorOf(mark hlc.TimeMark) bool {
+	if c.gateway == nil {
+		return false
+	}
+	reading := c.gateway.Clock.GetReading(c.time.ReadMonotonic())
+	if !reading.HasSample() || reading.MinStalenessTimestamp == mark.MinStalenessTimestamp {
+		return false
+	}
+	return reading.GetTimeMark().HasPassedFloorOf(mark) ||
+		slices.ContainsFunc(c.getRestarts().ListEarlierMarks(nil), func(earlier hlc.TimeMark) bool { return earlier.HasPassedFloorOf(mark) })
 }
 
 // getRestarts returns the newest list that the client has.
@@ -69,6 +83,8 @@ func decodeTimeMark(decoder *wire.Decoder) hlc.TimeMark {
 type rollbackDetector struct {
 	mutex sync.Mutex
 	mark  hlc.TimeMark
+	// earlierMarks belong to the restarts before that of mark. They expose a rollback whose restart is below the floor of mark.
+	earlierMarks []hlc.TimeMark
 	// generation is the client's highest at the time of mark.
 	generation uint32
 	// restarts is from the first topology, or from the last confirmRollback.
@@ -88,14 +104,22 @@ func (c *Client) detectRollback(reading hlc.Reading, isRecorded bool) {
 	mark := reading.GetTimeMark()
 	switch mark.IsRecorded = isRecorded; {
 	case d.isConfirming:
-	case reading.IsRolledBackFrom(d.mark),
+	case reading.IsRolledBackFrom(d.mark), slices.ContainsFunc(d.earlierMarks, reading.IsRolledBackFrom),
 		d.mark.Expiration != 0 && mark.Expiration > d.mark.Expiration && mark.MinStalenessTimestamp != d.mark.MinStalenessTimestamp:
 		// A restart that the client has missed can be a rollback too.
 		d.isConfirming = true
 		go c.confirmRollback(reading, mark)
 	case mark.Expiration > d.mark.Expiration:
-		d.mark, d.generation = mark, max(d.generation, c.GetTopology().GetGeneration())
+		topology := c.GetTopology()
+		d.mark, d.generation = mark, max(d.generation, topology.GetGeneration())
+		if Timestamp(topology.GetAgeFloor()) == mark.MinStalenessTimestamp {
+			d.earlierMarks = listEarlierMarks(topology)
+		}
 	}
+}
+
+func listEarlierMarks(topology *tidemarkv1.Topology) []hlc.TimeMark {
+	return apiconvert.DecodeRestarts(topology.GetRestarts()).ListEarlierMarks(apiconvert.DecodeRestarts(topology.GetUnrecordedRestarts()))
 }
 
 // confirmRollback stops the client after a rollback, unless a recovery has reported the loss.
@@ -107,22 +131,27 @@ func (c *Client) confirmRollback(reading hlc.Reading, mark hlc.TimeMark) {
 	defer d.mutex.Unlock()
 	restarts, isSameGeneration := apiconvert.DecodeRestarts(topology.GetRestarts()), topology.GetGeneration() == d.generation
 	unrecorded := apiconvert.DecodeRestarts(topology.GetUnrecordedRestarts())
+	hasDiverged := slices.ContainsFunc(d.earlierMarks, restarts.HasRestartBelow)
 	switch d.isConfirming = false; {
 	case err != nil:
-	case isSameGeneration && (reading.IsRolledBackFrom(d.mark) || restarts.IsRolledBackFrom(d.mark) || unrecorded.HasRestartBelow(d.mark)),
-		topology.GetGeneration() < d.generation && isLiveAfterRestart(topology, reading, d.mark):
+	case isSameGeneration && (hasDiverged || reading.IsRolledBackFrom(d.mark) || restarts.IsRolledBackFrom(d.mark) || unrecorded.HasRestartBelow(d.mark)),
+		topology.GetGeneration() < d.generation && isNodeLive(topology, reading) && (hasDiverged || hasRestartedAfter(reading, d.mark)):
 		c.endLifetime(newRollbackError("this client may have used them, and has stopped; dial again to accept the loss"))
-	case topology.GetGeneration() > d.generation || isSameGeneration && hlc.Timestamp(topology.GetAgeFloor()) >= reading.MinStalenessTimestamp:
-		d.mark, d.generation, d.restarts = mark, topology.GetGeneration(), restarts
+	case topology.GetGeneration() > d.generation,
+		isSameGeneration && mark.Expiration > d.mark.Expiration && hlc.Timestamp(topology.GetAgeFloor()) >= reading.MinStalenessTimestamp:
+		d.mark, d.earlierMarks, d.generation, d.restarts = mark, listEarlierMarks(topology), topology.GetGeneration(), restarts
 	}
 }
 
-// isLiveAfterRestart reports whether reading has a step and a heartbeat after mark, and the node of topology is live with the same floor.
-// That is false for a node that has only missed a recovery.
-func isLiveAfterRestart(topology *tidemarkv1.Topology, reading hlc.Reading, mark hlc.TimeMark) bool {
+// hasRestartedAfter reports whether reading has a step and a heartbeat after mark. That is false for a node that has only missed a recovery.
+func hasRestartedAfter(reading hlc.Reading, mark hlc.TimeMark) bool {
+	return reading.Expiration > mark.Expiration && Timestamp(reading.StepID) > mark.MinStalenessTimestamp
+}
+
+// isNodeLive reports whether the node of topology has the floor of reading, and a time before its expiration.
+func isNodeLive(topology *tidemarkv1.Topology, reading hlc.Reading) bool {
 	ageClock := Timestamp(topology.GetAgeClock())
-	return reading.Expiration > mark.Expiration && Timestamp(reading.StepID) > mark.MinStalenessTimestamp &&
-		Timestamp(topology.GetAgeFloor()) == reading.MinStalenessTimestamp && 0 < ageClock && ageClock < reading.Expiration
+	return Timestamp(topology.GetAgeFloor()) == reading.MinStalenessTimestamp && 0 < ageClock && ageClock < reading.Expiration
 }
 
 // getStopError returns the error of the calls of a client whose lifetime has ended.
