@@ -44,6 +44,12 @@ export class Reservation {
     this.#renewal.endsAt = 0;
   }
 
+  /** Stops the renewal, which does not count as a lapse. */
+  resetRenewal(): void {
+    this.stopRenewal();
+    this.#renewal = { renewedAt: Infinity, endsAt: 0 };
+  }
+
   async #renewKeys(request: KVCommitRequest, renewal: Renewal): Promise<void> {
     for (;;) {
       await sleep(renewalIntervalMs, undefined, { ref: false });

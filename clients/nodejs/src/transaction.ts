@@ -18,6 +18,8 @@ export interface TransactionHistory {
   minTimestamp: bigint;
   conflictCount: number;
   firstReadTimestamp: bigint;
+  /** The lowest expiresAt of the rows that the run of the last commit has received, or 0n. */
+  firstExpiresAt: bigint;
   /** The highest cluster generation that has caused another run. */
   generation: number;
   readonly freshness: Freshness;
@@ -39,6 +41,7 @@ export class Transaction {
   readonly #readIntervals = new Map<object, Interval>();
   readonly #reads = new Set<SnapshotRead>();
   readonly #generation = new RunGeneration();
+  #firstExpiresAt = 0n;
   #isFinished = false;
 
   /** @internal */
@@ -73,7 +76,10 @@ export class Transaction {
       const record = new SnapshotRead(storedTexts, this.#generation);
       const { items } = await this.#readSnapshot(record, (options) => this.#history.operations.getMany(storedKeys, options));
       for (const text of storedTexts) this.#readKeys.add(text);
-      for (const item of items) found.set(convertToText(item.key), item);
+      for (const item of items) {
+        found.set(convertToText(item.key), item);
+        this.#recordExpiry(item);
+      }
     }
     return texts.flatMap((text) => found.get(text) ?? []);
   }
@@ -106,10 +112,15 @@ export class Transaction {
         const item = items.get(text);
         if (!item) continue;
         this.#readIntervals.set(interval, { start: convertToKey(prefix || start), end: convertToKey(`${text}\0`) });
+        this.#recordExpiry(item);
         yield item;
       }
     } while (cursor);
     this.#readIntervals.set(interval, interval);
+  }
+
+  #recordExpiry({ expiresAt }: Item): void {
+    if (expiresAt && (!this.#firstExpiresAt || expiresAt < this.#firstExpiresAt)) this.#firstExpiresAt = expiresAt;
   }
 
   #addWrite(key: Data, value: Buffer | undefined): void {
@@ -197,8 +208,14 @@ export class Transaction {
       ...this.#getTimeout(),
     };
     const commit = (conflictCount: number) => history.operations.commit(writes, { ...options, conflictCount });
+    // No reservation prevents an expiry, so one would stop the keys' writers for as long as such rows remain.
+    if (history.firstExpiresAt && history.firstExpiresAt <= this.#readTimestamp) {
+      history.reservation.resetRenewal();
+      options.conflictCount = 0;
+    }
+    history.firstExpiresAt = this.#firstExpiresAt;
     try {
-      if (history.conflictCount < minReservingConflicts) return await commit(history.conflictCount);
+      if (options.conflictCount < minReservingConflicts) return await commit(options.conflictCount);
       const deletes = writes.map(({ key }): CommitWrite => ({ key, isDelete: true }));
       return await history.reservation.commitWithRenewal(encodeCommit(deletes, { ...options, skipRequestId: true }), commit);
     } catch (error) {

@@ -364,6 +364,31 @@ await test("a reservation is short unless its renewals lapse", { timeout: 60_000
   assert.equal(renewalCount, finalRenewalCount);
 });
 
+for (const method of ["getMany", "scanPage"] as const) {
+  await test(`a transaction reserves nothing while the rows of its ${method} expire`, async (t) => {
+    const conflictCounts: unknown[] = [];
+    const [key, now] = ["a/expiring", performance.now()];
+    await client.put(key, "");
+    const conflict = await client.commit([{ key, value: "", ifTimestamp: 1n }]).catch((error: unknown) => error);
+    assert.ok(conflict instanceof ConditionFailedError);
+    const result = await client.getMany([key]);
+    t.mock.method(performance, "now", () => now);
+    t.mock.method(client, method, () => {
+      const readTimestamp = result.readTimestamp + BigInt(conflictCounts.length);
+      const expiresAt = [4, 5].includes(conflictCounts.length) ? readTimestamp + 1n : 0n;
+      return Promise.resolve({ ...result, cursor: "", readTimestamp, items: result.items.map((item) => ({ ...item, expiresAt })) });
+    });
+    t.mock.method(client, "commit", (_: unknown, options: CommitOptions) =>
+      conflictCounts.push(options.conflictCount) < 9 ? Promise.reject(conflict) : Promise.resolve(1n),
+    );
+    await client.transact(async (transaction) => {
+      await (method === "getMany" ? transaction.get(key) : transaction.scan({ prefix: key }).next());
+      transaction.put("z/expiring", "");
+    });
+    assert.deepEqual(conflictCounts, [0, 1, 2, 3, 3, 0, 0, 3, 3]);
+  });
+}
+
 await test("a delayed commit cannot overwrite the next write", async (t) => {
   let messageCount = 0;
   dropMessages(t, () => messageCount++ === 0);

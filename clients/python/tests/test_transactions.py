@@ -4,6 +4,7 @@ import asyncio
 import os
 import time
 from collections.abc import Iterator
+from typing import Any
 
 import pytest
 from cluster import ADDRESSES, TLS
@@ -17,10 +18,12 @@ from tidemark import (
     Delete,
     OutcomeUnknownError,
     Put,
+    ReadResult,
     TidemarkError,
     Transaction,
 )
 from tidemark._call import Call
+from tidemark._client import AsyncOperations
 from tidemark._gateway import Gateway
 from tidemark.v1.kv_pb2 import KVCommitRequest
 
@@ -168,6 +171,40 @@ def test_reservation_is_short_unless_its_renewals_lapse(client: Client, monkeypa
     client.transact(run_with_conflicts)
     assert list(conflict_counts.values()) == [0, 1, 2, 3, 3, 5, 3]
     assert (*renewals[0].read_keys, renewals[0].request_id, renewals[0].conflict_count) == (b"a/reserved", "", 3)
+
+
+@pytest.mark.parametrize("is_scan", [False, True])
+def test_transaction_reserves_nothing_while_its_rows_expire(
+    client: Client, monkeypatch: pytest.MonkeyPatch, is_scan: bool
+) -> None:
+    conflict_counts: list[int] = []
+    read_snapshot = AsyncTransaction._read_snapshot
+
+    async def read_expiring_rows(*arguments: Any) -> ReadResult:
+        result = await read_snapshot(*arguments)
+        result.items[0].expires_at = result.read_timestamp + 1 if len(conflict_counts) in (4, 5) else 0
+        return result
+
+    async def refuse_commit(*_: object, conflict_count: int, **_options: object) -> int:
+        conflict_counts.append(conflict_count)
+        if len(conflict_counts) < 9:
+            conflict.timestamp = await asyncio.to_thread(client.put, "a/unrelated", "")
+            raise conflict
+        return 1
+
+    def count_rows(transaction: Transaction) -> None:
+        items = list(transaction.scan(prefix="a/expiring")) if is_scan else transaction.get_many(["a/expiring"])
+        transaction.put("z/expiring", str(len(items)))
+
+    client.put("a/expiring", "")
+    with pytest.raises(ConditionFailedError) as raised:
+        client.commit([Put("a/expiring", "", if_timestamp=1)])
+    conflict = raised.value
+    monkeypatch.setattr(AsyncTransaction, "_read_snapshot", read_expiring_rows)
+    monkeypatch.setattr(AsyncOperations, "commit", refuse_commit)
+    monkeypatch.setattr("tidemark._reservation.monotonic", lambda: 0)
+    client.transact(count_rows)
+    assert conflict_counts == [0, 1, 2, 3, 3, 0, 0, 3, 3]
 
 
 def test_delayed_commit_cannot_overwrite_the_next_write(monkeypatch: pytest.MonkeyPatch) -> None:

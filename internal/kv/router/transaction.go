@@ -33,6 +33,8 @@ type Transaction struct {
 	writes   map[string]CommitWrite
 	readKeys map[string]struct{}
 	scans    []*Interval
+	// firstExpiresAt is the lowest ExpiresAt of the rows that the function has received, or zero. It does not change once isFinished.
+	firstExpiresAt Timestamp
 	// reads and its elements do not change once isFinished.
 	reads      []*transaction.SnapshotRead
 	isFinished bool
@@ -80,7 +82,7 @@ func (c *Client) runTransaction(ctx context.Context, minTimestamp Timestamp, run
 			return timestamp, nil
 		}
 		request.ConflictCount, request.FirstReadTimestamp = conflictCount, firstReadTimestamp
-		timestamp, err := committer.sendCommit(ctx, request)
+		timestamp, err := committer.sendCommit(ctx, request, transaction.firstExpiresAt)
 		conflict, _ := errors.AsType[*Error](err)
 		if conflict == nil || conflict.Code != meta.CodeConditionFailed {
 			return timestamp, err
@@ -197,6 +199,7 @@ func (t *Transaction) GetMany(ctx context.Context, keys [][]byte) ([]Item, error
 		t.recordKeys(storedKeys)
 		for _, item := range result.Items {
 			found[string(item.Key)] = item
+			t.recordExpiry(item.ExpiresAt)
 		}
 	}
 	var items []Item
@@ -235,6 +238,14 @@ func (t *Transaction) recordKeys(keys [][]byte) {
 	}
 }
 
+func (t *Transaction) recordExpiry(expiresAt Timestamp) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if expiresAt != 0 && !t.isFinished {
+		t.firstExpiresAt = min(cmp.Or(t.firstExpiresAt, expiresAt), expiresAt)
+	}
+}
+
 // Scan implements client.Transaction.Scan.
 func (t *Transaction) Scan(ctx context.Context, request ScanRequest) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
@@ -267,7 +278,7 @@ func (t *Transaction) Scan(ctx context.Context, request ScanRequest) iter.Seq2[I
 			} else if err == nil {
 				recordInterval(span.Start, append(bytes.Clone(item.Key), 0))
 			}
-			if request.KeysOnly {
+			if t.recordExpiry(item.ExpiresAt); request.KeysOnly {
 				item.Value = nil
 			}
 			if !yield(item, err) || err != nil {

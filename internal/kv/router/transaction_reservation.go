@@ -20,6 +20,8 @@ type reservingCommitter struct {
 	startedAt hlc.Instant
 	// renewal is that of the last commit, or nil if it has reserved nothing.
 	renewal *reservationRenewal
+	// firstExpiresAt is that of the last commit's Transaction.
+	firstExpiresAt Timestamp
 }
 
 type reservationRenewal struct {
@@ -32,7 +34,14 @@ func (r *reservationRenewal) hasLapsed(now hlc.Instant) bool {
 	return now.Sub(hlc.Instant(r.renewedAt.Load())) > meta.MinReservation
 }
 
-func (r *reservingCommitter) sendCommit(ctx context.Context, request CommitRequest) (Timestamp, error) {
+// sendCommit reserves nothing if a row of the last run expired before this run. No reservation prevents an expiry,
+// so one would stop the keys' writers for as long as such rows remain.
+func (r *reservingCommitter) sendCommit(ctx context.Context, request CommitRequest, firstExpiresAt Timestamp) (Timestamp, error) {
+	hasExpiredRow := r.firstExpiresAt != 0 && r.firstExpiresAt <= request.ReadTimestamp
+	if r.firstExpiresAt = firstExpiresAt; hasExpiredRow {
+		r.stopRenewal()
+		r.renewal, request.ConflictCount = nil, 0
+	}
 	if request.ConflictCount < meta.MinReservingConflicts {
 		return r.client.Commit(ctx, request)
 	}

@@ -99,6 +99,49 @@ func TestTransactAsksForALongReservationIfRenewalsFail(t *testing.T) {
 	key.requireConflictCounts(t, 0, 1, 2, 3, 4, 5)
 }
 
+// Each run takes a second. The rows expire during the fifth to the eighth of eleven runs.
+func TestTransactReservesNothingWhileItsRowsExpire(t *testing.T) {
+	keys := []string{"a/0", "a/1", "a/2", "a/3"}
+	for name, readRows := range map[string]func(*testing.T, *router.Transaction){
+		"get": func(t *testing.T, transaction *router.Transaction) {
+			t.Helper()
+			readInTransaction(t, transaction, keys...)
+		},
+		"scan": func(t *testing.T, transaction *router.Transaction) {
+			t.Helper()
+			_, err := scanInTransaction(t.Context(), transaction, router.ScanRequest{Prefix: []byte("a/"), KeysOnly: true}, len(keys))
+			testkit.RequireNoError(t, err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			key := &contendedKey{conflictCount: 10, refuseRenewal: acceptRenewal}
+			runInVirtualTime(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster) {
+				t.Helper()
+				for nodeID := range router.NodeID(3) {
+					cluster.GetNode(nodeID + 1).HandleSteps(key.handleStep)
+				}
+				db := dialNode(t, cluster, 1)
+				for i, rowKey := range keys {
+					expiresAt := hlc.FromTime(time.Now().Add(4500*time.Millisecond + time.Duration(i)*time.Second))
+					_, err := db.Put(t.Context(), []byte(rowKey), nil, router.WriteOptions{ExpiresAt: expiresAt})
+					testkit.RequireNoError(t, err)
+				}
+				_, err := db.Transact(t.Context(), func(transaction *router.Transaction) error {
+					readRows(t, transaction)
+					transaction.Put([]byte("a/count"), nil)
+					time.Sleep(time.Second)
+					return nil
+				})
+				testkit.RequireNoError(t, err)
+			})
+			key.requireConflictCounts(t, 0, 1, 2, 3, 3, 0, 0, 0, 0, 3, 3)
+			if gap := key.findLongestGap(); gap < 4*time.Second {
+				t.Errorf("the longest time without a renewal is %v, expected the four runs after commits without a reservation", gap)
+			}
+		})
+	}
+}
+
 func TestFunctionThatHangsLosesItsReservation(t *testing.T) {
 	key := &contendedKey{refuseRenewal: acceptRenewal}
 	key.runTransaction(t, time.Second, time.Second, time.Second, time.Second, time.Minute)

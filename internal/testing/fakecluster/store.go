@@ -15,6 +15,7 @@ type version struct {
 	value     []byte
 	isDeleted bool
 	timestamp hlc.Timestamp
+	expiresAt hlc.Timestamp
 }
 
 type writeIdentity struct {
@@ -38,7 +39,7 @@ func (c *Cluster) addVersionLocked(key string, added version) {
 func (c *Cluster) findVersionLocked(key string, at hlc.Timestamp) version {
 	for _, candidate := range slices.Backward(c.versions[key]) {
 		if candidate.timestamp <= at {
-			if candidate.isDeleted {
+			if candidate.isDeleted || candidate.expiresAt != 0 && candidate.expiresAt <= at {
 				break
 			}
 			return candidate
@@ -54,15 +55,15 @@ func (s store) ReadPoints(reads []meta.PointRead, output meta.PointWriter) {
 	for i := range reads {
 		point, row := &reads[i], versionWriter{}
 		result, requestErr := s.Read(&meta.Read{RangeID: point.RangeID, Mode: point.Mode, Timestamp: point.Timestamp, Keys: [][]byte{point.Key}, IsCacheOnly: true}, &row)
-		point.IsAnswered = requestErr == nil && output.WritePoint(point, result, row.value, row.timestamp, 0)
+		point.IsAnswered = requestErr == nil && output.WritePoint(point, result, row.value, row.timestamp, row.expiresAt)
 	}
 }
 
 // versionWriter keeps the last row.
 type versionWriter version
 
-func (w *versionWriter) WriteRow(_, value []byte, timestamp, _ hlc.Timestamp) {
-	w.value, w.timestamp = value, timestamp
+func (w *versionWriter) WriteRow(_, value []byte, timestamp, expiresAt hlc.Timestamp) {
+	w.value, w.timestamp, w.expiresAt = value, timestamp, expiresAt
 }
 
 func (s store) FindRange(key []byte) (meta.RangeInfo, bool) {
@@ -128,7 +129,7 @@ func (s store) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult, *met
 	c.lowerBounds[read.RangeID] = max(c.lowerBounds[read.RangeID], result.Timestamp)
 	for _, key := range read.Keys {
 		if found := c.findVersionLocked(string(key), result.Timestamp); found.timestamp != 0 {
-			rows.WriteRow(key, found.value, found.timestamp, 0)
+			rows.WriteRow(key, found.value, found.timestamp, found.expiresAt)
 		}
 	}
 	if read.IsScan && read.RowLimit > 0 {
@@ -160,7 +161,7 @@ func (c *Cluster) scanLocked(read *meta.Read, at hlc.Timestamp, rows meta.RowWri
 			found.value = nil
 		}
 		if read.Output != meta.OutputCount {
-			rows.WriteRow([]byte(key), found.value, found.timestamp, 0)
+			rows.WriteRow([]byte(key), found.value, found.timestamp, found.expiresAt)
 			byteCount += len(key) + len(found.value)
 		}
 	}
@@ -248,7 +249,7 @@ func (s store) applyWrite(rangeID meta.RangeID, write *meta.Write) (hlc.Timestam
 		result.requestErr = &meta.Error{Code: meta.CodeTimestampRefused, Message: "above max_timestamp", Timestamp: timestamp}
 	default:
 		result.timestamp, c.lowerBounds[rangeID] = timestamp, timestamp
-		c.addVersionLocked(string(write.Key), version{bytes.Clone(write.Value), write.IsDelete, timestamp})
+		c.addVersionLocked(string(write.Key), version{bytes.Clone(write.Value), write.IsDelete, timestamp, write.ExpiresAt})
 	}
 	if identity != (writeIdentity{}) {
 		c.results[identity] = result

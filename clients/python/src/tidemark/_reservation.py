@@ -43,6 +43,11 @@ class Reservation:
         if (task := self._task) and not task.done():
             task.get_loop().call_soon_threadsafe(task.cancel)
 
+    def reset_renewal(self) -> None:
+        """Stops the renewal, which does not count as a lapse."""
+        self.stop_renewal()
+        self._renewed_at = math.inf
+
     def _has_lapsed(self) -> bool:
         return monotonic() - self._renewed_at > _RESERVATION_SECONDS
 

@@ -1,6 +1,7 @@
 """One run of the function of transact: a snapshot, the writes so far, and the reads that its commit validates."""
 
 import asyncio
+import math
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 from time import monotonic
@@ -40,6 +41,8 @@ class TransactionHistory:
     reservation: Reservation
     conflict_count: int = 0
     first_read_timestamp: int = 0
+    first_expires_at: float = math.inf
+    """The lowest expires_at of the rows that the run of the last commit has received."""
     generation: int = 0
     """The highest cluster generation that has caused another run."""
     freshness: Freshness = field(init=False)
@@ -70,6 +73,7 @@ class AsyncTransaction:
         self._read_intervals: dict[object, Interval] = {}
         self._reads: list[SnapshotRead] = []
         self._generation = RunGeneration()
+        self._first_expires_at = math.inf
         self._is_finished = False
 
     def put(self, key: Data, value: Data, *, ttl: float | None = None) -> None:
@@ -93,7 +97,9 @@ class AsyncTransaction:
             operations, record = self._history.operations, SnapshotRead(stored_keys, generation=self._generation)
             result = await self._read_snapshot(record, lambda options: operations.get_many(stored_keys, **options))
             self._read_keys.update(stored_keys)
-            found.update((item.key, item) for item in result.items)
+            for item in result.items:
+                found[item.key] = item
+                self._record_expiry(item)
         return [found[key] for key in encoded_keys if key in found]
 
     async def scan(self, **options: Unpack[TransactionScanOptions]) -> AsyncIterator[Item]:
@@ -123,10 +129,14 @@ class AsyncTransaction:
             for key in sorted(items):
                 if item := items[key]:
                     self._read_intervals[scan_id] = Interval(start=prefix or start, end=key + b"\0")
+                    self._record_expiry(item)
                     yield item
             if not cursor:
                 self._read_intervals[scan_id] = interval
                 return
+
+    def _record_expiry(self, item: Item) -> None:
+        self._first_expires_at = min(self._first_expires_at, item.expires_at or math.inf)
 
     def _add_write(self, key: Data, value: bytes | None) -> None:
         if self._is_finished:
@@ -194,8 +204,13 @@ class AsyncTransaction:
             skip_request_id=history.skips_request_id,
             timeout=history.get_timeout(),
         )
+        # No reservation prevents an expiry, so one would stop the keys' writers for as long as such rows remain.
+        if history.first_expires_at <= self._read_timestamp:
+            history.reservation.reset_renewal()
+            options["conflict_count"] = 0
+        history.first_expires_at = self._first_expires_at
         try:
-            if history.conflict_count < MIN_RESERVING_CONFLICTS:
+            if options["conflict_count"] < MIN_RESERVING_CONFLICTS:
                 return await history.operations.commit(writes, **options)
             renewal = encode_commit([Delete(key) for key in self._writes], {**options, "skip_request_id": True})
             with history.reservation.start_renewal(renewal) as conflict_count:
