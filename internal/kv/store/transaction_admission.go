@@ -206,10 +206,18 @@ func (lm *lockManager) acquireLock(r *localReplica, pending *pendingWrite) bool 
 	if setLockState(lock, lockQueued); pending.step != nil {
 		pending.step.hasWaitedForLock = true
 	}
-	if lock.Owner.blocker = blocker; blocker != nil && blocker.Owner.state == lockPrepared && blocker.Priority > lock.Priority {
+	if lock.Owner.blocker = blocker; blocker != nil && blocker.Owner.state == lockPrepared && isYounger(blocker, pending) {
 		lm.startRecovery(r, blocker)
 	}
 	return false
+}
+
+// isYounger orders equal priorities, as from reads at one closed timestamp, by their attempts, on which all ranges agree.
+func isYounger(prepared *rangeLock, pending *pendingWrite) bool {
+	if prepared.Priority == pending.lock.Priority && pending.step != nil {
+		return prepared.Owner.id.Attempt.Nonce > pending.step.ID.Attempt.Nonce
+	}
+	return prepared.Priority > pending.lock.Priority
 }
 
 // recordProposal follows the stamping of a write that admitWrite has given a lock. Only a part that may be prepared keeps it.

@@ -291,10 +291,25 @@ func TestContentionStarvesNeitherADistantClientNorAPlainWrite(t *testing.T) {
 
 func TestDeadlockEndsBeforeTheRecoveryDelay(t *testing.T) {
 	t.Parallel()
+	checkDeadlockEnds(t, false)
+}
+
+// The first transaction has the lower nonce.
+func TestDeadlockOfEqualPrioritiesEndsBeforeTheRecoveryDelay(t *testing.T) {
+	t.Parallel()
+	checkDeadlockEnds(t, true)
+}
+
+func checkDeadlockEnds(t *testing.T, hasEqualPriorities bool) {
+	t.Helper()
 	runScenario(t, newTransactionParameters(3), func(s *scenario) {
 		var clients []*transactor
+		priority := s.readClusterTime()
 		for _, keys := range [][]oracle.KeyIndex{{firstKey, secondKey}, {secondKey, firstKey}} {
 			client := s.newPutTransactor(keys...)
+			if hasEqualPriorities {
+				client.coordinator = transaction.NewCoordinator(client.whole, client.header, priority, 1)
+			}
 			client.getDelay = func(request *meta.StepRequest) (time.Duration, bool) {
 				return time.Duration(request.ID.Index) * 15 * time.Millisecond, true
 			}
