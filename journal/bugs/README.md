@@ -88,6 +88,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [Strong reads timed out after a cached range had split many times](reads-after-many-splits.md)
 - [Reads leave their region after a node recovers](reads-leave-after-recovery.md)
 - [A scan from empty ranges into large values was always overloaded](scan-after-empty-ranges.md)
+- [Strong reads of Python and Node.js take their whole timeout in a cut-off region (open)](sdk-strong-reads-wait-in-cut-off-region.md)
 - [Each split sent a throttled write to the end of the queue](splits-requeue-writes.md)
 - [Clients that read steadily were disconnected as stalled](steady-readers-closed.md)
 - [Python and Node.js reported answered or refused writes as unknown](stream-end-makes-writes-unknown.md)
@@ -154,8 +155,8 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [Writes failed through a distant relay](distant-relay.md)
 - [Some requests did not go around a failed link](gaps-in-relays.md)
 - [Writes through a gateway timed out across one failed link](gateway-across-failed-link.md)
-- [Behind HAProxy, a cut-off region answered no bounded read (partly open)](haproxy-refuses-bounded-reads.md)
-- [Follower reads failed as unreachable on a slow link (partly open)](hedges-on-slow-link.md)
+- [Behind HAProxy, a cut-off region answered no bounded read](haproxy-refuses-bounded-reads.md)
+- [Follower reads failed as unreachable on a slow link](hedges-on-slow-link.md)
 - [A put of 1 MiB never succeeded at 4 Mbit/s](large-put-on-slow-link.md)
 - [A node tried its last relay after its epoch had ended](last-relay-too-late.md)
 - [A lone call through a delayed gateway never succeeded](lone-call-on-delayed-network.md)
@@ -173,14 +174,15 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 
 ## Old disks, copies and joining
 
-- [Clients miss a rollback that undoes a period of wall clocks ahead (open)](clients-miss-rollback-after-clocks-ahead.md)
+- [Clients missed a rollback that undid a period of wall clocks ahead](clients-miss-rollback-after-clocks-ahead.md)
 - [Clients missed a rollback to before a `recover`](clients-missed-rollback-to-earlier-generation.md)
-- [Python and Node.js missed a rollback if the nodes booted with 27f54bb7 (partly open)](clients-missed-rollback-to-earlier-release.md)
+- [Python and Node.js missed a rollback if the nodes booted with 27f54bb7](clients-missed-rollback-to-earlier-release.md)
+- [Python and Node.js missed a rollback to a snapshot from their last 5 s](clients-missed-rollback-to-recent-snapshot.md)
 - [A node removed the boot markers of nodes in other containers](container-removes-markers-of-others.md)
 - [A copy of a single node runs alone under its old command line](copy-with-old-command-line.md)
 - [A cut-off seed delayed a join by 10 s](cut-off-seed-delays-join.md)
 - [Three nodes acknowledged writes with one copy](dead-second-node.md)
-- [`decommission` did not say what the end of a wait gives up (partly open)](decommission-ends-wait-silently.md)
+- [`decommission` did not say what the end of a wait gives up](decommission-ends-wait-silently.md)
 - [A disk of an abandoned history rejoined](disk-of-abandoned-history.md)
 - [A disk of another history took over a node](disk-of-another-history.md)
 - [A diverged copy's report ended a wait without a check](divergence-report-ends-wait.md)
@@ -203,7 +205,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A replaced process without seeds did not exit](replaced-process-without-seeds.md)
 - [A restarted second node accepted the first one's old disk](restarted-witness-accepts-old-sole-voter.md)
 - [A refused or cancelled decommission ended the wait for a witness](reversible-decommission-ends-wait.md)
-- [Cursors, clients and backup chains continued on a rolled-back cluster (partly open)](rollback-with-seals-goes-unnoticed.md)
+- [Cursors, clients and backup chains continued on a rolled-back cluster](rollback-with-seals-goes-unnoticed.md)
 - [A running majority waited for witnesses](running-majority-waits.md)
 - [A second init succeeded](second-init.md)
 - [Set-aside data kept a node from getting its replicas back](set-aside-data-blocks-repair.md)
@@ -252,6 +254,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A `recover` that lost nothing reported partial transactions](lossless-recover-reports-partial-transactions.md)
 - [The simulation charged a restored deletion to a later, wider one](oracle-confuses-restored-deletions.md)
 - [The simulation blamed a second recovery for a loss that the first had reported](oracle-misses-unapplied-partial-commit.md)
+- [The bounds that `recover` printed restored other keys](printed-bounds-restore-other-keys.md)
 - [A range seemed to serve no read after `recover`](range-stalls-after-recover.md)
 - [`recover` of another release reverted writes](recover-across-releases.md)
 - [`recover` silently kept half of a commit after a split by an earlier release](recover-after-split-of-earlier-release.md)
@@ -267,9 +270,9 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [`recover` shortened the retention](recover-shortens-retention.md)
 - [Recovered copies refused their next start](recovered-copies-refuse-restart.md)
 - [A repeated `recover` missed moved nodes that had committed, and accepted them as lost](repeated-recover-misses-committed-moved-nodes.md)
-- [The rescue export fails once the retention has passed (open)](rescue-export-fails-after-retention.md)
+- [The rescue export fails once the retention has passed](rescue-export-fails-after-retention.md)
 - [A restore from copies commits a write that was refused (narrowed)](restore-commits-refused-write.md)
-- [The only survivor of a recovery waits after a plain restart (open)](sole-survivor-waits-after-restart.md)
+- [The only survivor of a recovery waits after a plain restart](sole-survivor-waits-after-restart.md)
 - [The restarted survivor of two nodes could not be exported or recovered](survivor-of-two-waits.md)
 - [After `recover`, third copies filled disks that had been low for a moment](third-copies-fill-low-disks.md)
 
@@ -347,20 +350,20 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 
 ## Time
 
-- [Python and Node.js accepted answers from before a pause that no clock shows (partly open)](clients-accept-answers-from-before-a-pause.md)
+- [Python and Node.js accepted answers from before a pause that no clock shows](clients-accept-answers-from-before-a-pause.md)
 - [A clock step that reached the system leader last counted twice](clock-step-counts-twice.md)
 - [A step of the wall clocks hid a rollback from cursors](clock-step-hid-rollback.md)
 - [A clock step stopped the bounded reads of a cut-off node](clock-step-stops-bounded-reads.md)
 - [A command took a rebooted node's wall clock for the cluster time](command-sends-estimated-time.md)
 - [A delayed report confirmed the lagging time of a resumed leader](delayed-report-breaks-notice.md)
-- [An inherited uncertainty ends the bounded reads of new clients without a system majority (open)](failover-ends-bounded-reads-of-new-clients.md)
+- [An inherited uncertainty ended the bounded reads of new clients without a system majority](failover-ends-bounded-reads-of-new-clients.md)
 - [A read with an RFC 3339 bound ignored a correction that its node learned of meanwhile](floor-rises-during-a-read.md)
 - [An export, and a clock that was ahead, let a hidden pause through](hidden-pause-fools-export-and-new-commands.md)
 - [The system leader's failure just after a clock step ends all epochs](leader-failure-after-clock-step.md)
 - [A backward step of the wall clock masked a later pause](masked-pause.md)
 - [`max_staleness` got `timestamp_refused` after a quick reboot](max-staleness-refused-after-reboot.md)
 - [Three wrong clocks of nine stepped the time at a reboot](minority-of-clocks-steps-time.md)
-- [Most clocks far ahead expire rows early (partly open)](most-clocks-ahead-expire-rows.md)
+- [Most clocks far ahead expire rows early](most-clocks-ahead-expire-rows.md)
 - [A system leader that was elected after a pause stepped the time within its own notice](new-leader-breaks-notice.md)
 - [The lag of a new system leader adds to the error of a staleness](new-leader-lag-adds-to-staleness.md)
 - [One wrong clock and a crash set a staleness floor for all nodes](one-clock-sets-staleness-floor.md)
@@ -369,6 +372,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [An overtaken report confirmed the lagging time of a resumed leader](overtaken-report-breaks-notice.md)
 - [A read at a past time of day ignored that the cluster time had been wrong](past-time-of-day.md)
 - [A pause of all machines hid the last writes before it](pause-of-all-machines.md)
+- [Repeated stalls of all nodes step the cluster time](repeated-stalls-step-time.md)
 - [A restarted node misses the step of a resumed leader](restarted-node-misses-step.md)
 - [A resumed node measured staleness on a clock that had stood still](resumed-clock.md)
 - [A resumed system leader stepped the time within its own notice](resumed-leader-breaks-notice.md)
@@ -377,9 +381,10 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A resumed leaseholder refused a valid timestamp](resumed-leaseholder-refuses-valid-timestamp.md)
 - [A sample's uncertainty omitted the drift during its round trip](sample-omits-drift.md)
 - [A slew between two pings let a write start after its timeout](slew-delays-write-expiration.md)
-- [One slow wall clock refuses bounded reads if the majority is lost soon after a reboot (open)](slow-wall-clock-refuses-bounded-reads-after-two-minutes.md)
+- [One slow wall clock refuses bounded reads if the majority is lost soon after a reboot](slow-wall-clock-refuses-bounded-reads-after-two-minutes.md)
 - [A staleness could exceed its documented error](staleness-exceeds-its-error.md)
 - [A clock step after a failure refuses a staleness for 3 s](staleness-refused-after-failures.md)
+- [The hold missed rows after a step toward the wall clocks, and unapplied rows](step-hold-misses-step-to-wall-clocks.md)
 - [The hold of a time step named a timestamp before the last writes](step-hold-names-wrong-timestamp.md)
 - [Gateways took a stopped cluster time for a partition](stopped-time-looks-like-a-cut.md)
 - [A restarted node answered its first read at an RFC 3339 time with later data](time-of-day-after-restart.md)
@@ -392,16 +397,18 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 ## Transactions
 
 - [An abandoned commit delays the strong reads of other teams (open)](abandoned-commit-delays-other-teams.md)
-- [A commit grew when it was divided among its ranges (partly open)](commit-grows-by-partition.md)
+- [A commit grew when it was divided among its ranges](commit-grows-by-partition.md)
 - [Commits with many reads cost nodes their epochs](commit-reads-stop-store-thread.md)
 - [A commit starts after its caller has disconnected](commit-starts-after-cancellation.md)
 - [A commit across ranges never succeeded over a slow link](commit-with-slow-upload-never-succeeds.md)
 - [Commits across ranges collapsed at capacity, and while a node was down](commits-collapse-at-capacity.md)
 - [The repeat of a committed commit is refused](committed-repeat-is-refused.md)
 - [A renewal outside its range was logged for one key of the rate](divided-renewal-is-logged.md)
+- [Commits with equal priorities deadlocked](equal-priorities-deadlock.md)
+- [A transaction over expiring rows stopped their writers](expiring-rows-keep-reservation.md)
 - [A canceled commit started seconds later](gateways-commit-starts-after-disconnection.md)
 - [Python and Node.js transactions mixed rows from before and after `recover`](grpc-transaction-spans-recovery.md)
-- [Commits of a hot key delayed puts of their other keys for seconds (partly open)](hot-key-commits-delay-puts.md)
+- [Commits of a hot key delayed puts of their other keys for seconds](hot-key-commits-delay-puts.md)
 - [One failed link left transactions undecided, and votes undeleted](inquiries-lack-a-relay.md)
 - [A large commit on a slow network degraded each of its leaseholders](large-commit-degrades-its-leaseholders.md)
 - [A transaction whose run took over 1.5 s starved](long-transaction-starves.md)
@@ -410,6 +417,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A dead gateway's queued commits locked a key for 2 s](queued-parts-of-dead-gateway.md)
 - [A read-only `Transact` ran again until its timeout](read-only-transact-never-finished.md)
 - [The repeat of a conflict in a read interval lacked its key](repeated-conflict-lacks-key.md)
+- [A reservation does not protect the next run in two cases (open)](reservation-misses-next-run.md)
 - [A dead client's reservation blocked its keys for over a second](reservation-outlasts-its-client.md)
 - [A `Transact` that committed nothing missed acknowledged writes](transact-missed-acknowledged-writes.md)
 - [A transaction's concurrent read outlasted its deadline](transaction-read-ignores-its-deadline.md)
@@ -424,7 +432,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 
 - [An HTTP watch that was catching up became slow again after each probe](catching-up-watch-becomes-slow-again.md)
 - [Two legal requests broke HTTP watches](http-watch-head-and-binary-bound.md)
-- [Thousands of idle Python watches delayed their changes (partly open)](idle-python-watches-lag.md)
+- [Thousands of idle Python watches delayed their changes](idle-python-watches-lag.md)
 - [A lowered memory limit could block the large batches of new watches](negative-stream-charge.md)
 - [A Python watch ended as a canceled task](python-watch-ends-as-canceled.md)
 - [The simulation expected a watch to pass the cluster time](simulation-expects-watch-ahead-of-time.md)
