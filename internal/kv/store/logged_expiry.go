@@ -35,15 +35,17 @@ func (t *expiryTracker) recordEntries(entries []raftpb.Entry) {
 	}
 }
 
+func (t *expiryTracker) recordUndecidedWrites(r *localReplica) {
+	for _, part := range r.machine.Transactions.ListPrepared() {
+		t.recordWrite(&part.StampedWrite)
+	}
+	t.recordEntries(r.group.Log.GetEntriesAfter(r.state.AppliedIndex))
+}
+
 // findLastLoggedExpiry returns the highest expiry of the stored, prepared and logged rows. After a crash, each can be an acknowledged one.
 func (s *Store) findLastLoggedExpiry() hlc.Timestamp {
 	tracker := expiryTracker{lastExpiry: s.storage.versions.GetLastExpiry()}
-	s.replicas.visitAll(func(r *localReplica) {
-		for _, part := range r.machine.Transactions.ListPrepared() {
-			tracker.recordWrite(&part.StampedWrite)
-		}
-		tracker.recordEntries(r.group.Log.GetEntriesAfter(r.state.AppliedIndex))
-	})
+	s.replicas.visitAll(tracker.recordUndecidedWrites)
 	return tracker.lastExpiry
 }
 
@@ -53,5 +55,13 @@ func (s *Store) getReportedExpiry() hlc.Timestamp {
 	if !s.deps.Time.GetReading(s.now).HasSample() {
 		return s.merges.expiryAtOpen
 	}
-	return max(s.storage.versions.GetLastExpiry(), s.merges.expiryAtOpen, s.pipeline.loggedExpiry.lastExpiry)
+	tracker := expiryTracker{lastExpiry: max(s.storage.versions.GetLastExpiry(), s.merges.expiryAtOpen)}
+	for rangeID := range s.pipeline.appendedRanges {
+		if r := s.replicas.GetReplica(rangeID); r != nil && (r.group.Log.GetLastIndex() > r.state.AppliedIndex || r.machine.Transactions.HasPrepared()) {
+			tracker.recordUndecidedWrites(r)
+		} else {
+			delete(s.pipeline.appendedRanges, rangeID)
+		}
+	}
+	return tracker.lastExpiry
 }

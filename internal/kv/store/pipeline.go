@@ -60,8 +60,8 @@ type pipeline struct {
 	delayed []delayedApply
 	ready   raftdriver.Ready
 	message raftpb.Message
-	// loggedExpiry covers the entries that were appended since Open.
-	loggedExpiry expiryTracker
+	// appendedRanges has the ranges that have appended entries since getReportedExpiry last found them without undecided writes.
+	appendedRanges map[meta.RangeID]struct{}
 }
 
 // pendingReady is what remains to be done for a Ready once its records are durable.
@@ -148,7 +148,7 @@ func (pl *pipeline) persistReady(r *localReplica, ready *raftdriver.Ready, sn *s
 	if len(ready.Entries) > 0 || !raft.IsEmptyHardState(ready.HardState) {
 		pl.recordFatalError(r.group.AppendReady(ready))
 		pl.log.appendRecord(r, &logRecord{kind: recordAppend, hardState: r.group.GetHardState(), entries: ready.Entries})
-		pl.loggedExpiry.recordEntries(ready.Entries)
+		pl.appendedRanges[r.getRangeID()] = struct{}{}
 	}
 	if pending.snapshot == nil {
 		pending.inputs = pl.applier.startLoadingInputs(r, ready.CommitIndex)
