@@ -16,4 +16,4 @@ A reply also names no floor, so a commit after a restart that the client has not
 **What remains.** No node's time differs from that of the snapshot until its next heartbeat. So these clients can miss a snapshot from the last second before the nodes stop.
 The Go client pings only during calls, and once per second if they are all writes. It missed the rollback when its only put followed the snapshots at once, and noticed it when the put followed them by 1.5 s.
 
-**Test.** `TestClientStopsAfterARollbackToARecentSnapshot` in `clients`.
+**Tests.** `TestClientStopsAfterARollbackToARecentSnapshot` in `clients`. `TestKnownIssueClientMissesARollbackWithoutALaterHeartbeat` shows what remains, for Python and Node.js.
