@@ -6,13 +6,15 @@
 
 **Cause.** An expiry is a conflict, and no reservation prevents it. From the third conflict on, each run reserved the prefix for the next, which failed again.
 
-**Fix.** All three clients keep the lowest expiry of the rows that a run has received. If the next run's timestamp has reached it, that run's commit has a `conflict_count` of 0, and the renewals stop.
+**Fix.** All three clients estimate the interval of the next run from the last two read timestamps. If a row that this run has received expires in it, and has not been written since the previous run, the commit has a `conflict_count` of 0, and the renewals stop.
 The leaseholder cannot decide that: a range without expiring rows would keep its reservation for as long as another range fails the commits.
-In three runs of the case, with a timeout of 40 s on `transact`, all 24,039 puts succeeded, with no gap above 0.1 s. The transaction timed out. Without a timeout, it did not end within 10 minutes.
+In three runs of the case, with a timeout of 40 s on `transact`, all 24,000 puts succeeded, with no gap above 0.4 s. The transaction timed out. Without a timeout, it did not end within 10 minutes.
 
-**Cost.** One comparison per row of a transaction. A transaction that reads a row whose TTL is shorter than a run gets no reservation, also if others keep renewing that row.
+**Cost.** Three comparisons per row of a transaction. Rows whose TTL is below three runs cannot be predicted, so their writers can still wait for that long.
 
-**Tests.** `TestTransactReservesNothingWhileItsRowsExpire`, `test_transaction_reserves_nothing_while_its_rows_expire`, and its Node.js counterpart.
+**Failed attempt.** The first version reserved nothing after a run in which a row had expired. An independent tester (a model) showed that transactions then starved although one run in four had no expiry, or although the row was always renewed in time. Case: `txcheck4-occasional-expiry-starves-transact`.
+
+**Tests.** `TestTransactReservesNothingWhileItsRowsExpire`, `test_transaction_reserves_nothing_while_its_rows_expire`, and its Node.js counterpart; `TestTransactReservesARowThatIsWrittenBeforeItsExpiry`.
 
 ## What remains
 

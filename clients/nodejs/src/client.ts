@@ -188,7 +188,7 @@ export abstract class Operations {
       minTimestamp: lastCommit > this.sessionTimestamp ? lastCommit : this.sessionTimestamp,
       conflictCount: 0,
       firstReadTimestamp: 0n,
-      firstExpiresAt: 0n,
+      previousReadTimestamp: 0n,
       generation: 0,
       freshness: new Freshness(this),
       reservation: new Reservation(this.writer),

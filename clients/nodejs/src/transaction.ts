@@ -18,8 +18,8 @@ export interface TransactionHistory {
   minTimestamp: bigint;
   conflictCount: number;
   firstReadTimestamp: bigint;
-  /** The lowest expiresAt of the rows that the run of the last commit has received, or 0n. */
-  firstExpiresAt: bigint;
+  /** That of the last commit. */
+  previousReadTimestamp: bigint;
   /** The highest cluster generation that has caused another run. */
   generation: number;
   readonly freshness: Freshness;
@@ -41,7 +41,7 @@ export class Transaction {
   readonly #readIntervals = new Map<object, Interval>();
   readonly #reads = new Set<SnapshotRead>();
   readonly #generation = new RunGeneration();
-  #firstExpiresAt = 0n;
+  #hasExpiringRow = false;
   #isFinished = false;
 
   /** @internal */
@@ -119,8 +119,14 @@ export class Transaction {
     this.#readIntervals.set(interval, interval);
   }
 
-  #recordExpiry({ expiresAt }: Item): void {
-    if (expiresAt && (!this.#firstExpiresAt || expiresAt < this.#firstExpiresAt)) this.#firstExpiresAt = expiresAt;
+  /**
+   * Notes a row that expires during the next run, if this run and that take as long as the previous one.
+   * A row that was written since then will probably be written again before it expires.
+   */
+  #recordExpiry({ timestamp, expiresAt }: Item): void {
+    if (timestamp > this.#history.previousReadTimestamp) return;
+    const [runDuration, lifetime] = [this.#readTimestamp - this.#history.previousReadTimestamp, expiresAt - this.#readTimestamp];
+    this.#hasExpiringRow ||= runDuration < lifetime && lifetime <= 2n * runDuration;
   }
 
   #addWrite(key: Data, value: Buffer | undefined): void {
@@ -209,11 +215,11 @@ export class Transaction {
     };
     const commit = (conflictCount: number) => history.operations.commit(writes, { ...options, conflictCount });
     // No reservation prevents an expiry, so one would stop the keys' writers for as long as such rows remain.
-    if (history.firstExpiresAt && history.firstExpiresAt <= this.#readTimestamp) {
+    if (this.#hasExpiringRow) {
       history.reservation.resetRenewal();
       options.conflictCount = 0;
     }
-    history.firstExpiresAt = this.#firstExpiresAt;
+    history.previousReadTimestamp = this.#readTimestamp;
     try {
       if (options.conflictCount < minReservingConflicts) return await commit(options.conflictCount);
       const deletes = writes.map(({ key }): CommitWrite => ({ key, isDelete: true }));

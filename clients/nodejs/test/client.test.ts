@@ -374,9 +374,10 @@ for (const method of ["getMany", "scanPage"] as const) {
     const result = await client.getMany([key]);
     t.mock.method(performance, "now", () => now);
     t.mock.method(client, method, () => {
-      const readTimestamp = result.readTimestamp + BigInt(conflictCounts.length);
-      const expiresAt = [4, 5].includes(conflictCounts.length) ? readTimestamp + 1n : 0n;
-      return Promise.resolve({ ...result, cursor: "", readTimestamp, items: result.items.map((item) => ({ ...item, expiresAt })) });
+      const readTimestamp = result.readTimestamp + BigInt(10 * conflictCounts.length);
+      const expiresAt = readTimestamp + ([5, 6, 7].includes(conflictCounts.length) ? 15n : 5n);
+      const timestamp = conflictCounts.length === 7 ? readTimestamp : result.readTimestamp;
+      return Promise.resolve({ ...result, cursor: "", readTimestamp, items: result.items.map((item) => ({ ...item, timestamp, expiresAt })) });
     });
     t.mock.method(client, "commit", (_: unknown, options: CommitOptions) =>
       conflictCounts.push(options.conflictCount) < 9 ? Promise.reject(conflict) : Promise.resolve(1n),

@@ -178,14 +178,19 @@ def test_transaction_reserves_nothing_while_its_rows_expire(
     client: Client, monkeypatch: pytest.MonkeyPatch, is_scan: bool
 ) -> None:
     conflict_counts: list[int] = []
+    read_timestamps = [0]
     read_snapshot = AsyncTransaction._read_snapshot
 
     async def read_expiring_rows(*arguments: Any) -> ReadResult:
         result = await read_snapshot(*arguments)
-        result.items[0].expires_at = result.read_timestamp + 1 if len(conflict_counts) in (4, 5) else 0
+        run_duration = result.read_timestamp - read_timestamps[-1]
+        result.items[0].expires_at = result.read_timestamp + run_duration + (len(conflict_counts) in (5, 6, 7))
+        if len(conflict_counts) == 7:
+            result.items[0].timestamp = result.read_timestamp
         return result
 
-    async def refuse_commit(*_: object, conflict_count: int, **_options: object) -> int:
+    async def refuse_commit(*_: object, conflict_count: int, read_timestamp: int, **_options: object) -> int:
+        read_timestamps.append(read_timestamp)
         conflict_counts.append(conflict_count)
         if len(conflict_counts) < 9:
             conflict.timestamp = await asyncio.to_thread(client.put, "a/unrelated", "")

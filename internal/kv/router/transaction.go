@@ -23,6 +23,8 @@ type Transaction struct {
 	// minTimestamp is the lower bound of readTimestamp.
 	minTimestamp Timestamp
 	isRepeat     bool
+	// previousReadTimestamp is that of the last commit.
+	previousReadTimestamp Timestamp
 
 	// snapshotMutex guards readTimestamp and freshness, which all runs share. The first read holds it until it has chosen the timestamp.
 	snapshotMutex *semaphore.Weighted
@@ -33,8 +35,8 @@ type Transaction struct {
 	writes   map[string]CommitWrite
 	readKeys map[string]struct{}
 	scans    []*Interval
-	// firstExpiresAt is the lowest ExpiresAt of the rows that the function has received, or zero. It does not change once isFinished.
-	firstExpiresAt Timestamp
+	// hasExpiringRow is true if a row that the function has received will expire during the next run. It does not change once isFinished.
+	hasExpiringRow bool
 	// reads and its elements do not change once isFinished.
 	reads      []*transaction.SnapshotRead
 	isFinished bool
@@ -50,7 +52,7 @@ func (c *Client) Transact(ctx context.Context, run func(*Transaction) error) (Ti
 }
 
 func (c *Client) runTransaction(ctx context.Context, minTimestamp Timestamp, run func(*Transaction) error) (Timestamp, error) {
-	var firstReadTimestamp Timestamp
+	var firstReadTimestamp, previousReadTimestamp Timestamp
 	var generation meta.ClusterGeneration
 	freshness := &transaction.Freshness{}
 	committer := reservingCommitter{client: c, startedAt: c.time.ReadMonotonic()}
@@ -59,6 +61,7 @@ func (c *Client) runTransaction(ctx context.Context, minTimestamp Timestamp, run
 		transaction := &Transaction{
 			client: c, minTimestamp: max(minTimestamp, c.lastCommit.Load(), freshness.Timestamp), isRepeat: firstReadTimestamp != 0,
 			freshness: freshness, writes: map[string]CommitWrite{}, readKeys: map[string]struct{}{}, snapshotMutex: semaphore.NewWeighted(1),
+			previousReadTimestamp: previousReadTimestamp,
 		}
 		runErr := run(transaction)
 		request := transaction.finishRequest()
@@ -82,13 +85,13 @@ func (c *Client) runTransaction(ctx context.Context, minTimestamp Timestamp, run
 			return timestamp, nil
 		}
 		request.ConflictCount, request.FirstReadTimestamp = conflictCount, firstReadTimestamp
-		timestamp, err := committer.sendCommit(ctx, request, transaction.firstExpiresAt)
+		timestamp, err := committer.sendCommit(ctx, request, transaction.hasExpiringRow)
 		conflict, _ := errors.AsType[*Error](err)
 		if conflict == nil || conflict.Code != meta.CodeConditionFailed {
 			return timestamp, err
 		}
 		conflictCount++
-		firstReadTimestamp = cmp.Or(firstReadTimestamp, request.ReadTimestamp)
+		firstReadTimestamp, previousReadTimestamp = cmp.Or(firstReadTimestamp, request.ReadTimestamp), request.ReadTimestamp
 		minTimestamp = max(request.ReadTimestamp, conflict.Timestamp)
 	}
 }
@@ -199,7 +202,7 @@ func (t *Transaction) GetMany(ctx context.Context, keys [][]byte) ([]Item, error
 		t.recordKeys(storedKeys)
 		for _, item := range result.Items {
 			found[string(item.Key)] = item
-			t.recordExpiry(item.ExpiresAt)
+			t.recordExpiry(&item)
 		}
 	}
 	var items []Item
@@ -238,11 +241,17 @@ func (t *Transaction) recordKeys(keys [][]byte) {
 	}
 }
 
-func (t *Transaction) recordExpiry(expiresAt Timestamp) {
+// recordExpiry assumes that this run and the next take as long as the previous one.
+// A row that was written since then will probably be written again before it expires. A stored row has fixed readTimestamp.
+func (t *Transaction) recordExpiry(item *Item) {
+	if item.ExpiresAt == 0 || item.Timestamp > t.previousReadTimestamp {
+		return
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if expiresAt != 0 && !t.isFinished {
-		t.firstExpiresAt = min(cmp.Or(t.firstExpiresAt, expiresAt), expiresAt)
+	runDuration, lifetime := t.readTimestamp.Sub(t.previousReadTimestamp), item.ExpiresAt.Sub(t.readTimestamp)
+	if runDuration < lifetime && lifetime <= 2*runDuration && !t.isFinished {
+		t.hasExpiringRow = true
 	}
 }
 
@@ -278,7 +287,7 @@ func (t *Transaction) Scan(ctx context.Context, request ScanRequest) iter.Seq2[I
 			} else if err == nil {
 				recordInterval(span.Start, append(bytes.Clone(item.Key), 0))
 			}
-			if t.recordExpiry(item.ExpiresAt); request.KeysOnly {
+			if t.recordExpiry(&item); request.KeysOnly {
 				item.Value = nil
 			}
 			if !yield(item, err) || err != nil {

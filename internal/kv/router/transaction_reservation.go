@@ -20,8 +20,6 @@ type reservingCommitter struct {
 	startedAt hlc.Instant
 	// renewal is that of the last commit, or nil if it has reserved nothing.
 	renewal *reservationRenewal
-	// firstExpiresAt is that of the last commit's Transaction.
-	firstExpiresAt Timestamp
 }
 
 type reservationRenewal struct {
@@ -34,11 +32,10 @@ func (r *reservationRenewal) hasLapsed(now hlc.Instant) bool {
 	return now.Sub(hlc.Instant(r.renewedAt.Load())) > meta.MinReservation
 }
 
-// sendCommit reserves nothing if a row of the last run expired before this run. No reservation prevents an expiry,
+// sendCommit reserves nothing for a next run during which a row will expire. No reservation prevents an expiry,
 // so one would stop the keys' writers for as long as such rows remain.
-func (r *reservingCommitter) sendCommit(ctx context.Context, request CommitRequest, firstExpiresAt Timestamp) (Timestamp, error) {
-	hasExpiredRow := r.firstExpiresAt != 0 && r.firstExpiresAt <= request.ReadTimestamp
-	if r.firstExpiresAt = firstExpiresAt; hasExpiredRow {
+func (r *reservingCommitter) sendCommit(ctx context.Context, request CommitRequest, hasExpiringRow bool) (Timestamp, error) {
+	if hasExpiringRow {
 		r.stopRenewal()
 		r.renewal, request.ConflictCount = nil, 0
 	}

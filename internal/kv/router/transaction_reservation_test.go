@@ -99,7 +99,7 @@ func TestTransactAsksForALongReservationIfRenewalsFail(t *testing.T) {
 	key.requireConflictCounts(t, 0, 1, 2, 3, 4, 5)
 }
 
-// Each run takes a second. The rows expire during the fifth to the eighth of eleven runs.
+// Each run takes a second. The rows expire during the seventh to the tenth of eleven runs, so the commits before those reserve nothing.
 func TestTransactReservesNothingWhileItsRowsExpire(t *testing.T) {
 	keys := []string{"a/0", "a/1", "a/2", "a/3"}
 	for name, readRows := range map[string]func(*testing.T, *router.Transaction){
@@ -122,7 +122,7 @@ func TestTransactReservesNothingWhileItsRowsExpire(t *testing.T) {
 				}
 				db := dialNode(t, cluster, 1)
 				for i, rowKey := range keys {
-					expiresAt := hlc.FromTime(time.Now().Add(4500*time.Millisecond + time.Duration(i)*time.Second))
+					expiresAt := hlc.FromTime(time.Now().Add(6500*time.Millisecond + time.Duration(i)*time.Second))
 					_, err := db.Put(t.Context(), []byte(rowKey), nil, router.WriteOptions{ExpiresAt: expiresAt})
 					testkit.RequireNoError(t, err)
 				}
@@ -140,6 +140,26 @@ func TestTransactReservesNothingWhileItsRowsExpire(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Each run reads a row that would expire during the next, but that another caller writes again.
+func TestTransactReservesARowThatIsWrittenBeforeItsExpiry(t *testing.T) {
+	key := &contendedKey{conflictCount: 5, refuseRenewal: acceptRenewal}
+	runInVirtualTime(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster) {
+		t.Helper()
+		for nodeID := range router.NodeID(3) {
+			cluster.GetNode(nodeID + 1).HandleSteps(key.handleStep)
+		}
+		writer := dialNode(t, cluster, 1)
+		_, err := dialNode(t, cluster, 1).Transact(t.Context(), func(transaction *router.Transaction) error {
+			transaction.Put([]byte("b"), []byte(readInTransaction(t, transaction, "a")))
+			time.Sleep(time.Second)
+			_, putErr := writer.Put(t.Context(), []byte("a"), nil, router.WriteOptions{ExpiresAt: hlc.FromTime(time.Now().Add(1500 * time.Millisecond))})
+			return putErr
+		})
+		testkit.RequireNoError(t, err)
+	})
+	key.requireConflictCounts(t, 0, 1, 2, 3, 3, 3)
 }
 
 func TestFunctionThatHangsLosesItsReservation(t *testing.T) {

@@ -1,7 +1,6 @@
 """One run of the function of transact: a snapshot, the writes so far, and the reads that its commit validates."""
 
 import asyncio
-import math
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 from time import monotonic
@@ -41,8 +40,8 @@ class TransactionHistory:
     reservation: Reservation
     conflict_count: int = 0
     first_read_timestamp: int = 0
-    first_expires_at: float = math.inf
-    """The lowest expires_at of the rows that the run of the last commit has received."""
+    previous_read_timestamp: int = 0
+    """That of the last commit."""
     generation: int = 0
     """The highest cluster generation that has caused another run."""
     freshness: Freshness = field(init=False)
@@ -73,7 +72,7 @@ class AsyncTransaction:
         self._read_intervals: dict[object, Interval] = {}
         self._reads: list[SnapshotRead] = []
         self._generation = RunGeneration()
-        self._first_expires_at = math.inf
+        self._has_expiring_row = False
         self._is_finished = False
 
     def put(self, key: Data, value: Data, *, ttl: float | None = None) -> None:
@@ -136,7 +135,14 @@ class AsyncTransaction:
                 return
 
     def _record_expiry(self, item: Item) -> None:
-        self._first_expires_at = min(self._first_expires_at, item.expires_at or math.inf)
+        """Notes a row that expires during the next run, if this run and that take as long as the previous one.
+
+        A row that was written since then will probably be written again before it expires.
+        """
+        if item.timestamp > self._history.previous_read_timestamp:
+            return
+        run_duration = self._read_timestamp - self._history.previous_read_timestamp
+        self._has_expiring_row |= run_duration < item.expires_at - self._read_timestamp <= 2 * run_duration
 
     def _add_write(self, key: Data, value: bytes | None) -> None:
         if self._is_finished:
@@ -205,10 +211,10 @@ class AsyncTransaction:
             timeout=history.get_timeout(),
         )
         # No reservation prevents an expiry, so one would stop the keys' writers for as long as such rows remain.
-        if history.first_expires_at <= self._read_timestamp:
+        if self._has_expiring_row:
             history.reservation.reset_renewal()
             options["conflict_count"] = 0
-        history.first_expires_at = self._first_expires_at
+        history.previous_read_timestamp = self._read_timestamp
         try:
             if options["conflict_count"] < MIN_RESERVING_CONFLICTS:
                 return await history.operations.commit(writes, **options)
