@@ -31,9 +31,13 @@ func checkClientStopsAfterClocksAhead(t *testing.T, n *testNode, restartTime fun
 		requireValue(database.Get(newContext(t), []byte("c"), client.ReadOptions{}))
 		n.waitForHeartbeats(1)
 	}
+	requireStopAfterRollback(t, n, snapshots[0], database)
+}
 
+func requireStopAfterRollback(t *testing.T, n *testNode, snapshotDirectory string, database *client.Client) {
+	t.Helper()
 	stopNodes(n)
-	n.config.DataDirectory = snapshots[0]
+	n.config.DataDirectory, n.config.ClockOffset = snapshotDirectory, 0
 	rebootStoppedNodes(n)
 	testkit.WaitUntil(t, testTimeout, "the client stops", func() bool {
 		_, err := database.Get(newContext(t), []byte("c"), client.ReadOptions{})
@@ -44,6 +48,20 @@ func checkClientStopsAfterClocksAhead(t *testing.T, n *testNode, restartTime fun
 func TestGoClientStopsAfterARollbackOfRebootsWithClocksAhead(t *testing.T) {
 	testkit.SkipIfShort(t)
 	checkClientStopsAfterClocksAhead(t, startCluster(t, 1)[0], rebootNode)
+}
+
+func TestGoClientWithoutACallBeforeTheRebootsStopsAfterTheirRollback(t *testing.T) {
+	testkit.SkipIfShort(t)
+	n := startCluster(t, 1)[0]
+	database := n.dialClient()
+	n.config.ClockOffset = time.Hour
+	snapshots := takeSnapshots(n)
+	rebootNode(n)
+	for range 2 {
+		requireValue(database.Put(newContext(t), []byte("c"), []byte("delivered"), client.WriteOptions{}))
+		n.waitForHeartbeats(1)
+	}
+	requireStopAfterRollback(t, n, snapshots[0], database)
 }
 
 func TestGoClientStopsAfterARollbackOfRebootsWithClocksAheadWithoutFinalize(t *testing.T) {

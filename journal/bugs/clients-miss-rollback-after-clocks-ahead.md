@@ -25,3 +25,8 @@ A node that joined after the `recover` has no restart of the former generation. 
 
 **Tests.** `TestGoClientStopsAfterARollbackOfRebootsWithClocksAhead`, the same `...WithoutFinalize`, `TestGoClientStopsAfterARollbackOfARecoveryWithClocksAhead`, `TestCursorExposesARollbackOfRebootsWithClocksAhead`, `TestViewHasTheMissedRestartsBeforeTheSample`, and `TestClientStopsAfterARollbackBelowItsFloor` in `clients`.
 The case `clients-continue-without-rollback` looks for false stops. `TestKnownIssueClientMissesARollbackBetweenUnrecordedRestarts` shows what remains, against a fake node; it was not run on real processes.
+
+## A Go client without a call before the reboots
+
+Found by an independent tester (a model). Case: `rollbackcheck4-rollback-history`. A Go client that had only dialed before the reboots still missed the rollback: its first pong had a later floor than its topology, so it kept no earlier marks.
+It now fetches the topology once in that case. `TestGoClientWithoutACallBeforeTheRebootsStopsAfterTheirRollback`.

@@ -110,10 +110,14 @@ func (c *Client) detectRollback(reading hlc.Reading, isRecorded bool) {
 		d.isConfirming = true
 		go c.confirmRollback(reading, mark)
 	case mark.Expiration > d.mark.Expiration:
-		topology := c.GetTopology()
+		topology, isFirstMark := c.GetTopology(), d.mark.Expiration == 0
 		d.mark, d.generation = mark, max(d.generation, topology.GetGeneration())
-		if Timestamp(topology.GetAgeFloor()) == mark.MinStalenessTimestamp {
+		if floor := Timestamp(topology.GetAgeFloor()); floor == mark.MinStalenessTimestamp {
 			d.earlierMarks = listEarlierMarks(topology)
+		} else if isFirstMark && 0 < floor && floor < mark.MinStalenessTimestamp {
+			// The time has restarted between the topology and the first pong.
+			d.isConfirming = true
+			go c.confirmRollback(reading, mark)
 		}
 	}
 }
@@ -138,7 +142,7 @@ func (c *Client) confirmRollback(reading hlc.Reading, mark hlc.TimeMark) {
 		topology.GetGeneration() < d.generation && isNodeLive(topology, reading) && (hasDiverged || hasRestartedAfter(reading, d.mark)):
 		c.endLifetime(newRollbackError("this client may have used them, and has stopped; dial again to accept the loss"))
 	case topology.GetGeneration() > d.generation,
-		isSameGeneration && mark.Expiration > d.mark.Expiration && hlc.Timestamp(topology.GetAgeFloor()) >= reading.MinStalenessTimestamp:
+		isSameGeneration && mark.Expiration >= d.mark.Expiration && hlc.Timestamp(topology.GetAgeFloor()) >= reading.MinStalenessTimestamp:
 		d.mark, d.earlierMarks, d.generation, d.restarts = mark, listEarlierMarks(topology), topology.GetGeneration(), restarts
 	}
 }
