@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"testing"
@@ -97,4 +98,31 @@ func TestCursorExposesARollbackOfRebootsWithClocksAhead(t *testing.T) {
 	rebootNode(n)
 	n.putValue("c", "present")
 	n.expectHTTP("/v1/scan?cursor="+cursor, "", http.StatusGone, rollbackMessage)
+}
+
+func TestKnownIssueClientNeitherStopsNorWritesAfterARestoreThatUndoesClocksAhead(t *testing.T) {
+	testkit.SkipIfShort(t)
+	n := startCluster(t, 1)[0]
+	stopNodes(n)
+	copyDirectory := n.copyFiles()
+	n.config.ClockOffset = time.Hour
+	rebootStoppedNodes(n)
+	database := n.dialClient()
+	for range 2 {
+		requireValue(database.Put(newContext(t), []byte("c"), []byte("delivered"), client.WriteOptions{}))
+		n.waitForHeartbeats(1)
+	}
+	stopNodes(n)
+	n.config.DataDirectory, n.config.ClockOffset = copyDirectory, 0
+	recoverCluster(n.startNode())
+	waitUntilReady(n)
+	requireValue(n.dialClient().Put(newContext(t), []byte("d"), nil, client.WriteOptions{}))
+
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	_, err := database.Put(ctx, []byte("e"), nil, client.WriteOptions{})
+	if errors.Is(err, client.ErrHistoryCollected) {
+		err = nil
+	}
+	testkit.RequireKnownIssue(t, err)
 }
