@@ -317,8 +317,8 @@ func (mg *historyCompactor) updateSizes(p *expiryPlan) {
 		}
 		if r.unmeasuredBytes > mg.config.SplitBytes || limit.HasRangeDeletions {
 			mg.splitter.measureSpan(limit.Span)
-		} else if limit.DeletedKeyCount > 0 {
-			mg.splitter.recordDeletedKeys(r, limit.DeletedKeyCount)
+		} else if limit.DeletedKeyCount > 0 || limit.SweptBytes > 0 {
+			mg.splitter.recordDeletedKeys(r, limit.DeletedKeyCount, limit.SweptBytes)
 		}
 	}
 }

@@ -17,6 +17,8 @@ type sizeState struct {
 	unmeasuredBytes int64
 	// deletedKeyCount is the number of rows of unknown size that have left the base since the last measurement.
 	deletedKeyCount int64
+	// sweptBytes is the size of the expired rows that have left the base since then. SizeBytes omits them, but keeps the error of a split.
+	sweptBytes int64
 	// requestsDeletedAt is at or above the LastWrite at which request records were last deleted.
 	requestsDeletedAt hlc.Timestamp
 }

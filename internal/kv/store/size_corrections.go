@@ -28,15 +28,16 @@ func (sp *splitter) measureSpan(span meta.Span) {
 	}
 }
 
-// recordDeletedKeys takes the number of rows that an expiry has removed from the base. A sample of the
-// remaining rows keeps the cost of all measurements in proportion to the deleted bytes.
-func (sp *splitter) recordDeletedKeys(r *localReplica, count int64) {
+// recordDeletedKeys takes the number of rows that an expiry has removed from the base, and the size of those that its sweep has.
+// A sample of the remaining rows keeps the cost of all measurements in proportion to the deleted bytes.
+func (sp *splitter) recordDeletedKeys(r *localReplica, count, sweptBytes int64) {
 	r.deletedKeyCount += count
+	r.sweptBytes += sweptBytes
 	span := r.state.Descriptor.Span
 	sp.measurements.addJob(sp.environment, func() func() {
 		rowBytes, isWholeSpan, err := sp.storage.data.SampleVersionSize(span, sizeSampleBytes)
 		return func() {
-			if sp.recordFatalError(err); isWholeSpan || r.deletedKeyCount*rowBytes > r.state.SizeBytes/deletedSizeDivisor {
+			if sp.recordFatalError(err); isWholeSpan || r.deletedKeyCount*rowBytes+r.sweptBytes > r.state.SizeBytes/deletedSizeDivisor {
 				sp.measureSpan(span)
 			}
 		}

@@ -185,7 +185,7 @@ type measurement struct {
 // measureSize corrects the estimate of the size, unless the descriptor changes meanwhile, and then calls done.
 func (sp *splitter) measureSize(r *localReplica, done func(m measurement, isCurrent bool)) {
 	descriptor := r.state.Descriptor
-	r.unmeasuredBytes, r.deletedKeyCount = 0, 0
+	r.unmeasuredBytes, r.deletedKeyCount, r.sweptBytes = 0, 0, 0
 	estimatedBytes := r.state.SizeBytes
 	versions := &versionPart{Store: sp.storage.data, isExact: r.sizeAccuracy != sizeEstimated}
 	sp.measurements.addJob(sp.environment, func() func() {

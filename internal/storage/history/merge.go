@@ -21,6 +21,8 @@ type Limit struct {
 	HasDeletions             bool
 	// DeletedKeyCount is the number of keys that the merge has removed from the base without reading their rows.
 	DeletedKeyCount int64
+	// SweptBytes is the part of DroppedBytes that a Sweep has removed from the base.
+	SweptBytes int64
 	// HasRangeDeletions means that a range tombstone has removed a part of the base, which DroppedBytes omits.
 	HasRangeDeletions bool
 }

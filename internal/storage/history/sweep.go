@@ -77,7 +77,8 @@ func (w *Sweep) removeVersions(entries []indexChange) (err error) {
 			continue
 		}
 		if limits, limit = findLimit(limits, key); limit != nil && c.ExpiresAt <= limit.Threshold {
-			limit.DroppedBytes, limit.HasDeletions = limit.DroppedBytes+GetVersionSize(key, c.Value), true
+			sizeBytes := GetVersionSize(key, c.Value)
+			limit.DroppedBytes, limit.SweptBytes, limit.HasDeletions = limit.DroppedBytes+sizeBytes, limit.SweptBytes+sizeBytes, true
 			base.replaceKey(key, Version{IsTombstone: true})
 			continue
 		}
