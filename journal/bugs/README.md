@@ -111,9 +111,11 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A node that had missed two restarts stopped the collection of history](late-node-stops-history-collection.md)
 - [One caller could take every hold (partly open)](one-caller-takes-every-hold.md)
 - [A pause of the system majority expired the holds of running clients](paused-majority-expires-holds.md)
+- [A refused put prolonged the holds of all later steps](refused-put-prolongs-step-hold.md)
 - [A released hold was stored again](released-hold-is-stored-again.md)
 - [A repeated hold counted as a renewal](repeated-hold-counts-as-renewal.md)
 - [A hold keeps restored voters from learning the collection bound](restored-hold-limits-the-bound.md)
+- [A node's absence turned short steps into a lasting hold](short-step-hold-counts-absence.md)
 - [The hold of a step missed the rows from just before a power loss](step-hold-misses-last-rows.md)
 - [The hold of a step missed the last rows of paused replicas](step-hold-misses-rows-of-paused-nodes.md)
 
@@ -250,6 +252,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 ## Recovery
 
 - [One absent survivor of three stops all writes after `recover`](absent-survivor-stops-writes.md)
+- [Clients cannot write after a restore that undoes clocks ahead (open)](clients-stall-after-restore-of-clocks-ahead.md)
 - [A transaction committed on reads that `recover` had discarded](commit-on-reads-that-recover-discarded.md)
 - [A `recover` that lost nothing reported partial transactions](lossless-recover-reports-partial-transactions.md)
 - [The simulation charged a restored deletion to a later, wider one](oracle-confuses-restored-deletions.md)
@@ -284,6 +287,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A dead voter kept a read-only node empty](dead-voter-blocks-non-voters.md)
 - [A delayed first answer made a correct wall clock look slow](delayed-first-answer.md)
 - [`drain` approved a stop that ended every majority](drain-approves-last-majority.md)
+- [Ranges of expired rows kept a false size, and did not merge](expired-ranges-never-merge.md)
 - [A failure during a restarted node's catch-up stopped split-off ranges](failure-during-catch-up.md)
 - [The system group elected no leader after its leader forgot that a promotion had committed](forgotten-promotion.md)
 - [A range that had held one key did not split](former-hot-key-delays-splits.md)
@@ -388,6 +392,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [The hold of a time step named a timestamp before the last writes](step-hold-names-wrong-timestamp.md)
 - [Gateways took a stopped cluster time for a partition](stopped-time-looks-like-a-cut.md)
 - [A restarted node answered its first read at an RFC 3339 time with later data](time-of-day-after-restart.md)
+- [Unequal clock bounds refuse a valid commit](unequal-clock-bounds-refuse-valid-commit.md)
 - [A reboot on slow clocks hid the downtime](unmeasured-downtime.md)
 - [Writes took a time of day that reads refuse](write-takes-untrusted-time-of-day.md)
 - [A write was acknowledged ahead of the cluster time](writes-ahead-of-time.md)
