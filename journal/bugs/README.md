@@ -115,7 +115,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A released hold was stored again](released-hold-is-stored-again.md)
 - [A repeated hold counted as a renewal](repeated-hold-counts-as-renewal.md)
 - [A hold keeps restored voters from learning the collection bound](restored-hold-limits-the-bound.md)
-- [A node's absence turned short steps into a lasting hold](short-step-hold-counts-absence.md)
+- [A node's absence turns short steps into a lasting hold (open)](short-step-hold-counts-absence.md)
 - [The hold of a step missed the rows from just before a power loss](step-hold-misses-last-rows.md)
 - [The hold of a step missed the last rows of paused replicas](step-hold-misses-rows-of-paused-nodes.md)
 

@@ -68,9 +68,6 @@ func (l *leader) createCollectionCommand(operation collection.Operation) collect
 }
 
 func (c collectionCommand) applyTo(s *state) error {
-	if observation, isObservation := c.Operation.(collection.ObserveTime); isObservation {
-		s.stepSizes = s.appendStepSize(observation.StepStart)
-	}
 	previousLowest := s.collection.GetLowestHold()
 	err := s.collection.ApplyCommand(c.Command)
 	if s.collection.GetLowestHold() != previousLowest {
@@ -140,12 +137,6 @@ func (l *leader) enqueueStepHoldExtension(received *receivedHeartbeat) {
 		operation.HasSeveralSteps = hlc.Timestamp(l.state.findPreviousStep(reading.GetRestart())) > expiration
 		if operation.HasSeveralSteps || operation.From == expiration {
 			operation.To++ // The hold of the last step begins after From, so this one needs another ID.
-		}
-	}
-	if end := hlc.Timestamp(reading.StepID); operation.From != 0 {
-		// The interval can include the node's absence. If the retention covers the steps, no hold has to begin before the first one.
-		if sum, isKnown := l.state.sumStepsAfter(expiration, end); isKnown && sum <= retention {
-			operation.From, operation.To = end.Add(-sum), end
 		}
 	}
 	if expiration != 0 && l.state.collection.NeedsExtension(operation) {

@@ -43,8 +43,6 @@ type state struct {
 	// previousStepID is at or above the step before the last one of restarts, which omits it if both have the same floor.
 	// A snapshot lacks it, so members can differ, and only the leader's proposals may depend on it.
 	previousStepID hlc.StepID
-	// stepSizes lists the last steps without gaps, oldest first. A snapshot lacks it too.
-	stepSizes []stepSize
 	// explicitSettings has the values that an operator has set.
 	explicitSettings settings.Values
 	// activeVersion is the highest cluster version that was finalized.
