@@ -12,8 +12,8 @@ A running process reported only its applied rows.
 Each member remembers the step before the last one, so that the leader knows when a node has missed several. A snapshot lacks that step, and the leader then assumes several.
 A process also reports the expiry of the writes that it has logged. No command or stored format has changed.
 
-**Cost.** Two regressions: [a refused put prolonged holds](refused-put-prolongs-step-hold.md), and [an absence counted as a step](short-step-hold-counts-absence.md).
-After steps that exceed the retention, the new hold also keeps the history of the node's absence before the step. A late node can add a second hold, or a released one again, if it has missed several steps, or if the leader has loaded a snapshot since the step.
+**Cost.** Two regressions: [a refused put prolonged holds](refused-put-prolongs-step-hold.md), and [an absence counts as a step](short-step-hold-counts-absence.md).
+The new hold also keeps the history of the node's absence before the step. A late node can add a second hold, or a released one again, if it has missed several steps, or if the leader has loaded a snapshot since the step.
 
 **Tests.** `TestStepHoldCoversTheRowsOfANodeThatMissesAStepToTheWallClocks` and `TestReportedExpiryCoversAnUnappliedRow`.
 

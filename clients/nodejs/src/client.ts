@@ -189,6 +189,7 @@ export abstract class Operations {
       conflictCount: 0,
       firstReadTimestamp: 0n,
       previousReadTimestamp: 0n,
+      hasReserved: false,
       generation: 0,
       freshness: new Freshness(this),
       reservation: new Reservation(this.writer),

@@ -20,6 +20,7 @@ export interface TransactionHistory {
   firstReadTimestamp: bigint;
   /** That of the last commit. */
   previousReadTimestamp: bigint;
+  hasReserved: boolean;
   /** The highest cluster generation that has caused another run. */
   generation: number;
   readonly freshness: Freshness;
@@ -42,6 +43,8 @@ export class Transaction {
   readonly #reads = new Set<SnapshotRead>();
   readonly #generation = new RunGeneration();
   #hasExpiringRow = false;
+  /** The unfinished scans with a row that expires in this run. The next run reaches rows that expire in turn. */
+  readonly #expiredScans = new Set<object>();
   #isFinished = false;
 
   /** @internal */
@@ -112,21 +115,24 @@ export class Transaction {
         const item = items.get(text);
         if (!item) continue;
         this.#readIntervals.set(interval, { start: convertToKey(prefix || start), end: convertToKey(`${text}\0`) });
-        this.#recordExpiry(item);
+        if (this.#recordExpiry(item)) this.#expiredScans.add(interval);
         yield item;
       }
     } while (cursor);
     this.#readIntervals.set(interval, interval);
+    this.#expiredScans.delete(interval);
   }
 
   /**
    * Notes a row that expires during the next run, if this run and that take as long as the previous one.
    * A row that was written since then will probably be written again before it expires.
+   * Returns whether the row expires during this run.
    */
-  #recordExpiry({ timestamp, expiresAt }: Item): void {
-    if (timestamp > this.#history.previousReadTimestamp) return;
-    const [runDuration, lifetime] = [this.#readTimestamp - this.#history.previousReadTimestamp, expiresAt - this.#readTimestamp];
-    this.#hasExpiringRow ||= runDuration < lifetime && lifetime <= 2n * runDuration;
+  #recordExpiry({ timestamp, expiresAt }: Item): boolean {
+    const previous = this.#history.previousReadTimestamp;
+    const [runDuration, lifetime] = [this.#readTimestamp - previous, expiresAt - this.#readTimestamp];
+    this.#hasExpiringRow ||= runDuration < lifetime && lifetime <= 2n * runDuration && timestamp <= previous;
+    return 0n < lifetime && lifetime <= runDuration;
   }
 
   #addWrite(key: Data, value: Buffer | undefined): void {
@@ -215,13 +221,15 @@ export class Transaction {
     };
     const commit = (conflictCount: number) => history.operations.commit(writes, { ...options, conflictCount });
     // No reservation prevents an expiry, so one would stop the keys' writers for as long as such rows remain.
-    if (this.#hasExpiringRow) {
+    // The first is an exception, because the rows may only be renewed late.
+    if (history.hasReserved && (this.#hasExpiringRow || this.#expiredScans.size > 0)) {
       history.reservation.resetRenewal();
       options.conflictCount = 0;
     }
     history.previousReadTimestamp = this.#readTimestamp;
     try {
       if (options.conflictCount < minReservingConflicts) return await commit(options.conflictCount);
+      history.hasReserved = true;
       const deletes = writes.map(({ key }): CommitWrite => ({ key, isDelete: true }));
       return await history.reservation.commitWithRenewal(encodeCommit(deletes, { ...options, skipRequestId: true }), commit);
     } catch (error) {

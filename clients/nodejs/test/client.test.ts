@@ -375,7 +375,7 @@ for (const method of ["getMany", "scanPage"] as const) {
     t.mock.method(performance, "now", () => now);
     t.mock.method(client, method, () => {
       const readTimestamp = result.readTimestamp + BigInt(10 * conflictCounts.length);
-      const expiresAt = readTimestamp + ([5, 6, 7].includes(conflictCounts.length) ? 15n : 5n);
+      const expiresAt = readTimestamp + ([2, 3, 5, 6, 7].includes(conflictCounts.length) ? 15n : 5n);
       const timestamp = conflictCounts.length === 7 ? readTimestamp : result.readTimestamp;
       return Promise.resolve({ ...result, cursor: "", readTimestamp, items: result.items.map((item) => ({ ...item, timestamp, expiresAt })) });
     });
@@ -383,10 +383,12 @@ for (const method of ["getMany", "scanPage"] as const) {
       conflictCounts.push(options.conflictCount) < 9 ? Promise.reject(conflict) : Promise.resolve(1n),
     );
     await client.transact(async (transaction) => {
-      await (method === "getMany" ? transaction.get(key) : transaction.scan({ prefix: key }).next());
+      const scan = transaction.scan({ prefix: key });
+      await (method === "getMany" ? transaction.get(key) : scan.next());
+      if (method === "scanPage" && conflictCounts.length < 8) await scan.next();
       transaction.put("z/expiring", "");
     });
-    assert.deepEqual(conflictCounts, [0, 1, 2, 3, 3, 0, 0, 3, 3]);
+    assert.deepEqual(conflictCounts, [0, 1, 2, 3, 3, 0, 0, 3, method === "getMany" ? 3 : 0]);
   });
 }
 

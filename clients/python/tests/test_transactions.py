@@ -184,7 +184,7 @@ def test_transaction_reserves_nothing_while_its_rows_expire(
     async def read_expiring_rows(*arguments: Any) -> ReadResult:
         result = await read_snapshot(*arguments)
         run_duration = result.read_timestamp - read_timestamps[-1]
-        result.items[0].expires_at = result.read_timestamp + run_duration + (len(conflict_counts) in (5, 6, 7))
+        result.items[0].expires_at = result.read_timestamp + run_duration + (len(conflict_counts) in (2, 3, 5, 6, 7))
         if len(conflict_counts) == 7:
             result.items[0].timestamp = result.read_timestamp
         return result
@@ -198,6 +198,8 @@ def test_transaction_reserves_nothing_while_its_rows_expire(
         return 1
 
     def count_rows(transaction: Transaction) -> None:
+        if is_scan and len(conflict_counts) == 8:
+            next(transaction.scan(prefix="a/expiring"))
         items = list(transaction.scan(prefix="a/expiring")) if is_scan else transaction.get_many(["a/expiring"])
         transaction.put("z/expiring", str(len(items)))
 
@@ -209,7 +211,7 @@ def test_transaction_reserves_nothing_while_its_rows_expire(
     monkeypatch.setattr(AsyncOperations, "commit", refuse_commit)
     monkeypatch.setattr("tidemark._reservation.monotonic", lambda: 0)
     client.transact(count_rows)
-    assert conflict_counts == [0, 1, 2, 3, 3, 0, 0, 3, 3]
+    assert conflict_counts == [0, 1, 2, 3, 3, 0, 0, 3, 0 if is_scan else 3]
 
 
 def test_delayed_commit_cannot_overwrite_the_next_write(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -114,8 +114,8 @@ func (c *Client) detectRollback(reading hlc.Reading, isRecorded bool) {
 		d.mark, d.generation = mark, max(d.generation, topology.GetGeneration())
 		if floor := Timestamp(topology.GetAgeFloor()); floor == mark.MinStalenessTimestamp {
 			d.earlierMarks = listEarlierMarks(topology)
-		} else if isFirstMark && 0 < floor && floor < mark.MinStalenessTimestamp {
-			// The time has restarted between the topology and the first pong.
+		} else if isFirstMark && floor < mark.MinStalenessTimestamp {
+			// The time has started or restarted between the topology and the first pong.
 			d.isConfirming = true
 			go c.confirmRollback(reading, mark)
 		}

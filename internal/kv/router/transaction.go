@@ -241,16 +241,23 @@ func (t *Transaction) recordKeys(keys [][]byte) {
 	}
 }
 
-// recordExpiry assumes that this run and the next take as long as the previous one.
+// recordExpiry reports whether item expires during this run. It assumes that this run and the next take as long as the previous one.
 // A row that was written since then will probably be written again before it expires. A stored row has fixed readTimestamp.
-func (t *Transaction) recordExpiry(item *Item) {
-	if item.ExpiresAt == 0 || item.Timestamp > t.previousReadTimestamp {
-		return
+func (t *Transaction) recordExpiry(item *Item) bool {
+	if item.ExpiresAt == 0 || !t.isRepeat {
+		return false
 	}
+	runDuration, lifetime := t.readTimestamp.Sub(t.previousReadTimestamp), item.ExpiresAt.Sub(t.readTimestamp)
+	if runDuration < lifetime && lifetime <= 2*runDuration && item.Timestamp <= t.previousReadTimestamp {
+		t.recordExpiringRow()
+	}
+	return lifetime <= runDuration
+}
+
+func (t *Transaction) recordExpiringRow() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	runDuration, lifetime := t.readTimestamp.Sub(t.previousReadTimestamp), item.ExpiresAt.Sub(t.readTimestamp)
-	if runDuration < lifetime && lifetime <= 2*runDuration && !t.isFinished {
+	if !t.isFinished {
 		t.hasExpiringRow = true
 	}
 }
@@ -281,16 +288,20 @@ func (t *Transaction) Scan(ctx context.Context, request ScanRequest) iter.Seq2[I
 		stored := iterateItems(request, func(request ScanRequest) (ReadResult, error) {
 			return t.readSnapshot(ctx, record, func(options ReadOptions) (ReadResult, error) { return t.client.ScanPage(ctx, request, options) })
 		})
+		hasExpiredRow := false
 		for item, err := range mergeWrites(stored, t.listWrites(span), request.Reverse) {
 			if err == nil && request.Reverse {
 				recordInterval(bytes.Clone(item.Key), span.End)
 			} else if err == nil {
 				recordInterval(span.Start, append(bytes.Clone(item.Key), 0))
 			}
-			if t.recordExpiry(&item); request.KeysOnly {
+			if hasExpiredRow = t.recordExpiry(&item) || hasExpiredRow; request.KeysOnly {
 				item.Value = nil
 			}
 			if !yield(item, err) || err != nil {
+				if hasExpiredRow { // The next run will get further, to rows that probably expire in turn.
+					t.recordExpiringRow()
+				}
 				return
 			}
 		}

@@ -19,7 +19,8 @@ type reservingCommitter struct {
 	client    *Client
 	startedAt hlc.Instant
 	// renewal is that of the last commit, or nil if it has reserved nothing.
-	renewal *reservationRenewal
+	renewal     *reservationRenewal
+	hasReserved bool
 }
 
 type reservationRenewal struct {
@@ -33,9 +34,9 @@ func (r *reservationRenewal) hasLapsed(now hlc.Instant) bool {
 }
 
 // sendCommit reserves nothing for a next run during which a row will expire. No reservation prevents an expiry,
-// so one would stop the keys' writers for as long as such rows remain.
+// so one would stop the keys' writers for as long as such rows remain. The first is an exception, because the rows may only be renewed late.
 func (r *reservingCommitter) sendCommit(ctx context.Context, request CommitRequest, hasExpiringRow bool) (Timestamp, error) {
-	if hasExpiringRow {
+	if hasExpiringRow && r.hasReserved {
 		r.stopRenewal()
 		r.renewal, request.ConflictCount = nil, 0
 	}
@@ -47,7 +48,7 @@ func (r *reservingCommitter) sendCommit(ctx context.Context, request CommitReque
 		request.ConflictCount = meta.MinReservingConflicts
 	}
 	renewalCtx, cancel := context.WithCancel(ctx)
-	r.renewal = &reservationRenewal{cancel: cancel}
+	r.renewal, r.hasReserved = &reservationRenewal{cancel: cancel}, true
 	r.renewal.renewedAt.Store(int64(now))
 	r.renewal.endsAt.Store(int64(hlc.Never))
 	go r.client.renewReservation(renewalCtx, r.renewal, request)

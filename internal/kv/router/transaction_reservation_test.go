@@ -142,6 +142,31 @@ func TestTransactReservesNothingWhileItsRowsExpire(t *testing.T) {
 	}
 }
 
+// Each run reads only the oldest row, which expires during it.
+func TestTransactReservesOnlyOnceIfItsPartialScansExpire(t *testing.T) {
+	key := &contendedKey{conflictCount: 6, refuseRenewal: acceptRenewal}
+	runInVirtualTime(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster) {
+		t.Helper()
+		for nodeID := range router.NodeID(3) {
+			cluster.GetNode(nodeID + 1).HandleSteps(key.handleStep)
+		}
+		db := dialNode(t, cluster, 1)
+		for i := range byte(8) {
+			expiresAt := hlc.FromTime(time.Now().Add(500*time.Millisecond + time.Duration(i)*time.Second))
+			_, err := db.Put(t.Context(), []byte{'a', i}, nil, router.WriteOptions{ExpiresAt: expiresAt})
+			testkit.RequireNoError(t, err)
+		}
+		_, err := db.Transact(t.Context(), func(transaction *router.Transaction) error {
+			_, scanErr := scanInTransaction(t.Context(), transaction, router.ScanRequest{Prefix: []byte("a")}, 1)
+			transaction.Put([]byte("b"), nil)
+			time.Sleep(time.Second)
+			return scanErr
+		})
+		testkit.RequireNoError(t, err)
+	})
+	key.requireConflictCounts(t, 0, 1, 2, 3, 0, 0, 0)
+}
+
 // Each run reads a row that would expire during the next, but that another caller writes again.
 func TestTransactReservesARowThatIsWrittenBeforeItsExpiry(t *testing.T) {
 	key := &contendedKey{conflictCount: 5, refuseRenewal: acceptRenewal}

@@ -40,6 +40,7 @@ class TransactionHistory:
     reservation: Reservation
     conflict_count: int = 0
     first_read_timestamp: int = 0
+    has_reserved: bool = False
     previous_read_timestamp: int = 0
     """That of the last commit."""
     generation: int = 0
@@ -73,6 +74,8 @@ class AsyncTransaction:
         self._reads: list[SnapshotRead] = []
         self._generation = RunGeneration()
         self._has_expiring_row = False
+        self._expired_scans: set[object] = set()
+        """The unfinished scans with a row that expires in this run. The next run reaches rows that expire in turn."""
         self._is_finished = False
 
     def put(self, key: Data, value: Data, *, ttl: float | None = None) -> None:
@@ -128,21 +131,24 @@ class AsyncTransaction:
             for key in sorted(items):
                 if item := items[key]:
                     self._read_intervals[scan_id] = Interval(start=prefix or start, end=key + b"\0")
-                    self._record_expiry(item)
+                    if self._record_expiry(item):
+                        self._expired_scans.add(scan_id)
                     yield item
             if not cursor:
                 self._read_intervals[scan_id] = interval
+                self._expired_scans.discard(scan_id)
                 return
 
-    def _record_expiry(self, item: Item) -> None:
+    def _record_expiry(self, item: Item) -> bool:
         """Notes a row that expires during the next run, if this run and that take as long as the previous one.
 
         A row that was written since then will probably be written again before it expires.
+        Returns whether the row expires during this run.
         """
-        if item.timestamp > self._history.previous_read_timestamp:
-            return
-        run_duration = self._read_timestamp - self._history.previous_read_timestamp
-        self._has_expiring_row |= run_duration < item.expires_at - self._read_timestamp <= 2 * run_duration
+        previous = self._history.previous_read_timestamp
+        run_duration, lifetime = self._read_timestamp - previous, item.expires_at - self._read_timestamp
+        self._has_expiring_row |= run_duration < lifetime <= 2 * run_duration and item.timestamp <= previous
+        return 0 < lifetime <= run_duration
 
     def _add_write(self, key: Data, value: bytes | None) -> None:
         if self._is_finished:
@@ -211,13 +217,15 @@ class AsyncTransaction:
             timeout=history.get_timeout(),
         )
         # No reservation prevents an expiry, so one would stop the keys' writers for as long as such rows remain.
-        if self._has_expiring_row:
+        # The first is an exception, because the rows may only be renewed late.
+        if history.has_reserved and (self._has_expiring_row or self._expired_scans):
             history.reservation.reset_renewal()
             options["conflict_count"] = 0
         history.previous_read_timestamp = self._read_timestamp
         try:
             if options["conflict_count"] < MIN_RESERVING_CONFLICTS:
                 return await history.operations.commit(writes, **options)
+            history.has_reserved = True
             renewal = encode_commit([Delete(key) for key in self._writes], {**options, "skip_request_id": True})
             with history.reservation.start_renewal(renewal) as conflict_count:
                 options["conflict_count"] = conflict_count
