@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"os"
 	"testing"
 	"time"
 
@@ -32,14 +33,16 @@ func checkClientStopsAfterClocksAhead(t *testing.T, n *testNode, restartTime fun
 		requireValue(database.Get(newContext(t), []byte("c"), client.ReadOptions{}))
 		n.waitForHeartbeats(1)
 	}
-	requireStopAfterRollback(t, n, snapshots[0], database)
+	requireStopAfterRollback(t, database, snapshots, n)
 }
 
-func requireStopAfterRollback(t *testing.T, n *testNode, snapshotDirectory string, database *client.Client) {
+func requireStopAfterRollback(t *testing.T, database *client.Client, snapshots []string, nodes ...*testNode) {
 	t.Helper()
-	stopNodes(n)
-	n.config.DataDirectory, n.config.ClockOffset = snapshotDirectory, 0
-	rebootStoppedNodes(n)
+	stopNodes(nodes...)
+	for i, n := range nodes {
+		n.config.DataDirectory, n.config.ClockOffset = snapshots[i], 0
+	}
+	rebootStoppedNodes(nodes...)
 	testkit.WaitUntil(t, testTimeout, "the client stops", func() bool {
 		_, err := database.Get(newContext(t), []byte("c"), client.ReadOptions{})
 		return errors.Is(err, client.ErrHistoryCollected)
@@ -62,7 +65,34 @@ func TestGoClientWithoutACallBeforeTheRebootsStopsAfterTheirRollback(t *testing.
 		requireValue(database.Put(newContext(t), []byte("c"), []byte("delivered"), client.WriteOptions{}))
 		n.waitForHeartbeats(1)
 	}
-	requireStopAfterRollback(t, n, snapshots[0], database)
+	requireStopAfterRollback(t, database, snapshots, n)
+}
+
+func TestGoClientFromABootStopsAfterItsRollback(t *testing.T) {
+	testkit.SkipIfShort(t)
+	nodes := startCluster(t, 3)
+	for _, n := range nodes {
+		n.config.ClockOffset = time.Hour
+	}
+	snapshots, first := takeSnapshots(nodes...), nodes[0]
+	first.waitForHeartbeats(1)
+	stopNodes(nodes...)
+	testkit.RequireNoError(t, os.RemoveAll(first.getTimeAnchorPath()))
+	first.startNode()
+	var database *client.Client
+	testkit.WaitUntil(t, testTimeout, "the node has opened its store", func() bool {
+		var err error
+		database, err = client.Dial(newContext(t), client.Config{Addresses: []string{first.config.ListenAddress}, Timeout: testTimeout})
+		return err == nil
+	})
+	t.Cleanup(database.Close)
+	rebootStoppedNodes(nodes[1:]...)
+	waitUntilReady(first)
+	for range 2 {
+		requireValue(database.Put(newContext(t), []byte("c"), []byte("delivered"), client.WriteOptions{}))
+		first.waitForHeartbeats(1)
+	}
+	requireStopAfterRollback(t, database, snapshots, nodes...)
 }
 
 func TestGoClientStopsAfterARollbackOfRebootsWithClocksAheadWithoutFinalize(t *testing.T) {

@@ -29,4 +29,4 @@ The case `clients-continue-without-rollback` looks for false stops. `TestKnownIs
 ## A Go client without a call before the reboots
 
 Found by an independent tester (a model). Case: `rollbackcheck4-rollback-history`. A Go client that had only dialed before the reboots still missed the rollback: its first pong had a later floor than its topology, so it kept no earlier marks.
-It now fetches the topology once in that case, also if it has dialed during a boot. A failed fetch is not repeated. `TestGoClientWithoutACallBeforeTheRebootsStopsAfterTheirRollback`.
+It now fetches the topology once in that case, also if it has dialed during a boot. A failed fetch is not repeated. `TestGoClientWithoutACallBeforeTheRebootsStopsAfterTheirRollback` and `TestGoClientFromABootStopsAfterItsRollback`.
