@@ -167,3 +167,21 @@ The records have the same size. The puts' mean total is 3% higher, and the range
 The 15% above is probably noise: that command samples the disk for only 10 s, in which a node may or may not compact, and the runs of 58f9dc29 alone differ by 48%.
 
 During the puts, the nodes used 9.0, 11.3 and 11.1 s of CPU time at 58f9dc29, and 9.2, 10.8 and 10.8 s at 6a7bd3f4, both under `strace`. That does not exclude the 7% at the customer's size, which was not measured again.
+
+## From 27f54bb7 to be8b30f5
+
+This is the cost of all fixes since that release to the main job. Later commits change only the clients' transactions and rollback checks, and the holds of time steps.
+The command and the machine are those of the last comparison. Three pairs ran without CPU steal, failed requests or wrong answers, at 400,000 reads and 32,000 writes a second.
+
+| Measure, in the order of the runs | 27f54bb7 | be8b30f5 |
+|---|---|---|
+| Reads per CPU-second | 254,694; 261,214; 264,116 | 215,923; 239,233; 256,081 |
+| Read p99, ms | 3.85; 3.62; 3.74 | 4.58; 4.97; 5.28 |
+| Read p99.9, ms | 6.6; 6.8; 6.9 | 13.4; 13.1; 14.2 |
+| Write p99, ms | 229; 229; 229 | 230; 230; 231 |
+| Bytes written to the disk per byte of data | 4.32; 4.43; 5.14 | 4.15; 4.39; 6.24 |
+| Highest disk use, MiB | 1,667; 1,566; 1,699 | 2,058; 2,339; 2,042 |
+| Largest node, MiB | 1,531; 1,504; 1,470 | 1,527; 1,520; 1,526 |
+
+The median read costs 9% more CPU time, its p99 is 1.2 ms higher, and its p99.9 has doubled. The highest disk use is 23% higher. None of that was traced.
+The CPU time of a whole run was 3.5% higher, and 2.5% lower in three earlier pairs, whose other figures were not kept.

@@ -40,15 +40,19 @@ func (k *contendedKey) handleStep(request *meta.StepRequest) (meta.Vote, *meta.E
 	return meta.Vote{Kind: meta.VoteFinal, Timestamp: hlc.FromTime(time.Now())}, nil
 }
 
+func (k *contendedKey) handleClusterSteps(cluster *fakecluster.Cluster) {
+	for nodeID := range router.NodeID(3) {
+		cluster.GetNode(nodeID + 1).HandleSteps(k.handleStep)
+	}
+}
+
 // runTransaction has one run of each of runDurations, and returns a minute after the commit, with the time of that commit.
 func (k *contendedKey) runTransaction(t *testing.T, runDurations ...time.Duration) (committedAt time.Time) {
 	t.Helper()
 	k.conflictCount = len(runDurations) - 1
 	runInVirtualTime(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster) {
 		t.Helper()
-		for nodeID := range router.NodeID(3) {
-			cluster.GetNode(nodeID + 1).HandleSteps(k.handleStep)
-		}
+		k.handleClusterSteps(cluster)
 		_, err := dialNode(t, cluster, 1).Transact(t.Context(), func(transaction *router.Transaction) error {
 			transaction.Put([]byte("a"), []byte(readInTransaction(t, transaction, "a")))
 			time.Sleep(runDurations[0])
@@ -117,9 +121,7 @@ func TestTransactReservesNothingWhileItsRowsExpire(t *testing.T) {
 			key := &contendedKey{conflictCount: 10, refuseRenewal: acceptRenewal}
 			runInVirtualTime(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster) {
 				t.Helper()
-				for nodeID := range router.NodeID(3) {
-					cluster.GetNode(nodeID + 1).HandleSteps(key.handleStep)
-				}
+				key.handleClusterSteps(cluster)
 				db := dialNode(t, cluster, 1)
 				for i, rowKey := range keys {
 					expiresAt := hlc.FromTime(time.Now().Add(6500*time.Millisecond + time.Duration(i)*time.Second))
@@ -147,9 +149,7 @@ func TestTransactReservesOnlyOnceIfItsPartialScansExpire(t *testing.T) {
 	key := &contendedKey{conflictCount: 6, refuseRenewal: acceptRenewal}
 	runInVirtualTime(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster) {
 		t.Helper()
-		for nodeID := range router.NodeID(3) {
-			cluster.GetNode(nodeID + 1).HandleSteps(key.handleStep)
-		}
+		key.handleClusterSteps(cluster)
 		db := dialNode(t, cluster, 1)
 		for i := range byte(8) {
 			expiresAt := hlc.FromTime(time.Now().Add(500*time.Millisecond + time.Duration(i)*time.Second))
@@ -172,9 +172,7 @@ func TestTransactReservesARowThatIsWrittenBeforeItsExpiry(t *testing.T) {
 	key := &contendedKey{conflictCount: 5, refuseRenewal: acceptRenewal}
 	runInVirtualTime(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster) {
 		t.Helper()
-		for nodeID := range router.NodeID(3) {
-			cluster.GetNode(nodeID + 1).HandleSteps(key.handleStep)
-		}
+		key.handleClusterSteps(cluster)
 		writer := dialNode(t, cluster, 1)
 		_, err := dialNode(t, cluster, 1).Transact(t.Context(), func(transaction *router.Transaction) error {
 			transaction.Put([]byte("b"), []byte(readInTransaction(t, transaction, "a")))
