@@ -17,4 +17,4 @@
 An independent tester (a model) found both.
 
 - A range of at most 32 KiB is sampled and measured after every sweep. With 4,000 ranges of 80 rows, 1,070 expiries a second and a retention of 5 s, a node used 34 s of CPU time in 90 s, instead of 7. A sweep runs about once per retention. Case: `last5-sweep-cost`.
-- With a kill or pause every 11 s, 7 to 12 ranges remained instead of 2, with false sizes of up to 1.5 MB, in 2 of 2 runs. Without the fix it was 15, with up to 23 MB. The cause is not established; the swept bytes are counted only in memory. Case: `last5-expiry-churn`.
+- With a kill or pause every 11 s, 7 to 12 ranges remained instead of 2, with false sizes of up to 1.5 MB, in 2 of 2 runs. Without the fix it was 15, with up to 23 MB. The cause is not established; the swept bytes are counted only in memory. Restarts of one or all nodes every 3 to 11 s around the expiry did not reproduce it in the simulation. Case: `last5-expiry-churn`.

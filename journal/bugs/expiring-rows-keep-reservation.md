@@ -24,3 +24,7 @@ The transaction itself starves while rows expire during each run. Before, it end
 Rows that are renewed late look the same, so a transaction over those starves if its first reserved run fails.
 Its writes get a timestamp after the run, at which its reads must still hold. A commit at the read timestamp would be below a closed timestamp. Ignoring expiries would let a transaction renew a lease that has expired, which a reader may have seen.
 `TestKnownIssueTransactionStarvesWhileItsRowsExpire`.
+
+A third tester found a regression of the rule for partial scans. Case: `last7-partial-scan-starves-transact`. With runs of 1 s, a busy key, and an expiry every 1.3 to 1.8 s, 9 of 10 transactions did not commit in 30 runs; before the fix, all 9 did.
+The fix stays, because the earlier bug stopped all writers of a prefix. Judging only the last row of the scan passed those cases in Python, but not a scan of one row. `TestKnownIssuePartialScanReservesNothingForARunWithoutAnExpiry`.
+By reading, a transaction that gets other expiring keys in each run still keeps its reservation.

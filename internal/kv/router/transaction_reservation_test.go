@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -144,15 +145,16 @@ func TestTransactReservesNothingWhileItsRowsExpire(t *testing.T) {
 	}
 }
 
-// Each run reads only the oldest row, which expires during it.
-func TestTransactReservesOnlyOnceIfItsPartialScansExpire(t *testing.T) {
+// runPartialScans has seven runs of a second, each of which reads only the oldest row. One row expires per expiryInterval.
+func runPartialScans(t *testing.T, expiryInterval time.Duration) *contendedKey {
+	t.Helper()
 	key := &contendedKey{conflictCount: 6, refuseRenewal: acceptRenewal}
 	runInVirtualTime(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster) {
 		t.Helper()
 		key.handleClusterSteps(cluster)
 		db := dialNode(t, cluster, 1)
 		for i := range byte(8) {
-			expiresAt := hlc.FromTime(time.Now().Add(500*time.Millisecond + time.Duration(i)*time.Second))
+			expiresAt := hlc.FromTime(time.Now().Add(500*time.Millisecond + time.Duration(i)*expiryInterval))
 			_, err := db.Put(t.Context(), []byte{'a', i}, nil, router.WriteOptions{ExpiresAt: expiresAt})
 			testkit.RequireNoError(t, err)
 		}
@@ -164,7 +166,20 @@ func TestTransactReservesOnlyOnceIfItsPartialScansExpire(t *testing.T) {
 		})
 		testkit.RequireNoError(t, err)
 	})
-	key.requireConflictCounts(t, 0, 1, 2, 3, 0, 0, 0)
+	return key
+}
+
+func TestTransactReservesOnlyOnceIfItsPartialScansExpire(t *testing.T) {
+	runPartialScans(t, time.Second).requireConflictCounts(t, 0, 1, 2, 3, 0, 0, 0)
+}
+
+func TestKnownIssuePartialScanReservesNothingForARunWithoutAnExpiry(t *testing.T) {
+	var violation error
+	// Rows expire during the fifth and the seventh run. The fifth commit precedes the run between them.
+	if counts := runPartialScans(t, 2*time.Second).conflictCounts; counts[4] < meta.MinReservingConflicts {
+		violation = fmt.Errorf("the commits have the conflict counts %v, expected a reservation from the fifth", counts)
+	}
+	testkit.RequireKnownIssue(t, violation)
 }
 
 // Each run reads a row that would expire during the next, but that another caller writes again.
