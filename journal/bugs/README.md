@@ -283,6 +283,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 
 - [A system learner that was removed before its snapshot never left](abandoned-system-learner.md)
 - [A follower panicked if it campaigned during a catch-up](campaign-after-compaction-of-a-split.md)
+- [A follower panicked if its log was compacted during a Ready](compaction-during-ready-panics.md)
 - [A node in a crash loop kept its leases](crash-loop-keeps-leases.md)
 - [A dead voter kept a read-only node empty](dead-voter-blocks-non-voters.md)
 - [A delayed first answer made a correct wall clock look slow](delayed-first-answer.md)

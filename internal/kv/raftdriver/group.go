@@ -263,6 +263,15 @@ func (g *Group) finishProposal(err error) (meta.LogIndex, bool) {
 	return g.lastIndex, true
 }
 
+// CompactLog drops the entries through index, which must be applied. It keeps those of a Ready in progress:
+// Raft counts them as applied only at Advance, and reads them before a campaign.
+func (g *Group) CompactLog(index meta.LogIndex) {
+	if g.node != nil && g.isReadyInProgress {
+		index = min(index, meta.LogIndex(g.node.BasicStatus().Applied))
+	}
+	g.Log.Compact(index)
+}
+
 // Campaign starts an election with a pre-vote, which cannot disturb a leader that others follow.
 func (g *Group) Campaign() {
 	if !g.campaignDirectly(modeDirectPreCandidate) {

@@ -41,3 +41,24 @@ func TestKnownAppliedIndexResumesAPausedFollower(t *testing.T) {
 		}
 	}
 }
+
+func TestCampaignFindsTheAppliedEntriesOfAReadyInProgress(t *testing.T) {
+	f := newTestFollower()
+	previousIndex, term := uint64(f.state.AppliedIndex), uint64(f.state.AppliedTerm)
+	index := f.state.AppliedIndex + 1
+	_ = f.group.getNode().Step(raftpb.Message{
+		Type: raftpb.MsgApp, From: 1, Term: term, Index: previousIndex, LogTerm: term, Commit: uint64(index),
+		Entries: []raftpb.Entry{{Index: uint64(index), Term: term}},
+	})
+	if f.advanceReady(t); f.ready.CommitIndex != index {
+		t.Fatalf("the Ready commits index %d, expected %d", f.ready.CommitIndex, index)
+	}
+	f.state.AppliedIndex = index
+	f.group.CompactLog(index)
+	f.group.Campaign() // Raft panics if the entry is gone.
+
+	f.drainReadies(t)
+	if f.group.CompactLog(index); f.group.Log.GetCompactedIndex() != index {
+		t.Errorf("the log is compacted through index %d after the Ready, expected %d", f.group.Log.GetCompactedIndex(), index)
+	}
+}

@@ -45,7 +45,7 @@ func (lc *logCompactor) limitRetainedSplits() {
 			if oldest.replica.hasPartialReady() && !oldest.replica.isDestroyed() {
 				return
 			}
-			log.Compact(min(oldest.index, oldest.replica.state.AppliedIndex))
+			oldest.replica.group.CompactLog(min(oldest.index, oldest.replica.state.AppliedIndex))
 		} else if log.GetCompactedIndex() < oldest.index {
 			return
 		}
@@ -71,7 +71,7 @@ func (r *localReplica) hasPartialReady() bool { return r.hasPartialApply && r.is
 // compactEntries drops the entries through index, unless Raft may not count them as applied yet.
 func (r *localReplica) compactEntries(index meta.LogIndex) {
 	if !r.hasPartialReady() {
-		r.group.Log.Compact(index)
+		r.group.CompactLog(index)
 	}
 }
 
