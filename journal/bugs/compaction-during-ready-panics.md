@@ -5,7 +5,7 @@
 **How it showed.** A follower with an injected apply delay campaigned, and exited with `error scanning unapplied entries`. It was not seen on real processes.
 
 **Cause.** The replica had applied an entry of a Ready that was still in progress, and the limit on retained entries dropped it. Raft counts it as applied only after that Ready, and reads it before a campaign.
-The guard of [an earlier fix](campaign-during-catch-up-panics.md) covers only a Ready that is marked as partly applied. Whether this order needs the injected delay was not established.
+The guard of [an earlier fix](campaign-after-compaction-of-a-split.md) covers only a Ready that is marked as partly applied. Whether this order needs the injected delay was not established.
 
 **Fix.** The group itself compacts no entry above Raft's own applied index while a Ready is in progress.
 

@@ -85,6 +85,7 @@ func TestSplitsAreCompactedOnlyAfterTheirReady(t *testing.T) {
 		if isDestroyed { // A merge destroys a replica without finishing its Ready.
 			s.lifecycle.destroyReplica(r)
 		} else {
+			r.group.Advance()
 			r.phase = phaseIdle
 		}
 		s.compactor.limitRetainedLog()
