@@ -256,6 +256,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A transaction committed on reads that `recover` had discarded](commit-on-reads-that-recover-discarded.md)
 - [A `recover` that lost nothing reported partial transactions](lossless-recover-reports-partial-transactions.md)
 - [The simulation charged a restored deletion to a later, wider one](oracle-confuses-restored-deletions.md)
+- [The oracle counted a commit that the restore was about to drop](oracle-counts-dropped-commit.md)
 - [The simulation blamed a second recovery for a loss that the first had reported](oracle-misses-unapplied-partial-commit.md)
 - [The bounds that `recover` printed restored other keys](printed-bounds-restore-other-keys.md)
 - [A range seemed to serve no read after `recover`](range-stalls-after-recover.md)

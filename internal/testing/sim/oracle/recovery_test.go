@@ -3,6 +3,7 @@ package oracle
 import (
 	"testing"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
@@ -18,5 +19,25 @@ func TestRestoredDeleteBelongsToTheCallWithItsKeys(t *testing.T) {
 		if actual := model.findRestoredCall(1, version{timestamp: 1, isDelete: true, rangeDeleteKeys: keys}); actual != expected {
 			t.Errorf("a delete with rangeDeleteKeys %03b belongs to the call %p, expected %p", keys, actual, expected)
 		}
+	}
+}
+
+func TestRestoreCommitsAnEarlierAttemptOnlyIfItDropsTheLaterOne(t *testing.T) {
+	const earlier, later hlc.Timestamp = 20, 30
+	for keptThrough, expectsViolation := range map[hlc.Timestamp]bool{earlier: false, later: true} {
+		model, key := NewModel(1, 0, func() hlc.Timestamp { return later }), KeyIndex(0)
+		call := model.BeginTransaction(&meta.Transaction{Writes: []meta.Mutation{{Key: key.GetKey(), Value: []byte("v")}}}, meta.Write{})
+		call.CheckCommit(1, later)
+		model.ObserveRestore(earlier-1, later+1)
+		call.CheckPlannedCommit(earlier)
+		model.RecoverSpan(meta.Span{}, keptThrough, nil)
+		func() {
+			defer func() {
+				if violation := recover(); (violation != nil) != expectsViolation {
+					t.Errorf("with the versions through %d, the violation is %v", keptThrough, violation)
+				}
+			}()
+			model.CheckRecoveredTransactions(func(hlc.Timestamp, bool) {})
+		}()
 	}
 }

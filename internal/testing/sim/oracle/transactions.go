@@ -23,6 +23,8 @@ type TransactionCall struct {
 	// committedAt is zero until the transaction commits.
 	committedAt hlc.Timestamp
 	isRefused   bool
+	// replacedAt is a later commit that the restore in progress must drop, because it commits an earlier attempt.
+	replacedAt hlc.Timestamp
 	// isDamaged is true once a recovery has dropped any of its versions.
 	isDamaged bool
 }
@@ -71,10 +73,14 @@ func (c *TransactionCall) listReadKeys() (keys []KeyIndex) {
 // reopenAfterRestore forgets an outcome that a restore has wholly dropped, if the attempt at timestamp is from a restored log.
 func (c *TransactionCall) reopenAfterRestore(timestamp hlc.Timestamp) {
 	if c.model.isFromRestoredLog(timestamp) && timestamp != c.committedAt && !slices.ContainsFunc(c.writes, (*WriteCall).IsInHistory) {
-		c.committedAt, c.isRefused = 0, false
-		for _, call := range c.writes {
-			call.committedAt = 0
-		}
+		c.clearOutcome()
+	}
+}
+
+func (c *TransactionCall) clearOutcome() {
+	c.committedAt, c.isRefused = 0, false
+	for _, call := range c.writes {
+		call.committedAt = 0
 	}
 }
 
@@ -104,6 +110,10 @@ func (c *TransactionCall) HasCommitTimestamp() bool { return c.committedAt != 0 
 
 // CheckPlannedCommit is CheckCommit for the decision of a recovery from a minority.
 func (c *TransactionCall) CheckPlannedCommit(timestamp hlc.Timestamp) {
+	if c.model.isFromRestoredLog(timestamp) && c.committedAt > timestamp {
+		c.replacedAt = c.committedAt // RecoverSpan has yet to drop its versions.
+		c.clearOutcome()
+	}
 	if c.reopenAfterRestore(timestamp); c.committedAt == 0 {
 		for _, call := range c.writes {
 			history := &c.model.keys[call.key]
@@ -174,6 +184,14 @@ func (c *TransactionCall) String() string {
 // has lost a version. isPartial is true if it also keeps one. A key that has restarted empty counts as neither.
 func (m *Model) CheckRecoveredTransactions(checkLoss func(timestamp hlc.Timestamp, isPartial bool)) {
 	for _, call := range m.transactions {
+		if replacedAt := call.replacedAt; replacedAt != 0 {
+			for _, write := range call.writes {
+				history := &m.keys[write.key]
+				Require(history.versions[history.findVersion(replacedAt)].timestamp != replacedAt, "the transaction %v commits twice, at %d and %d", call, replacedAt, call.committedAt)
+			}
+			call.replacedAt = 0
+			checkLoss(replacedAt, false)
+		}
 		isDropped := func(write *WriteCall) bool {
 			return !write.IsInHistory() && m.keys[write.key].emptiedAt < call.committedAt
 		}

@@ -1,0 +1,11 @@
+# The oracle counted a commit that the restore was about to drop
+
+**Found by** the simulation: seed 22000000732 with `-disaster restore -transactions`, at 9ca0301e.
+
+**How it showed.** `the transaction commits twice`. One attempt was in flight when the copies were taken, and was aborted afterwards. A later attempt committed, and the restore then committed the first.
+
+**Cause.** The oracle checks a plan's commits before it drops the versions that the plan gives up. Both ranges were recovered through about two seconds before the later commit, so the restored cluster has only one.
+
+**Fix.** The oracle accepts the earlier attempt, and requires after the recovery that no version of the later one is left. The product is unchanged.
+
+**Test.** `TestRestoreCommitsAnEarlierAttemptOnlyIfItDropsTheLaterOne`. The seed passes.
