@@ -7,5 +7,6 @@
 **Cause.** The oracle checks a plan's commits before it drops the versions that the plan gives up. Both ranges were recovered through about two seconds before the later commit, so the restored cluster has only one.
 
 **Fix.** The oracle accepts the earlier attempt, and requires after the recovery that no version of the later one is left. The product is unchanged.
+A second reader (a model) confirmed the false alarm, and showed that the first version accepted a plan that commits both attempts. The oracle rejects that again.
 
 **Test.** `TestRestoreCommitsAnEarlierAttemptOnlyIfItDropsTheLaterOne`. The seed passes.

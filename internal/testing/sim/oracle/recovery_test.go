@@ -24,19 +24,25 @@ func TestRestoredDeleteBelongsToTheCallWithItsKeys(t *testing.T) {
 
 func TestRestoreCommitsAnEarlierAttemptOnlyIfItDropsTheLaterOne(t *testing.T) {
 	const earlier, later hlc.Timestamp = 20, 30
-	for keptThrough, expectsViolation := range map[hlc.Timestamp]bool{earlier: false, later: true} {
+	for _, test := range []struct {
+		keptThrough                      hlc.Timestamp
+		isLaterPlanned, expectsViolation bool
+	}{{earlier, false, false}, {later, false, true}, {earlier, true, true}} {
 		model, key := NewModel(1, 0, func() hlc.Timestamp { return later }), KeyIndex(0)
 		call := model.BeginTransaction(&meta.Transaction{Writes: []meta.Mutation{{Key: key.GetKey(), Value: []byte("v")}}}, meta.Write{})
 		call.CheckCommit(1, later)
 		model.ObserveRestore(earlier-1, later+1)
-		call.CheckPlannedCommit(earlier)
-		model.RecoverSpan(meta.Span{}, keptThrough, nil)
+		if test.isLaterPlanned {
+			call.CheckPlannedCommit(later)
+		}
 		func() {
 			defer func() {
-				if violation := recover(); (violation != nil) != expectsViolation {
-					t.Errorf("with the versions through %d, the violation is %v", keptThrough, violation)
+				if violation := recover(); (violation != nil) != test.expectsViolation {
+					t.Errorf("%+v: the violation is %v", test, violation)
 				}
 			}()
+			call.CheckPlannedCommit(earlier)
+			model.RecoverSpan(meta.Span{}, test.keptThrough, nil)
 			model.CheckRecoveredTransactions(func(hlc.Timestamp, bool) {})
 		}()
 	}

@@ -25,6 +25,8 @@ type TransactionCall struct {
 	isRefused   bool
 	// replacedAt is a later commit that the restore in progress must drop, because it commits an earlier attempt.
 	replacedAt hlc.Timestamp
+	// isPlanned is true if committedAt is from the plan of the recovery in progress.
+	isPlanned bool
 	// isDamaged is true once a recovery has dropped any of its versions.
 	isDamaged bool
 }
@@ -110,7 +112,7 @@ func (c *TransactionCall) HasCommitTimestamp() bool { return c.committedAt != 0 
 
 // CheckPlannedCommit is CheckCommit for the decision of a recovery from a minority.
 func (c *TransactionCall) CheckPlannedCommit(timestamp hlc.Timestamp) {
-	if c.model.isFromRestoredLog(timestamp) && c.committedAt > timestamp {
+	if c.model.isFromRestoredLog(timestamp) && c.committedAt > timestamp && !c.isPlanned {
 		c.replacedAt = c.committedAt // RecoverSpan has yet to drop its versions.
 		c.clearOutcome()
 	}
@@ -128,6 +130,7 @@ func (c *TransactionCall) CheckPlannedCommit(timestamp hlc.Timestamp) {
 		}
 	}
 	c.CheckCommit(0, timestamp)
+	c.isPlanned = true
 }
 
 func (c *TransactionCall) requireVersion(key KeyIndex, expected hlc.Timestamp) {
@@ -184,6 +187,7 @@ func (c *TransactionCall) String() string {
 // has lost a version. isPartial is true if it also keeps one. A key that has restarted empty counts as neither.
 func (m *Model) CheckRecoveredTransactions(checkLoss func(timestamp hlc.Timestamp, isPartial bool)) {
 	for _, call := range m.transactions {
+		call.isPlanned = false
 		if replacedAt := call.replacedAt; replacedAt != 0 {
 			for _, write := range call.writes {
 				history := &m.keys[write.key]
