@@ -55,7 +55,7 @@ const (
 	// Oldest is the lowest version that this binary can write. It is at most the Latest of the previous release.
 	Oldest = First
 	// latestReleased is the highest version in this table.
-	latestReleased Version = 8
+	latestReleased Version = 9
 )
 
 // Range is the versions that a process can use. The Min of a node is the version that it has stored.
