@@ -13,7 +13,7 @@ func warmCache(s *simulation, key oracle.KeyIndex) {
 	if p == nil {
 		return
 	}
-	data, keys := p.node.Store.GetData(), [][]byte{key.GetKey()}
+	data, keys := p.getStore().GetData(), [][]byte{key.GetKey()}
 	for entries := range data.GetCache().ListWorkingSet() {
 		for _, entry := range entries {
 			if !entry.IsRun {
@@ -35,7 +35,7 @@ func warmCache(s *simulation, key oracle.KeyIndex) {
 // resizeCache does what a server does when its heap grows or shrinks.
 func resizeCache(s *simulation, _ oracle.KeyIndex) {
 	if p := s.drawMachine().getRunningProcess(); p != nil {
-		cache := p.node.Store.GetData().GetCache()
+		cache := p.getStore().GetData().GetCache()
 		cache.SetLimit(s.random.Int64N(s.parameters.node.Store.CacheBytes))
 		if !s.isReadSuspended {
 			err := cache.CheckInvariants()

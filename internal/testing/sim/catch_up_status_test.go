@@ -15,17 +15,17 @@ func TestCatchUpStatusListsTheRightHalfOfAMissedSplit(t *testing.T) {
 	runScenario(t, newParameters(3), func(s *scenario) {
 		const splitKey = oracle.KeyIndex(1)
 		follower := s.follower.process
-		follower.storeThread.Post(func() { follower.node.Store.SetFaults(store.Faults{ApplyDelay: time.Minute}) })
+		follower.storeThread.Post(func() { follower.getStore().SetFaults(store.Faults{ApplyDelay: time.Minute}) })
 		s.runFor(time.Second)
-		s.holder.process.node.Store.Split(splitKey.GetKey(), func(*meta.Error) {})
+		s.holder.getStore().Split(splitKey.GetKey(), func(*meta.Error) {})
 		s.requireEvent(5*time.Second, "the split", func() bool { return !s.model.GetRange(0).Descriptor.Span.ContainsKey(splitKey.GetKey()) })
 		rightID := s.model.GetRange(splitKey).Descriptor.RangeID
 		isListed := func() bool {
-			return slices.Contains(follower.node.Store.GetCatchUpStatus(time.Second).MissingRanges, rightID)
+			return slices.Contains(follower.getStore().GetCatchUpStatus(time.Second).MissingRanges, rightID)
 		}
 		s.requireEvent(5*time.Second, "the listing of the right half", isListed)
 
-		follower.storeThread.Post(func() { follower.node.Store.SetFaults(store.Faults{}) })
+		follower.storeThread.Post(func() { follower.getStore().SetFaults(store.Faults{}) })
 		s.requireEvent(10*time.Second, "the end of the listing", func() bool { return !isListed() })
 	})
 }

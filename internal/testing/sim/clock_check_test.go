@@ -54,7 +54,7 @@ func TestBriefStepOfAllClocksLeavesNoTrace(t *testing.T) {
 			runScenario(t, newParameters(machineCount), func(s *scenario) {
 				s.stepAllClocks(step)
 				s.writeFor(40 * time.Second)
-				oracle.Require(!s.holder.process.node.Store.GetStatus().IsClockHealthy, "%v does not report its wall clock", s.holder)
+				oracle.Require(!s.holder.getStore().GetStatus().IsClockHealthy, "%v does not report its wall clock", s.holder)
 				s.stepAllClocks(-step)
 				s.writeFor(30 * time.Second)
 				oracle.Require(s.getLeaseholder(0) == s.holder && s.holder.getEpoch() == 1, "%v has lost its lease or its epoch", s.holder)

@@ -135,7 +135,7 @@ func (s *simulation) dependsOnCopy(r rangeState) bool {
 func (s *simulation) isSoleVoterAwaitingCopy(r rangeState) bool {
 	voters := r.Descriptor.GetVoterSet().ListNodes()
 	p := s.findProcess(voters[0])
-	return len(voters) == 1 && p != nil && slices.ContainsFunc(p.node.Store.GetStatus().AwaitedNodes, s.isOnCopy)
+	return len(voters) == 1 && p != nil && slices.ContainsFunc(p.getStore().GetStatus().AwaitedNodes, s.isOnCopy)
 }
 
 // recoverBlockedSoleVoter requires that recover restores progress, and keeps every committed write.

@@ -53,7 +53,7 @@ func (p *process) collectCounts() {
 	if p.node == nil {
 		return
 	}
-	status := p.node.Store.GetStatus()
+	status := p.getStore().GetStatus()
 	p.machine.simulation.counts.Add(Counts{
 		CounterElection: status.ElectionCount, CounterTakeover: status.TakeoverCount, CounterTransfer: status.TransferCount,
 		CounterSplit: status.SplitCount, CounterSnapshot: status.SnapshotCount, CounterFullUpdate: status.FullUpdateCount,

@@ -51,7 +51,7 @@ func TestLeaseReturnsToANodeAfterItsCrashLoop(t *testing.T) {
 		assignment := meta.Assignment{RangeID: s.model.GetRange(0).Descriptor.RangeID, Leaseholder: s.holder.disk.nodeID}
 		s.runFor(3 * time.Second)
 		successor := s.getLeaseholder(0).process
-		successor.storeThread.Post(func() { successor.node.Store.HandleAssignment(assignment) })
+		successor.storeThread.Post(func() { successor.getStore().HandleAssignment(assignment) })
 		s.runFor(3 * time.Second)
 		oracle.Require(s.getLeaseholder(0) != s.holder, "%v has the lease during its probation", s.holder)
 		s.requireEvent(5*time.Second, "the return of the lease", func() bool { return s.getLeaseholder(0) == s.holder })

@@ -14,7 +14,7 @@ func TestDegradedNodeAndItsPeersReportItToTheirClients(t *testing.T) {
 	runScenario(t, newParameters(3), func(s *scenario) {
 		reports := map[*machine][]meta.NodeID{}
 		for _, m := range s.machines {
-			m.process.node.Store.ObserveDegradedNodes(func(nodeIDs []meta.NodeID) { reports[m] = nodeIDs })
+			m.getStore().ObserveDegradedNodes(func(nodeIDs []meta.NodeID) { reports[m] = nodeIDs })
 		}
 		haveAllReported := func(expected ...meta.NodeID) bool {
 			return !slices.ContainsFunc(s.machines, func(m *machine) bool { return !slices.Equal(reports[m], expected) })

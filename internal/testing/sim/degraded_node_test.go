@@ -40,8 +40,8 @@ var slowdowns = map[string]slowdown{
 		s.slowDownDisk(m, 400*time.Millisecond, degradationDuration)
 	}},
 	"slow applies": {peerhealth.CauseApply, 4 * time.Second, func(s *scenario, m *machine) {
-		m.process.node.Store.SetFaults(store.Faults{ApplyDelay: 600 * time.Millisecond})
-		s.scheduleEvent(degradationDuration, func() { m.process.node.Store.SetFaults(store.Faults{}) })
+		m.getStore().SetFaults(store.Faults{ApplyDelay: 600 * time.Millisecond})
+		s.scheduleEvent(degradationDuration, func() { m.getStore().SetFaults(store.Faults{}) })
 	}},
 	"a tenth of the CPU": {peerhealth.CauseCPU, 4 * time.Second, func(s *scenario, m *machine) {
 		const period = 100 * time.Millisecond
@@ -50,8 +50,8 @@ var slowdowns = map[string]slowdown{
 		}
 	}},
 	"low disk": {peerhealth.CauseSpace, 1500 * time.Millisecond, func(s *scenario, m *machine) {
-		m.process.node.Store.SetDiskLow(true)
-		s.scheduleEvent(degradationDuration, func() { m.process.node.Store.SetDiskLow(false) })
+		m.getStore().SetDiskLow(true)
+		s.scheduleEvent(degradationDuration, func() { m.getStore().SetDiskLow(false) })
 	}},
 }
 
@@ -86,7 +86,7 @@ func (s *scenario) runWithWrites(duration time.Duration, observed *machine) (mov
 	return moves
 }
 
-func (m *machine) getStoreStatus() store.Status { return m.process.node.Store.GetStatus() }
+func (m *machine) getStoreStatus() store.Status { return m.getStore().GetStatus() }
 
 func TestLeasesLeaveADegradedNodeOnceAndReturnOnce(t *testing.T) {
 	t.Parallel()
@@ -160,11 +160,11 @@ func TestDegradedFollowerDoesNotSucceedAFailedOrDrainingHolder(t *testing.T) {
 func TestPutsNeedOnlyAMajorityWithSpace(t *testing.T) {
 	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
-		s.follower.process.node.Store.SetDiskLow(true)
+		s.follower.getStore().SetDiskLow(true)
 		s.runFor(time.Second)
 		s.requirePut(s.holder)
 
-		s.otherFollower.process.node.Store.SetDiskLow(true)
+		s.otherFollower.getStore().SetDiskLow(true)
 		s.runFor(time.Second)
 		s.requirePutError(s.holder, meta.CodeOverloaded)
 	})
@@ -258,7 +258,7 @@ func TestNodeThatAloneIsBehindRefusesWritesAsUnavailable(t *testing.T) {
 func (s *scenario) requirePutError(m *machine, expected meta.Code) {
 	var requestErr *meta.Error
 	write := s.makePut(0)
-	m.process.node.Store.Write(0, &write, func(_ hlc.Timestamp, result *meta.Error) { requestErr = result })
+	m.getStore().Write(0, &write, func(_ hlc.Timestamp, result *meta.Error) { requestErr = result })
 	s.waitUntil(2*time.Second, func() bool { return requestErr != nil })
 	oracle.Require(requestErr != nil && requestErr.Code == expected, "the error of a put on %v is %v, expected %v", m, requestErr, expected)
 }

@@ -16,8 +16,8 @@ func (s *scenario) requireExpiringPut(ttl time.Duration) {
 
 func (s *scenario) isStorageEmpty() bool {
 	for _, p := range s.listProcesses() {
-		key, err := p.node.Store.GetData().FindFirstKey(meta.Span{})
-		if key != nil || err != nil || p.node.Store.GetHistory().GetStats().SortedRunCount > 0 {
+		key, err := p.getStore().GetData().FindFirstKey(meta.Span{})
+		if key != nil || err != nil || p.getStore().GetHistory().GetStats().SortedRunCount > 0 {
 			return false
 		}
 	}

@@ -96,7 +96,7 @@ func TestOneFollowerCampaignsAfterAHolderStallsInATransfer(t *testing.T) {
 	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		countElections := func() uint64 {
-			return s.follower.process.node.Store.GetStatus().ElectionCount + s.otherFollower.process.node.Store.GetStatus().ElectionCount
+			return s.follower.getStore().GetStatus().ElectionCount + s.otherFollower.getStore().GetStatus().ElectionCount
 		}
 		// Both followers have just started, so neither campaigns against a live holder.
 		s.follower.restartAfter(0)

@@ -19,7 +19,7 @@ func TestBurstEntersTheLogsInTurnsAndBeforeClientsTimeOut(t *testing.T) {
 	runScenario(t, p, func(s *scenario) {
 		s.runFor(3 * time.Second) // The window shrinks to its minimum.
 		for _, m := range []*machine{s.follower, s.otherFollower} {
-			m.process.node.Store.SetFaults(store.Faults{ApplyDelay: 3 * time.Second})
+			m.getStore().SetFaults(store.Faults{ApplyDelay: 3 * time.Second})
 		}
 		var writers []*writer
 		indexesBefore := map[oracle.KeyIndex]meta.LogIndex{}

@@ -26,7 +26,7 @@ func TestDeletesContinueWhileMergesLackSpace(t *testing.T) {
 			s.runFor(time.Second)
 		}
 		// There are four attempts per retention period, and each adds a sorted run.
-		count := s.holder.process.node.Store.GetHistory().GetStats().SortedRunCount
+		count := s.holder.getStore().GetHistory().GetStats().SortedRunCount
 		oracle.Require(count > 2*p.node.Store.MaxSortedRunCount && count < durationSeconds/3, "the leaseholder has %d sorted runs, expected 9 to %d", count, durationSeconds/3-1)
 		setLacksSpace(false)
 		s.requireEvent(2*fullDiskRetention, "the removal of all history", s.isStorageEmpty)

@@ -135,7 +135,7 @@ func TestFollowerThatMissedASplitOnAFullDiskCountsForTheQuorum(t *testing.T) {
 		for _, isHolderLost := range []bool{false, true} {
 			runFullDiskScenario(t, newCompactingParameters(), func(s *scenario) {
 				s.splitBehindAWithheldPut()
-				s.follower.process.node.Store.SetDiskFull(staysFull)
+				s.follower.getStore().SetDiskFull(staysFull)
 				s.loseOtherReplica(isHolderLost)
 				s.requireWriteOfSize(splitKey, 0)
 			})
@@ -155,7 +155,7 @@ func (s *scenario) loseOtherReplica(isHolderLost bool) {
 func TestLowFollowerGetsBothHalvesOfAMissedSplit(t *testing.T) {
 	t.Parallel()
 	runScenario(t, newCompactingParameters(), func(s *scenario) {
-		s.follower.process.node.Store.SetDiskLow(true)
+		s.follower.getStore().SetDiskLow(true)
 		s.isolateMachine(s.follower, allChannels, 10*time.Second)
 		s.holder.startSplit(splitKey)
 		s.runFor(5 * time.Second)

@@ -116,7 +116,7 @@ func (s *simulation) waitForLostMajority() bool {
 	isNeeded := (lostNodeID == 1 || isOneOfTwoVoters) && s.findSystemLeader() == nil ||
 		slices.ContainsFunc(s.listRanges(), func(r rangeState) bool { return s.needsLostNode(r.Descriptor) })
 	for _, p := range s.listProcesses() {
-		p.node.Store.VisitViews(func(info meta.RangeInfo, _, _ hlc.Timestamp) { isNeeded = isNeeded || s.needsLostNode(info.Descriptor) })
+		p.getStore().VisitViews(func(info meta.RangeInfo, _, _ hlc.Timestamp) { isNeeded = isNeeded || s.needsLostNode(info.Descriptor) })
 	}
 	return isNeeded
 }
@@ -149,7 +149,7 @@ func (s *simulation) needsLostNode(descriptor *meta.Descriptor) bool {
 // hasLostMajority also holds if only the lost node had applied the promotion of a third voter, so that no survivor can campaign with it.
 func (s *simulation) hasLostMajority(r rangeState) bool {
 	return s.needsLostNode(r.Descriptor) || !slices.ContainsFunc(s.listProcesses(), func(p *process) bool {
-		held, isHeld := p.node.Store.FindRange(r.key.GetKey())
+		held, isHeld := p.getStore().FindRange(r.key.GetKey())
 		return isHeld && !s.needsLostNode(held.Descriptor)
 	})
 }
@@ -157,7 +157,7 @@ func (s *simulation) hasLostMajority(r rangeState) bool {
 // awaitsLostParticipant reports whether the status of r's leaseholder names a transaction that needs a range without a majority.
 func (s *simulation) awaitsLostParticipant(r rangeState) bool {
 	p := s.getLeaseholder(r.key).getRunningProcess()
-	return p != nil && slices.ContainsFunc(p.node.Store.GetStatus().StuckTransactions, func(stuck store.StuckTransaction) bool {
+	return p != nil && slices.ContainsFunc(p.getStore().GetStatus().StuckTransactions, func(stuck store.StuckTransaction) bool {
 		return stuck.RangeID == r.Descriptor.RangeID && slices.ContainsFunc(s.listRanges(), func(other rangeState) bool {
 			return slices.Contains(stuck.AwaitedRanges, other.Descriptor.RangeID) && (s.hasLostMajority(other) || s.dependsOnLostParent(other))
 		})
@@ -172,7 +172,7 @@ func (s *simulation) dependsOnLostParent(r rangeState) bool {
 		if p == nil {
 			return false
 		}
-		held, isHeld := p.node.Store.FindRange(r.key.GetKey())
+		held, isHeld := p.getStore().FindRange(r.key.GetKey())
 		if !isHeld || held.Descriptor.RangeID == r.Descriptor.RangeID {
 			return false
 		}

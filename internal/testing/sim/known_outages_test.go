@@ -103,7 +103,7 @@ func TestKnownIssueWriteCommitsBelowAReadOfAnotherRange(t *testing.T) {
 		})
 		reader := s.getLeaseholder(firstKey).process
 		read := meta.Read{Keys: [][]byte{firstKey.GetKey()}}
-		reader.node.Store.CloseTimestamp(&read, func(timestamp hlc.Timestamp, requestErr *meta.Error) {
+		reader.getStore().CloseTimestamp(&read, func(timestamp hlc.Timestamp, requestErr *meta.Error) {
 			oracle.Require(requestErr == nil, "the strong read has failed: %v", requestErr)
 			read.Mode, read.Timestamp = meta.ReadExact, timestamp
 		})

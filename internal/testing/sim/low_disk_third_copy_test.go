@@ -13,7 +13,7 @@ func TestLowDiskTakesNoThirdCopyAfterARecovery(t *testing.T) {
 	runBelowReserveRecoveryScenario(t, func(s *scenario) {
 		for _, m := range s.machines {
 			if m.process != nil && !m.hasReplica(0) {
-				m.process.node.Store.SetDiskLow(true)
+				m.getStore().SetDiskLow(true)
 			}
 		}
 		s.runFor(30 * time.Second)

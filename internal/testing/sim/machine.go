@@ -252,7 +252,7 @@ func (p *process) scheduleTask(delay time.Duration, task func()) {
 // checkViews does nothing during recovery, when the process has no readers yet.
 func (p *process) checkViews() {
 	if p.node != nil {
-		p.checker.CheckViews(p.node.Store)
+		p.checker.CheckViews(p.getStore())
 	}
 }
 

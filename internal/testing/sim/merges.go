@@ -56,15 +56,15 @@ func (s *simulation) advanceMerge(leftKey, rightKey oracle.KeyIndex) bool {
 		return false
 	}
 	p.storeThread.Post(func() {})
-	if p.node.Store.StartMerge(leftKey.GetKey()) {
+	if p.getStore().StartMerge(leftKey.GetKey()) {
 		s.tracef("%v: begins to merge %s with the next range", p.machine, describeRange(left.Descriptor))
 		return true
 	}
 	if !p.machine.getReplicaStatus(rightKey).IsStartReleased {
-		p.node.Store.Unsplit(right.Descriptor.Span.Start, func(*meta.Error) {})
+		p.getStore().Unsplit(right.Descriptor.Span.Start, func(*meta.Error) {})
 	}
 	if left.Leaseholder != right.Leaseholder || !left.Descriptor.IsColocatedWith(right.Descriptor) {
-		p.node.Store.HandleAssignment(meta.Assignment{
+		p.getStore().HandleAssignment(meta.Assignment{
 			RangeID: right.Descriptor.RangeID, Leaseholder: left.Leaseholder,
 			Replicas: left.Descriptor.GetVoterSet().ListNodes(), NonVoters: left.Descriptor.ListNonVoters(),
 		})

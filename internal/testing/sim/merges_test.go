@@ -79,7 +79,7 @@ func TestFrozenRangeServesNothingAboveItsFreezeUntilTheAbort(t *testing.T) {
 			answerCount++
 		})
 		resolve := &meta.Resolve{Ranges: []meta.RangeVersion{{RangeID: frozen.Range.Descriptor.RangeID, Version: frozen.Range.Descriptor.Version}}}
-		s.holder.process.node.Store.ResolveTimestamp(resolve, func(result meta.ResolveResult, _ *meta.Error) {
+		s.holder.getStore().ResolveTimestamp(resolve, func(result meta.ResolveResult, _ *meta.Error) {
 			oracle.Require(len(result.SkippedIndexes) == 1, "a frozen range chooses the timestamp of a strong read")
 			answerCount++
 		})
@@ -212,7 +212,7 @@ func TestTransactionBehindAMergeIsValidated(t *testing.T) {
 		}}}
 		request.Header.Key = request.Part.Writes[0].Key
 		var failure *meta.Failure
-		s.holder.process.node.Store.ExecuteStep(0, request, func(vote meta.Vote, _ *meta.Error) { failure = vote.Failure })
+		s.holder.getStore().ExecuteStep(0, request, func(vote meta.Vote, _ *meta.Error) { failure = vote.Failure })
 		s.requireEvent(time.Second, "the failure of the condition", func() bool { return failure != nil })
 	})
 }
@@ -231,7 +231,7 @@ func TestValidationIsRepeatedAfterASplitAndAMerge(t *testing.T) {
 		request.Header.Key = request.Part.Writes[0].Key
 		var votes []meta.Vote
 		s.minBackgroundDelay = validationDuration
-		s.holder.process.node.Store.ExecuteStep(0, request, func(vote meta.Vote, _ *meta.Error) { votes = append(votes, vote) })
+		s.holder.getStore().ExecuteStep(0, request, func(vote meta.Vote, _ *meta.Error) { votes = append(votes, vote) })
 		s.runFor(10 * time.Millisecond)
 		s.minBackgroundDelay = 0
 
@@ -296,10 +296,10 @@ func TestFrozenReplicaStaysWhileItsMergeIsLogged(t *testing.T) {
 	runScenario(t, newMergeParameters(3), func(s *scenario) {
 		s.beginMerge()
 		s.requireFrozen(s.otherFollower)
-		s.otherFollower.process.node.Store.SetFaults(store.Faults{ApplyDelay: 30 * time.Second})
+		s.otherFollower.getStore().SetFaults(store.Faults{ApplyDelay: 30 * time.Second})
 		s.runFor(25 * time.Second)
 		s.requireRangeCount(0, 1)
-		s.otherFollower.process.node.Store.SetFaults(store.Faults{})
+		s.otherFollower.getStore().SetFaults(store.Faults{})
 		s.requireProgress()
 	})
 }
@@ -332,7 +332,7 @@ func TestOldDiskWithoutTheFrozenReplicaGetsASnapshot(t *testing.T) {
 			restored = s.follower
 		}
 		s.requireLease(splitKey, s.holder)
-		s.holder.process.node.Store.Unsplit(splitKey.GetKey(), func(*meta.Error) {})
+		s.holder.getStore().Unsplit(splitKey.GetKey(), func(*meta.Error) {})
 		s.isolateMachine(restored, systemChannels, 2*time.Second) // No heartbeat reveals the age of the copy.
 		s.runFor(200 * time.Millisecond)
 		s.beginMerge()
@@ -367,7 +367,7 @@ func TestReplicaThatMissedItsMergeIsRemoved(t *testing.T) {
 		s.otherFollower.restartAfter(10 * time.Second)
 		s.startReplicaMove()
 		s.requireProgress()
-		replicaCount := s.otherFollower.process.node.Store.GetStatus().ReplicaCount
+		replicaCount := s.otherFollower.getStore().GetStatus().ReplicaCount
 		oracle.Require(replicaCount == 0, "%v keeps %d replicas", s.otherFollower, replicaCount)
 	})
 }
@@ -415,7 +415,7 @@ func TestRangesMergeWithinFiveMinutesOfAPurge(t *testing.T) {
 				s.requireProgress()
 				oracle.Require(len(s.listRanges()) == 2 && s.listRanges()[1].key == splitKey, "the requested split key is gone")
 
-				s.getLeaseholder(splitKey).process.node.Store.Unsplit(splitKey.GetKey(), func(*meta.Error) {})
+				s.getLeaseholder(splitKey).getStore().Unsplit(splitKey.GetKey(), func(*meta.Error) {})
 				s.requireRangeCount(time.Minute, 1)
 			})
 		})
@@ -435,7 +435,7 @@ func TestLoadOnAFollowerAndLeasePreferencesPreventMerges(t *testing.T) {
 			for end := s.now + duration; s.now < end; s.runFor(time.Second) {
 				follower := s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return m != s.getLeaseholder(busyKey) })]
 				for range 1000 {
-					_, requestErr := follower.process.node.Store.Read(&meta.Read{Mode: meta.ReadBounded, Keys: [][]byte{busyKey.GetKey()}}, &readAnswer{})
+					_, requestErr := follower.getStore().Read(&meta.Read{Mode: meta.ReadBounded, Keys: [][]byte{busyKey.GetKey()}}, &readAnswer{})
 					oracle.Require(requestErr == nil, "a bounded read fails: %v", requestErr)
 				}
 			}
@@ -447,7 +447,7 @@ func TestLoadOnAFollowerAndLeasePreferencesPreventMerges(t *testing.T) {
 		setPreference(s.holder.region)
 		runLoad(15 * time.Second)
 		for _, r := range s.listRanges() {
-			s.getLeaseholder(r.key).process.node.Store.Unsplit(r.key.GetKey(), func(*meta.Error) {})
+			s.getLeaseholder(r.key).getStore().Unsplit(r.key.GetKey(), func(*meta.Error) {})
 		}
 		runLoad(2 * time.Minute)
 		requireStartKeys(0, preferredKey, preferredKey+1, busyKey)

@@ -36,7 +36,7 @@ func (s *simulation) injectMissedSplits(splitCount int) (missedCount int) {
 	s.canLoseNode = false
 	setDiskLow := func(isLow bool) {
 		if p := skipper.process; p != nil {
-			p.storeThread.Post(func() { p.node.Store.SetDiskLow(isLow) })
+			p.storeThread.Post(func() { p.getStore().SetDiskLow(isLow) })
 		}
 	}
 	defer setDiskLow(false)
@@ -56,7 +56,7 @@ func (s *simulation) injectMissedSplits(splitCount int) (missedCount int) {
 		return isDone()
 	}
 	splitAt := func(key oracle.KeyIndex, peers ...*machine) bool {
-		return runStep(peers, func(holder *process) { holder.node.Store.Split(key.GetKey(), func(*meta.Error) {}) },
+		return runStep(peers, func(holder *process) { holder.getStore().Split(key.GetKey(), func(*meta.Error) {}) },
 			func() bool { return !s.model.GetRange(0).Descriptor.Span.ContainsKey(key.GetKey()) })
 	}
 

@@ -87,7 +87,7 @@ func (s *simulation) checkVerifierWaits() error {
 }
 
 func (p *process) listAwaitedNodes() []meta.NodeID {
-	status := p.node.Store.GetStatus()
+	status := p.getStore().GetStatus()
 	return p.node.ListAwaitedNodes(&status)
 }
 

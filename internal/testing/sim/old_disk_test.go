@@ -22,12 +22,12 @@ func (m *machine) restoreUndetectably(backup *disk) {
 	}
 	var incarnations []uint64
 	if m.process != nil {
-		incarnations = m.process.node.Store.GetIncarnations()
+		incarnations = m.getStore().GetIncarnations()
 	}
 	m.restoreDisk(backup, 0)
 	m.simulation.scheduleEvent(0, func() {
 		if m.process != nil && incarnations != nil {
-			m.process.node.Store.SaveIncarnations(incarnations)
+			m.getStore().SaveIncarnations(incarnations)
 		}
 	})
 	clear(m.links[:]) // Faults on what the previous process sent do not affect the new one.
@@ -55,7 +55,7 @@ func (s *scenario) awaitReports(restored *machine) {
 		if restored.process == nil {
 			return false
 		}
-		status := restored.process.node.Store.GetStatus()
+		status := restored.getStore().GetStatus()
 		return status.IsVerified && len(status.AwaitedNodes) == 0
 	})
 }

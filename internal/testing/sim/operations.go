@@ -33,7 +33,7 @@ func listStorageOperations() []operation {
 // requestSplit never splits at the first key, because the checks find ranges by their keys.
 func requestSplit(s *simulation, key oracle.KeyIndex) {
 	if p := s.drawRoute(key).getRunningProcess(); p != nil && key > 0 {
-		p.node.Store.Split(key.GetKey(), func(requestErr *meta.Error) { s.tracef("%v: split at %s: error %v", p.machine, key, requestErr) })
+		p.getStore().Split(key.GetKey(), func(requestErr *meta.Error) { s.tracef("%v: split at %s: error %v", p.machine, key, requestErr) })
 	}
 }
 
@@ -44,7 +44,7 @@ func requestTransfer(s *simulation, key oracle.KeyIndex) {
 }
 
 func (p *process) transferLease(key oracle.KeyIndex, target meta.NodeID) {
-	p.node.Store.TransferLease(key.GetKey(), target, func(requestErr *meta.Error) {
+	p.getStore().TransferLease(key.GetKey(), target, func(requestErr *meta.Error) {
 		p.machine.simulation.tracef("%v: transfer of key %s to n%d: error %v", p.machine, key, target, requestErr)
 	})
 }
@@ -66,7 +66,7 @@ func (p *process) assignMove(key oracle.KeyIndex, targets ...meta.NodeID) {
 	s := p.machine.simulation
 	assignment := meta.Assignment{RangeID: s.model.GetRange(key).Descriptor.RangeID, Replicas: targets}
 	s.tracef("%v: assignment %+v", p.machine, assignment)
-	p.storeThread.Post(func() { p.node.Store.HandleAssignment(assignment) })
+	p.storeThread.Post(func() { p.getStore().HandleAssignment(assignment) })
 }
 
 // requestLeasePreference names neither the first key nor the last, whose bounds would split off a range without a key.

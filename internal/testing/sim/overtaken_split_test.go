@@ -15,7 +15,7 @@ func TestWaitingSplitDoesNotUndoALaterUnsplit(t *testing.T) {
 	runScenario(t, newTransactionParameters(3), func(s *scenario) {
 		s.newPutTransactor(firstKey, firstKey+1, secondKey).sendOnlyPrepares(2)
 		s.requirePreparedCount(time.Second, 6)
-		splitKey, store := (firstKey + 1).GetKey(), s.getLeaseholder(firstKey).process.node.Store
+		splitKey, store := (firstKey + 1).GetKey(), s.getLeaseholder(firstKey).getStore()
 		isSplitAnswered, isUnsplit := false, false
 		store.Split(splitKey, func(*meta.Error) { isSplitAnswered = true })
 		s.runFor(10 * time.Millisecond)

@@ -18,7 +18,7 @@ func checkPlacementReserveAfterGrowth(t *testing.T, trigger func(s *scenario, be
 		s.requirePut(s.holder)
 		s.growToThreeNodes()
 		belowReserve := s.machines[2]
-		belowReserve.process.node.Store.SetMinFreeBytes(belowReserveFreeBytes)
+		belowReserve.getStore().SetMinFreeBytes(belowReserveFreeBytes)
 		belowReserve.disk.engine.SetFreeBytes(belowReserveFreeBytes - 1)
 		s.runFor(40 * time.Second)
 		// A checkpoint keeps a restart from replaying the growth.
@@ -48,7 +48,7 @@ func TestRestartDuringGrowthDoesNotFillADiskBelowReserve(t *testing.T) {
 	testkit.RequireNoError(t, checkPlacementReserveAfterGrowth(t, func(s *scenario, belowReserve *machine) {
 		belowReserve.restartAfter(time.Second)
 		s.requireEvent(2*time.Second, "the restart", func() bool { return belowReserve.process != nil })
-		belowReserve.process.node.Store.SetMinFreeBytes(belowReserveFreeBytes)
+		belowReserve.getStore().SetMinFreeBytes(belowReserveFreeBytes)
 		belowReserve.disk.engine.SetFreeBytes(belowReserveFreeBytes - 1)
 		s.runFor(10 * time.Second)
 		oracle.Require(!belowReserve.hasReplica(splitKey), "%v has a replica before the senders restart", belowReserve)

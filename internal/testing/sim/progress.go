@@ -135,7 +135,7 @@ func (s *simulation) checkReplication(r rangeState) error {
 	for _, member := range r.Descriptor.Replicas {
 		var status store.ReplicaStatus
 		if p := s.findProcess(member.NodeID); p != nil {
-			status, _ = p.node.Store.GetReplicaStatus(r.key.GetKey())
+			status, _ = p.getStore().GetReplicaStatus(r.key.GetKey())
 		}
 		if status.AppliedIndex == 0 || appliedIndex != 0 && status.AppliedIndex != appliedIndex {
 			return fmt.Errorf("node %d has applied index %d, and another %d", member.NodeID, status.AppliedIndex, appliedIndex)
@@ -164,7 +164,7 @@ func (s *simulation) checkDirectory(r rangeState) error {
 // checkFollowerReads checks that each replica of the node belongs to its range, and serves all its keys within followerReadAge.
 func (p *process) checkFollowerReads() (err error) {
 	s := p.machine.simulation
-	p.node.Store.VisitViews(func(info meta.RangeInfo, _, _ hlc.Timestamp) {
+	p.getStore().VisitViews(func(info meta.RangeInfo, _, _ hlc.Timestamp) {
 		key, _ := s.model.ListKeys(info.Descriptor.Span)
 		read := meta.Read{
 			Mode: meta.ReadBounded, Timestamp: s.readClusterTime().Add(-followerReadAge),
@@ -186,7 +186,7 @@ func (s *simulation) checkIdleness() error {
 		return errors.New("ranges are still exchanging messages")
 	}
 	for _, p := range s.listProcesses() {
-		if status := p.node.Store.GetStatus(); status.ActiveCount > 0 || status.PendingBytes > 0 {
+		if status := p.getStore().GetStatus(); status.ActiveCount > 0 || status.PendingBytes > 0 {
 			return fmt.Errorf("node %d has %d active replicas and %d bytes of unanswered requests", p.nodeID, status.ActiveCount, status.PendingBytes)
 		}
 	}
@@ -235,6 +235,6 @@ func (p *process) getSummary() (summary system.Summary) {
 
 // getReplicaStatus returns the zero status unless the running machine has a replica of key.
 func (m *machine) getReplicaStatus(key oracle.KeyIndex) store.ReplicaStatus {
-	status, _ := m.process.node.Store.GetReplicaStatus(key.GetKey())
+	status, _ := m.getStore().GetReplicaStatus(key.GetKey())
 	return status
 }

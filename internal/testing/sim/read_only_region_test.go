@@ -102,13 +102,13 @@ func TestAbsentNonVoterLeavesTheLogBudgetToVoters(t *testing.T) {
 	runReadOnlyScenario(t, p, func(s *scenario, readOnly *machine) {
 		readOnly.crashProcess()
 		s.runFor(2 * time.Second)
-		before := s.follower.process.node.Store.GetStatus().SnapshotCount
+		before := s.follower.getStore().GetStatus().SnapshotCount
 		for range 12 {
 			s.cutOneWay(s.holder, s.follower, storeChannels, 500*time.Millisecond)
 			s.measureLongestPut(6)
 			s.runFor(2 * time.Second)
 		}
-		oracle.Require(s.follower.process.node.Store.GetStatus().SnapshotCount == before, "a voter that missed six entries needs a snapshot")
+		oracle.Require(s.follower.getStore().GetStatus().SnapshotCount == before, "a voter that missed six entries needs a snapshot")
 	})
 }
 
@@ -117,7 +117,7 @@ func TestSlowLeaseholderLeavesWhileANonVoterIsDown(t *testing.T) {
 	runReadOnlyScenario(t, newParameters(3), func(s *scenario, readOnly *machine) {
 		readOnly.crashProcess()
 		s.runFor(2 * time.Second)
-		s.holder.process.node.Store.SetDiskLow(true)
+		s.holder.getStore().SetDiskLow(true)
 		s.requireTakeover()
 	})
 }
@@ -130,7 +130,7 @@ func TestVoterIsReplacedWhileANewNonVoterIsDown(t *testing.T) {
 		readOnly, p := s.machines[4], s.holder.process
 		readOnly.crashProcess()
 		assignment := meta.Assignment{RangeID: 1, Replicas: targets, NonVoters: []meta.NodeID{readOnly.disk.nodeID}}
-		p.storeThread.Post(func() { p.node.Store.HandleAssignment(assignment) })
+		p.storeThread.Post(func() { p.getStore().HandleAssignment(assignment) })
 		s.requireEvent(10*time.Second, "the move", func() bool { return !s.otherFollower.hasReplica(0) })
 		s.runFor(time.Second)
 		oracle.Require(len(s.model.GetRange(0).Descriptor.ListNonVoters()) == 0, "a node without the data is listed as a non-voter")
@@ -155,7 +155,7 @@ func TestVoterLeavesTheRegionOfANewNonVoter(t *testing.T) {
 		nonVoter.crashProcess()
 		p.assignMove(0, s.holder.disk.nodeID, s.follower.disk.nodeID, nonVoter.disk.nodeID)
 		s.requireEvent(10*time.Second, "the learner", func() bool { return len(s.model.GetRange(0).Descriptor.Replicas) == 4 })
-		p.storeThread.Post(func() { p.node.Store.HandleAssignment(assignment) })
+		p.storeThread.Post(func() { p.getStore().HandleAssignment(assignment) })
 		s.requireEvent(10*time.Second, "the move out of the region", func() bool { return !leaving.hasReplica(0) })
 	})
 }

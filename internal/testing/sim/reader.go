@@ -61,7 +61,7 @@ func (p *process) startLeaseholderRead(read meta.Read, done func(*meta.Error)) {
 	s := p.machine.simulation
 	read.TrustsLease = read.TrustsLease && p.machine.mayTrustLease()
 	call := s.model.BeginRead(read)
-	p.node.Store.CloseTimestamp(&read, func(timestamp hlc.Timestamp, requestErr *meta.Error) {
+	p.getStore().CloseTimestamp(&read, func(timestamp hlc.Timestamp, requestErr *meta.Error) {
 		if requestErr != nil {
 			s.counts[getErrorCounter(requestErr.Code)]++
 			done(requestErr)
@@ -144,18 +144,18 @@ func (p *process) readStore(read *meta.Read, rows meta.RowWriter) (meta.ReadResu
 	var answer readAnswer
 	if !read.IsScan && len(read.Keys) == 1 && read.Mode != meta.ReadStrong {
 		reads := []meta.PointRead{{RangeID: read.RangeID, Mode: read.Mode, Timestamp: read.Timestamp, Key: read.Keys[0]}}
-		if p.node.Store.ReadPoints(reads, &answer); reads[0].IsAnswered {
+		if p.getStore().ReadPoints(reads, &answer); reads[0].IsAnswered {
 			answer.writeRows(rows)
 			return answer.result, nil
 		}
 	}
 	cacheOnly := *read
 	cacheOnly.IsCacheOnly = true
-	if result, requestErr := p.node.Store.Read(&cacheOnly, &answer); requestErr == nil {
+	if result, requestErr := p.getStore().Read(&cacheOnly, &answer); requestErr == nil {
 		answer.writeRows(rows)
 		return result, nil
 	}
-	return p.node.Store.Read(read, rows)
+	return p.getStore().Read(read, rows)
 }
 
 // readAnswer holds the rows of an attempt that may be abandoned.

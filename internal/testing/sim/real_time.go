@@ -67,7 +67,7 @@ func (c *realTimeClient) sendReads(reads []*transaction.SnapshotRead, mode meta.
 				done(results)
 			}
 		}
-		p.node.Store.CloseTimestamp(&read, func(timestamp hlc.Timestamp, requestErr *meta.Error) {
+		p.getStore().CloseTimestamp(&read, func(timestamp hlc.Timestamp, requestErr *meta.Error) {
 			if requestErr == nil {
 				p.scheduleTask(0, func() { readRows(timestamp) })
 			}

@@ -13,8 +13,8 @@ func TestLeaseholderWithoutASuccessorSwapsItselfOut(t *testing.T) {
 	t.Parallel()
 	runScenario(t, newManualMoveParameters(), func(s *scenario) {
 		spare := s.findNonMember()
-		s.follower.process.node.Store.SetDraining(true)
-		s.otherFollower.process.node.Store.SetDraining(true)
+		s.follower.getStore().SetDraining(true)
+		s.otherFollower.getStore().SetDraining(true)
 		s.runFor(time.Second)
 		s.holder.process.assignMove(0, spare.disk.nodeID, s.follower.disk.nodeID, s.otherFollower.disk.nodeID)
 		s.requireEvent(availabilityTimeout, "the move", func() bool {

@@ -60,13 +60,13 @@ func TestRefusedLeaseTransferNamesItsCause(t *testing.T) {
 	runScenario(t, newManualMoveParameters(), func(s *scenario) {
 		requireRefusal := func(target *machine, expectedCode meta.Code, expectedCause string) {
 			var actual *meta.Error
-			s.holder.process.node.Store.TransferLease(oracle.KeyIndex(0).GetKey(), target.disk.nodeID, func(requestErr *meta.Error) { actual = requestErr })
+			s.holder.getStore().TransferLease(oracle.KeyIndex(0).GetKey(), target.disk.nodeID, func(requestErr *meta.Error) { actual = requestErr })
 			s.runFor(100 * time.Millisecond)
 			oracle.Require(actual != nil && actual.Code == expectedCode && strings.HasSuffix(actual.Message, expectedCause),
 				"the error is %v, expected %s with %q", actual, expectedCode, expectedCause)
 		}
-		s.follower.process.node.Store.SetDiskLow(true)
-		s.otherFollower.process.node.Store.SetDraining(true)
+		s.follower.getStore().SetDiskLow(true)
+		s.otherFollower.getStore().SetDraining(true)
 		s.runFor(3 * time.Second)
 		// The admin service repeats a call after meta.CodeUnavailable only.
 		requireRefusal(s.follower, meta.CodeOverloaded, "its disk is nearly full")
@@ -80,13 +80,13 @@ func TestLearnerLeavesTheFreeSpaceThatPutsNeed(t *testing.T) {
 	runScenario(t, newManualMoveParameters(), func(s *scenario) {
 		s.requirePut(s.holder)
 		spare := s.findNonMember()
-		spare.process.node.Store.SetMinFreeBytes(minFreeBytes)
+		spare.getStore().SetMinFreeBytes(minFreeBytes)
 		spare.disk.engine.SetFreeBytes(minFreeBytes + 1)
 		s.startReplicaMove()
 		s.runFor(3 * time.Second)
-		oracle.Require(!spare.hasReplica(0) && spare.process.node.Store.GetLoad().IsBelowPlacementReserve, "expected %v to refuse the snapshot, and to report a scarce disk", spare)
+		oracle.Require(!spare.hasReplica(0) && spare.getStore().GetLoad().IsBelowPlacementReserve, "expected %v to refuse the snapshot, and to report a scarce disk", spare)
 		spare.disk.engine.SetFreeBytes(2 * minFreeBytes)
-		s.requireEvent(availabilityTimeout, "the move", func() bool { return spare.hasReplica(0) && !spare.process.node.Store.GetLoad().IsBelowPlacementReserve })
+		s.requireEvent(availabilityTimeout, "the move", func() bool { return spare.hasReplica(0) && !spare.getStore().GetLoad().IsBelowPlacementReserve })
 	})
 }
 
@@ -105,7 +105,7 @@ func TestLowDiskFreesARemovedReplicaWithinTheRetention(t *testing.T) {
 		for !hasVersions() {
 			s.requirePut(s.holder)
 		}
-		s.otherFollower.process.node.Store.SetDiskLow(true)
+		s.otherFollower.getStore().SetDiskLow(true)
 		s.startReplicaMove()
 		s.requireEvent(30*time.Second, "the removal of the versions", func() bool { return !hasVersions() })
 	})

@@ -102,7 +102,7 @@ func TestRemovedReplicaNamesItsReplacement(t *testing.T) {
 	runScenario(t, newManualMoveParameters(), func(s *scenario) {
 		spare := s.startReplicaMove()
 		s.requireEvent(availabilityTimeout, "the removal", func() bool { return !s.otherFollower.hasReplica(0) })
-		_, requestErr := s.otherFollower.process.node.Store.Read(&meta.Read{RangeID: s.model.GetRange(0).Descriptor.RangeID, IsScan: true}, nil)
+		_, requestErr := s.otherFollower.getStore().Read(&meta.Read{RangeID: s.model.GetRange(0).Descriptor.RangeID, IsScan: true}, nil)
 		oracle.Require(requestErr != nil && len(requestErr.Ranges) == 1, "the error is %v, expected one with a location", requestErr)
 		replacement, isMember := requestErr.Ranges[0].Descriptor.FindNode(spare.disk.nodeID)
 		oracle.Require(isMember && replacement.IsVoter(), "the error names the replicas %v", requestErr.Ranges[0].Descriptor.Replicas)

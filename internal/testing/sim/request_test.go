@@ -47,7 +47,7 @@ func (s *scenario) restartAllMachines(downtime time.Duration) {
 }
 
 func (m *machine) measureRequestRecords() int64 {
-	sizeBytes, _, err := requeststore.New(m.process.node.Store.GetHistory().GetUnversioned()).MeasureSpan(meta.Span{})
+	sizeBytes, _, err := requeststore.New(m.getStore().GetHistory().GetUnversioned()).MeasureSpan(meta.Span{})
 	oracle.Require(err == nil, "%v: %v", m, err)
 	return sizeBytes
 }

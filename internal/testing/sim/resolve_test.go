@@ -23,7 +23,7 @@ func (p *process) startResolve(mode meta.ReadMode, trustsLease bool, ranges []ra
 			lastWrites[i] = max(lastWrites[i], s.model.GetVersionTimestamp(key))
 		}
 	}
-	p.node.Store.ResolveTimestamp(request, func(result meta.ResolveResult, requestErr *meta.Error) {
+	p.getStore().ResolveTimestamp(request, func(result meta.ResolveResult, requestErr *meta.Error) {
 		if requestErr != nil {
 			result = meta.NewSkippedResult(len(ranges))
 		}
@@ -34,7 +34,7 @@ func (p *process) startResolve(mode meta.ReadMode, trustsLease bool, ranges []ra
 				oracle.Require(result.Timestamp >= lastWrites[i], "range %d resolves to %d, below its write at %d", rangeID, result.Timestamp, lastWrites[i])
 			default:
 				read := meta.Read{RangeID: rangeID, Mode: meta.ReadExact, Timestamp: result.Timestamp, IsScan: true, Span: named.Descriptor.Span}
-				_, requestErr := p.node.Store.Read(&read, nil)
+				_, requestErr := p.getStore().Read(&read, nil)
 				oracle.Require(requestErr == nil || requestErr.Code == meta.CodeHistoryCollected, "range %d resolves to %d: %v", rangeID, result.Timestamp, requestErr)
 			}
 		}
@@ -138,7 +138,7 @@ func TestNewLeaseholderResolvesAboveAWriteThatIsAheadOfItsClock(t *testing.T) {
 func TestStrongResolveClosesAnIdleRangeBeyondItsTimestamp(t *testing.T) {
 	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
-		descriptor, store, isResolved := s.listRanges()[0].Descriptor, s.holder.process.node.Store, false
+		descriptor, store, isResolved := s.listRanges()[0].Descriptor, s.holder.getStore(), false
 		request := &meta.Resolve{Mode: meta.ReadStrong, Ranges: []meta.RangeVersion{{RangeID: descriptor.RangeID, Version: descriptor.Version}}}
 		store.ResolveTimestamp(request, func(result meta.ResolveResult, requestErr *meta.Error) {
 			oracle.Require(requestErr == nil && len(result.SkippedIndexes) == 0, "the resolve returns %+v and %v", result, requestErr)

@@ -71,11 +71,11 @@ func TestRecoverEndsTheWaitOfARestartedSoleVoterForACopy(t *testing.T) {
 		second := s.addMachine()
 		second.startProcess()
 		s.requireEvent(progressTimeout, "the start of the second node", func() bool { return second.process != nil })
-		second.process.node.Store.SetDiskLow(true)
+		second.getStore().SetDiskLow(true)
 		s.runFor(time.Second)
 		s.growToThreeNodes()
 		s.isolateMachine(s.holder, snapshotChannel, 5*time.Second)
-		second.process.node.Store.SetDiskLow(false)
+		second.getStore().SetDiskLow(false)
 		third := s.machines[2]
 		s.requireEvent(progressTimeout, "the first epoch of the third node", func() bool { return third.process.node.IsLive() })
 		backup := third.copyDisk()

@@ -20,7 +20,7 @@ func newTimestampedPut(hasRequestID bool) timestampedRequest {
 			replaceNonce(&write, 0)
 		}
 		s.model.BeginWrite(write)
-		s.getLeaseholder(0).process.node.Store.Write(0, &write, func(_ hlc.Timestamp, requestErr *meta.Error) { done(requestErr) })
+		s.getLeaseholder(0).getStore().Write(0, &write, func(_ hlc.Timestamp, requestErr *meta.Error) { done(requestErr) })
 	}
 }
 

@@ -25,7 +25,7 @@ func TestReturningNodeInstallsFewSnapshotsInOnePass(t *testing.T) {
 		var installedCount uint64
 		hasCaughtUp := s.waitUntil(progressTimeout, func() bool {
 			previousCount := installedCount
-			installedCount = s.holder.process.node.Store.GetStatus().SnapshotCount
+			installedCount = s.holder.getStore().GetStatus().SnapshotCount
 			oracle.Require(installedCount-previousCount <= maxSnapshotsPerPass,
 				"%v has installed %d snapshots in one pass, expected at most %d", s.holder, installedCount-previousCount, maxSnapshotsPerPass)
 			return installedCount >= rangeCount
@@ -61,7 +61,7 @@ func TestReturningNodeNeedsNoSnapshotOfAnIdleRange(t *testing.T) {
 		s.holder.startProcess()
 		expectedIndex := s.follower.getReplicaStatus(0).AppliedIndex
 		hasCaughtUp := s.waitUntil(progressTimeout, func() bool { return s.holder.getReplicaStatus(0).AppliedIndex >= expectedIndex })
-		snapshotCount := s.holder.process.node.Store.GetStatus().SnapshotCount
+		snapshotCount := s.holder.getStore().GetStatus().SnapshotCount
 		oracle.Require(hasCaughtUp && snapshotCount == 0, "%v has caught up: %t, with %d snapshots, expected none", s.holder, hasCaughtUp, snapshotCount)
 	})
 }
@@ -72,15 +72,15 @@ func TestLeaseReturnsToARestartedNodeOnceItIsReady(t *testing.T) {
 		s.holder.crashProcess()
 		s.requireFailover()
 		s.holder.startProcess()
-		s.holder.process.node.Store.SetStarting(true)
+		s.holder.getStore().SetStarting(true)
 		successor := s.getLeaseholder(0).process
 		assignment := meta.Assignment{RangeID: s.model.GetRange(0).Descriptor.RangeID, Leaseholder: s.holder.disk.nodeID}
 		for range 20 {
-			successor.storeThread.Post(func() { successor.node.Store.HandleAssignment(assignment) })
+			successor.storeThread.Post(func() { successor.getStore().HandleAssignment(assignment) })
 			s.runFor(time.Second)
 			oracle.Require(s.getLeaseholder(0) != s.holder, "%v has the lease while it is starting", s.holder)
 		}
-		s.holder.process.node.Store.SetStarting(false)
+		s.holder.getStore().SetStarting(false)
 		oracle.Require(s.waitUntil(2*time.Second, func() bool { return s.getLeaseholder(0) == s.holder }), "the lease does not return to %v", s.holder)
 	})
 }

@@ -37,7 +37,7 @@ func TestRevocationAtTheLowestKeyReturnsTheOutcomeOfACommit(t *testing.T) {
 			var timestamp hlc.Timestamp
 			var requestErr *meta.Error
 			leaseholder := s.machinesByNode[s.model.FindRange(revocation.Key).Leaseholder]
-			leaseholder.process.node.Store.Write(0, &revocation, func(committedAt hlc.Timestamp, err *meta.Error) { timestamp, requestErr = committedAt, err })
+			leaseholder.getStore().Write(0, &revocation, func(committedAt hlc.Timestamp, err *meta.Error) { timestamp, requestErr = committedAt, err })
 			s.runFor(2 * afterRecovery)
 
 			isCommitted := client.call.HasCommitTimestamp()

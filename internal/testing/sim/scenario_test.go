@@ -81,7 +81,7 @@ func (s *scenario) startReplicaMove() (spare *machine) {
 }
 
 func (m *machine) startSplit(key oracle.KeyIndex) {
-	m.process.node.Store.Split(key.GetKey(), func(*meta.Error) {})
+	m.getStore().Split(key.GetKey(), func(*meta.Error) {})
 }
 
 func (m *machine) hasReplica(key oracle.KeyIndex) bool {

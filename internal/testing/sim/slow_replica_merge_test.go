@@ -17,7 +17,7 @@ func TestSlowReplicaFreezesNoRange(t *testing.T) {
 		s.slowDownNetwork(readOnly, slowNetwork{delay: 900 * time.Millisecond}, faultDuration)
 		end := s.now + faultDuration
 		s.runFor(10 * time.Second)
-		s.getLeaseholder(splitKey).process.node.Store.Unsplit(splitKey.GetKey(), func(*meta.Error) {})
+		s.getLeaseholder(splitKey).getStore().Unsplit(splitKey.GetKey(), func(*meta.Error) {})
 		for ; s.now < end-2*time.Second; s.runFor(100 * time.Millisecond) {
 			oracle.Require(!s.follower.getReplicaStatus(splitKey).IsFrozen, "the right range is frozen, although %v is too slow for a merge", readOnly)
 		}

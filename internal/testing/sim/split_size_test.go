@@ -70,7 +70,7 @@ func TestOnlyALoadThatStaysOnBothSidesSplitsARange(t *testing.T) {
 				}
 				read := meta.Read{Mode: meta.ReadBounded, IsScan: true, Span: meta.NewPrefixSpan(key.GetKey())}
 				for range readsPerStep {
-					_, err := s.holder.process.node.Store.Read(&read, nil)
+					_, err := s.holder.getStore().Read(&read, nil)
 					oracle.Require(err == nil, "a read has error %v", err)
 				}
 				s.runFor(100 * time.Millisecond)
@@ -102,7 +102,7 @@ func TestSplitOnRequestIsRefusedUntilCopiedRetryRecordsExpire(t *testing.T) {
 	runScenario(t, p, func(s *scenario) {
 		runSplit := func(key oracle.KeyIndex) (requestErr *meta.Error) {
 			isDone := false
-			s.getLeaseholder(key).process.node.Store.Split(key.GetKey(), func(err *meta.Error) { requestErr, isDone = err, true })
+			s.getLeaseholder(key).getStore().Split(key.GetKey(), func(err *meta.Error) { requestErr, isDone = err, true })
 			s.requireEvent(5*time.Second, "the split's result", func() bool { return isDone })
 			return requestErr
 		}
@@ -167,7 +167,7 @@ func TestKnownIssueMultiKeyGetsSplitNoRange(t *testing.T) {
 		}
 		for step := 0; step < stepCount && len(s.listRanges()) == 1; step++ {
 			for range getsPerStep {
-				_, err := s.holder.process.node.Store.Read(&read, discardingRowWriter{})
+				_, err := s.holder.getStore().Read(&read, discardingRowWriter{})
 				oracle.Require(err == nil, "a read has error %v", err)
 			}
 			s.runFor(100 * time.Millisecond)

@@ -13,7 +13,7 @@ import (
 // otherFollower misses the entry, and has no disk space for a new replica, so the right half needs the copy in holder's log.
 func (s *scenario) commitSplitOnTwoReplicas(key oracle.KeyIndex) {
 	s.cutOneWay(s.holder, s.otherFollower, raftChannel, time.Second)
-	s.otherFollower.process.node.Store.SetDiskLow(true)
+	s.otherFollower.getStore().SetDiskLow(true)
 	s.otherFollower.disk.engine.SetFreeBytes(0)
 	s.holder.startSplit(key)
 	s.requireEvent(time.Second, "the commit of the split", func() bool { return s.model.GetRange(key).Descriptor.Version > 1 })
@@ -45,7 +45,7 @@ func TestSnapshotDoesNotAcknowledgeAWriteToTheRightHalf(t *testing.T) {
 	t.Parallel()
 	runScenario(t, newCompactingParameters(), func(s *scenario) {
 		// One follower commits the entries without applying them, and the other skips them.
-		s.follower.process.node.Store.SetFaults(store.Faults{ApplyDelay: time.Minute})
+		s.follower.getStore().SetFaults(store.Faults{ApplyDelay: time.Minute})
 		s.cutOneWay(s.holder, s.otherFollower, raftChannel, 300*time.Millisecond)
 		w := s.startPut(s.holder, splitKey)
 		s.runFor(20 * time.Millisecond)

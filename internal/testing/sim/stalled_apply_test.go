@@ -8,7 +8,7 @@ import (
 )
 
 func (m *machine) stallApplies() {
-	m.process.node.Store.SetFaults(store.Faults{ApplyDelay: degradationDuration})
+	m.getStore().SetFaults(store.Faults{ApplyDelay: degradationDuration})
 }
 
 func TestLeasesLeaveAHolderThatAppliesNothing(t *testing.T) {
@@ -54,8 +54,8 @@ func TestRangeWhoseMajorityAppliesNothingIsUnavailable(t *testing.T) {
 		s.startPut(s.holder, 0)
 		s.runFor(2 * nodeFailoverDuration)
 		s.requireHealthCounts(time.Second, 1, 1)
-		s.follower.process.node.Store.SetFaults(store.Faults{})
-		s.otherFollower.process.node.Store.SetFaults(store.Faults{})
+		s.follower.getStore().SetFaults(store.Faults{})
+		s.otherFollower.getStore().SetFaults(store.Faults{})
 		s.runFor(2 * time.Second)
 		s.requireHealthCounts(time.Second, 0, 0)
 	})

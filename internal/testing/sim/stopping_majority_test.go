@@ -11,9 +11,9 @@ import (
 func TestStoppingMajorityAcquiresNoLease(t *testing.T) {
 	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
-		oracle.Require(!s.holder.process.node.Store.TryDisableLeading(), "%v has disabled leading while it holds a lease", s.holder)
+		oracle.Require(!s.holder.getStore().TryDisableLeading(), "%v has disabled leading while it holds a lease", s.holder)
 		for _, m := range []*machine{s.follower, s.otherFollower} {
-			stopping := m.process.node.Store
+			stopping := m.getStore()
 			m.process.storeThread.Post(func() {
 				stopping.SetDraining(true)
 				oracle.Require(stopping.TryDisableLeading(), "%v has not disabled leading, although it holds no lease", m)

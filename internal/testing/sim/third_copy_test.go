@@ -13,7 +13,7 @@ const belowReserveFreeBytes = 1 << 30
 func (s *scenario) setFreeBytesOfSurvivors(freeBytes int64) {
 	for _, m := range s.machines {
 		if m.process != nil {
-			m.process.node.Store.SetMinFreeBytes(belowReserveFreeBytes)
+			m.getStore().SetMinFreeBytes(belowReserveFreeBytes)
 			m.disk.engine.SetFreeBytes(freeBytes)
 		}
 	}

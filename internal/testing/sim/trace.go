@@ -52,7 +52,7 @@ func (p *process) traceReplicas() {
 			lines[rangeID] = fmt.Sprintf("r%d is absent", rangeID)
 		}
 	}
-	p.node.Store.VisitReplicas(func(status store.ReplicaStatus) { lines[status.Range.Descriptor.RangeID] = describeReplica(status) })
+	p.getStore().VisitReplicas(func(status store.ReplicaStatus) { lines[status.Range.Descriptor.RangeID] = describeReplica(status) })
 	for _, rangeID := range slices.Sorted(maps.Keys(lines)) {
 		if lines[rangeID] != p.tracedReplicas[rangeID] {
 			s.tracef("%v: %s", p.machine, lines[rangeID])

@@ -53,7 +53,7 @@ func (s *scenario) requireCommit(t *transactor, timeout time.Duration) {
 // countParts returns the numbers of prepared parts and of committed votes on all nodes.
 func (s *simulation) countParts() (preparedCount, voteCount int) {
 	for _, p := range s.listProcesses() {
-		inventory, err := p.node.Store.TakeInventory()
+		inventory, err := p.getStore().TakeInventory()
 		oracle.Require(err == nil, "taking the inventory: %v", err)
 		for _, r := range inventory.Replicas {
 			if transactions := r.Applied.Transactions; transactions != nil {
@@ -181,7 +181,7 @@ func TestParticipantWithoutMajorityIsReportedAndRefusesNewTransactions(t *testin
 	runScenario(t, newTransactionParameters(6), func(s *scenario) {
 		crashed, waiter := s.prepareAndLoseMajority(false), s.machines[3].process
 		s.runFor(2 * time.Second)
-		stuck, awaitedID := waiter.node.Store.GetStatus().StuckTransactions, s.model.GetRange(firstKey).Descriptor.RangeID
+		stuck, awaitedID := waiter.getStore().GetStatus().StuckTransactions, s.model.GetRange(firstKey).Descriptor.RangeID
 		oracle.Require(len(stuck) == 1 && stuck[0].RangeID == s.model.GetRange(secondKey).Descriptor.RangeID &&
 			slices.Equal(stuck[0].AwaitedRanges, []meta.RangeID{awaitedID}), "the status lists %+v, expected a wait for range %d", stuck, awaitedID)
 		cause := s.machines[4].getReplicaStatus(secondKey).Cause
@@ -237,7 +237,7 @@ func TestRecoveryFindsAParticipantThatHasSplitAndMoved(t *testing.T) {
 		s.placeRange(secondKey, 0, 1, 2)
 		client := s.newPutTransactor(firstKey+1, secondKey)
 		parts, _ := transaction.Partition(client.whole, client.findRange)
-		s.machines[0].process.node.Store.Split((firstKey + 1).GetKey(), func(*meta.Error) {})
+		s.machines[0].getStore().Split((firstKey + 1).GetKey(), func(*meta.Error) {})
 		s.runFor(time.Second)
 		s.placeRange(firstKey+1, 3, 4, 5)
 		s.runFor(5 * time.Second)
@@ -335,7 +335,7 @@ func TestSplitSucceedsWhileOverlappingPartsCrossItsKey(t *testing.T) {
 		}
 		s.runFor(300 * time.Millisecond)
 		isSplit := false
-		s.holder.process.node.Store.Split((firstKey + 1).GetKey(), func(requestErr *meta.Error) { isSplit = requestErr == nil })
+		s.holder.getStore().Split((firstKey + 1).GetKey(), func(requestErr *meta.Error) { isSplit = requestErr == nil })
 		s.requireEvent(time.Second, "the split", func() bool { return isSplit })
 		s.requireEvent(availabilityTimeout, "all commits", func() bool { return s.counts[CounterCrossRangeCommit] == 60 })
 	})
@@ -347,7 +347,7 @@ func TestLowDisksRefusePreparesButNotDecisions(t *testing.T) {
 		s.newPutTransactor(firstKey, secondKey).sendOnlyPrepares(2)
 		s.requirePreparedCount(time.Second, 6)
 		for _, p := range s.listProcesses() {
-			p.node.Store.SetDiskLow(true)
+			p.getStore().SetDiskLow(true)
 		}
 		s.requirePreparedCount(2*time.Second, 0)
 		client := s.newPutTransactor(firstKey, secondKey)
@@ -368,7 +368,7 @@ func TestConcurrentIncrementsShareEntriesAndLoseNoUpdate(t *testing.T) {
 		s.model.BeginIncrements(write, incrementCount)
 		for i := range incrementCount {
 			s.holder.process.scheduleTask(time.Duration(i)*100*time.Microsecond, func() {
-				s.holder.process.node.Store.Increment(0, &write, func(_ hlc.Timestamp, sum int64, _ *meta.Error) { sums = append(sums, sum) })
+				s.holder.getStore().Increment(0, &write, func(_ hlc.Timestamp, sum int64, _ *meta.Error) { sums = append(sums, sum) })
 			})
 		}
 		s.runFor(4 * s.parameters.regionLatency)
@@ -379,7 +379,7 @@ func TestConcurrentIncrementsShareEntriesAndLoseNoUpdate(t *testing.T) {
 // requireUnconfirmedCommit requires the record of a vote that was deleted before all replicas had its decision.
 // A recovery has no other evidence if the lost nodes have outlived their epochs.
 func (p *process) requireUnconfirmedCommit(committedAt hlc.Timestamp) {
-	inventory, err := p.node.Store.TakeInventory()
+	inventory, err := p.getStore().TakeInventory()
 	oracle.Require(err == nil, "taking the inventory: %v", err)
 	for _, r := range inventory.Replicas {
 		if transactions := r.Applied.Transactions; transactions != nil && transactions.Unconfirmed >= committedAt {
@@ -423,7 +423,7 @@ func TestAbsenceCheckBelowTheCollectionThresholdFails(t *testing.T) {
 		request.Header.Key, request.ID.Attempt = put.Key, meta.AttemptID{Nonce: s.drawNonce(), Expiration: s.readClusterTime().Add(time.Second)}
 		request.Part = meta.Transaction{Writes: []meta.Mutation{put}, Checks: []meta.Check{meta.NewAbsenceCheck(put.Key, since)}}
 		var failure *meta.Failure
-		holder.process.node.Store.ExecuteStep(s.model.GetRange(secondKey).Descriptor.RangeID, request, func(vote meta.Vote, requestErr *meta.Error) {
+		holder.getStore().ExecuteStep(s.model.GetRange(secondKey).Descriptor.RangeID, request, func(vote meta.Vote, requestErr *meta.Error) {
 			oracle.Require(requestErr == nil, "the step fails with %v, expected a vote", requestErr)
 			failure = vote.Failure
 		})

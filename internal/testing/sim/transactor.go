@@ -151,7 +151,7 @@ func (t *transactor) repeatCall() {
 func (t *transactor) findRange(key []byte) (meta.RangeInfo, *meta.Error) {
 	s := t.simulation
 	if p := s.drawMachine().process; t.isFaulty && p != nil && s.random.drawChance(30) {
-		if info, isLocal := p.node.Store.FindRange(key); isLocal {
+		if info, isLocal := p.getStore().FindRange(key); isLocal {
 			return info, nil
 		}
 	}
@@ -246,7 +246,7 @@ func (t *transactor) deliverRequest(p *process, request *meta.StepRequest, done 
 	}
 	p.scheduleTask(delay, func() {
 		isAnswered := false
-		p.node.Store.ExecuteStep(0, &received, func(vote meta.Vote, requestErr *meta.Error) {
+		p.getStore().ExecuteStep(0, &received, func(vote meta.Vote, requestErr *meta.Error) {
 			oracle.Require(!isAnswered, "node %d answers a step twice", p.nodeID)
 			oracle.Require(vote.Timestamp <= p.readClock().Time, "%v votes %d, ahead of its cluster time", p.machine, vote.Timestamp)
 			if isAnswered = true; s.trace != nil {

@@ -74,7 +74,7 @@ func checkTakeoverAfterAMissedElection(t *testing.T, outageDuration time.Duratio
 		s.skewClusterTime(s.holder, 450*time.Millisecond, lastingFaultDuration)
 		// The new leader applies its first entry only once the holder's failure is no longer recent, and so offers it the leadership.
 		for _, m := range []*machine{s.follower, s.otherFollower} {
-			m.process.node.Store.SetFaults(store.Faults{ApplyDelay: 3500 * time.Millisecond})
+			m.getStore().SetFaults(store.Faults{ApplyDelay: 3500 * time.Millisecond})
 		}
 		s.startPut(s.holder, 0) // An unapplied entry keeps the new leader from proposing a lease at once.
 		s.runFor(200 * time.Millisecond)
@@ -84,7 +84,7 @@ func checkTakeoverAfterAMissedElection(t *testing.T, outageDuration time.Duratio
 		s.requireEvent(7*time.Second, "an election", func() bool { return s.follower.getReplicaStatus(0).AppliedIndex > before })
 		oracle.Require(s.getLeaseholder(0) == s.holder, "%v has lost its lease", s.holder)
 		for _, m := range []*machine{s.follower, s.otherFollower} {
-			m.process.node.Store.SetFaults(store.Faults{})
+			m.getStore().SetFaults(store.Faults{})
 		}
 		s.isolateMachine(s.holder, storeChannels, lastingFaultDuration)
 		s.requireTakeover()

@@ -28,7 +28,7 @@ func TestKnownIssueUnequalClockBoundsRefuseTheTimestampOfAStrongRead(t *testing.
 			return // In this seed, a node with the smaller bound has taken the lease.
 		}
 		second := meta.Read{Mode: meta.ReadExact, Keys: [][]byte{secondKey.GetKey()}}
-		s.holder.process.node.Store.CloseTimestamp(&meta.Read{Keys: [][]byte{firstKey.GetKey()}}, func(timestamp hlc.Timestamp, requestErr *meta.Error) {
+		s.holder.getStore().CloseTimestamp(&meta.Read{Keys: [][]byte{firstKey.GetKey()}}, func(timestamp hlc.Timestamp, requestErr *meta.Error) {
 			oracle.Require(requestErr == nil, "the strong read has failed: %v", requestErr)
 			second.Timestamp = timestamp
 		})

@@ -23,7 +23,7 @@ func TestNodeAnswersAsAVerifierOnlyOnAnAcceptedDisk(t *testing.T) {
 		currentDisk := verifier.disk
 		verifier.restoreDisk(otherDisk, 0)
 		s.runFor(verifierOutage - time.Second)
-		oracle.Require(slices.Contains(restored.process.node.Store.GetStatus().AwaitedNodes, verifier.disk.nodeID), "%v no longer waits for %v", restored, verifier)
+		oracle.Require(slices.Contains(restored.getStore().GetStatus().AwaitedNodes, verifier.disk.nodeID), "%v no longer waits for %v", restored, verifier)
 		verifier.restoreDisk(currentDisk, 0)
 		s.requireProgress()
 	})

@@ -116,7 +116,7 @@ func TestRangeThatWaitsForAVerifierRefusesWritesAndIsIdle(t *testing.T) {
 
 		w := s.startPut(s.holder, 0)
 		s.runFor(verifierOutage / 4)
-		status := s.holder.process.node.Store.GetStatus()
+		status := s.holder.getStore().GetStatus()
 		oracle.Require(w.ambiguousCount == 0 && w.acknowledgedAt == 0 && status.PendingBytes == 0,
 			"%v has not refused the write, and has %d bytes of unanswered requests", s.holder, status.PendingBytes)
 		oracle.Require(status.ActiveCount == 0, "%v keeps contacting the waiting replica", s.holder)

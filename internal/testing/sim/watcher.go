@@ -59,7 +59,7 @@ func (s *simulation) advanceWatches() {
 	s.watchers.nextStepAt = s.now + r.drawSkewedDuration(maxWatchStepInterval, 6)
 	for _, p := range s.listProcesses() {
 		if p.node != nil {
-			p.node.Store.GetFeed().Dispatch()
+			p.getStore().GetFeed().Dispatch()
 		}
 	}
 	for index, w := range s.watchers.all {
@@ -101,7 +101,7 @@ func (s *simulation) locateWatchedKey(key []byte) (location watch.Location) {
 		if p.node == nil {
 			continue
 		}
-		if info, isLocal := p.node.Store.FindRange(key); isLocal {
+		if info, isLocal := p.getStore().FindRange(key); isLocal {
 			location.End, location.NodeIDs = info.Descriptor.Span.End, append(location.NodeIDs, p.nodeID)
 		}
 	}
@@ -138,7 +138,7 @@ func (s *simulation) advanceWatcher(w *watcher) bool {
 
 func (s *simulation) startWatchSource(w *watcher, assigned *watch.Source) {
 	r, p := s.watchers.random, s.findProcess(assigned.NodeID)
-	source, subscription := &watchSource{Source: assigned, process: p}, p.node.Store.GetFeed().Subscribe(assigned.Pieces)
+	source, subscription := &watchSource{Source: assigned, process: p}, p.getStore().GetFeed().Subscribe(assigned.Pieces)
 	poll, stop := iter.Pull2(func(yield func(*watch.Batch, *meta.Error) bool) {
 		defer subscription.Close()
 		for continues := true; continues; {

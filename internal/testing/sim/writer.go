@@ -170,7 +170,7 @@ func (w *writer) sendAttempt(m *machine, delay time.Duration, onAnswer func()) {
 	w.simulation.attemptCount++
 	p.scheduleTask(delay, func() {
 		var rangeID meta.RangeID
-		if info, isLocal := p.node.Store.FindRange(write.Key); isLocal {
+		if info, isLocal := p.getStore().FindRange(write.Key); isLocal {
 			rangeID = info.Descriptor.RangeID
 		}
 		isAnswered, attempt := false, p.checker.BeginAttempt(w.call)
@@ -195,10 +195,10 @@ func (w *writer) sendAttempt(m *machine, delay time.Duration, onAnswer func()) {
 
 func (w *writer) callStore(p *process, rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
 	if !write.IsIncrement {
-		p.node.Store.Write(rangeID, write, done)
+		p.getStore().Write(rangeID, write, done)
 		return
 	}
-	p.node.Store.Increment(rangeID, write, func(timestamp hlc.Timestamp, sum int64, requestErr *meta.Error) {
+	p.getStore().Increment(rangeID, write, func(timestamp hlc.Timestamp, sum int64, requestErr *meta.Error) {
 		if done(timestamp, requestErr); requestErr == nil {
 			w.call.CheckSum(sum)
 			w.simulation.counts[CounterIncrement]++
