@@ -1,7 +1,7 @@
-// Command profile starts a cluster on this machine, runs the slice, dense, wide, failover, start or
+// Command profile starts a cluster on this machine, runs the small, dense, wide, failover, start or
 // breakdown profile, and prints the results against their targets.
 //
-//	go run ./benchmarks/profile slice
+//	go run ./benchmarks/profile small
 //	go run ./benchmarks/profile dense --ranges 25000 --keys 4000000 --duration 20s
 package main
 
@@ -35,13 +35,13 @@ var warningPattern = regexp.MustCompile(`level=(WARN|ERROR) msg="[^"]*"`)
 
 // measurements holds what to measure for each profile.
 var measurements = map[string]func(*session, context.Context) error{
-	"slice": (*session).measureSlice, "dense": (*session).measureDense, "wide": (*session).measureWide,
+	"small": (*session).measureSmall, "dense": (*session).measureDense, "wide": (*session).measureWide,
 	"failover": (*session).measureFailover, "start": (*session).measureStart, "breakdown": (*session).measureBreakdown,
 }
 
 func main() {
 	if len(os.Args) < 2 || measurements[os.Args[1]] == nil {
-		log.Fatal("usage: profile slice|dense|wide|failover|start|breakdown [flags]")
+		log.Fatal("usage: profile small|dense|wide|failover|start|breakdown [flags]")
 	}
 	name := os.Args[1]
 	s := &session{Profile: harness.Profiles[name]}

@@ -16,7 +16,7 @@ const (
 	maxStartSeconds    = 60
 )
 
-func (s *session) measureSlice(ctx context.Context) error {
+func (s *session) measureSmall(ctx context.Context) error {
 	if _, err := s.startCluster(ctx); err != nil {
 		return err
 	}

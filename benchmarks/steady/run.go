@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"log"
 	"path/filepath"
 	"time"
 
@@ -78,10 +77,7 @@ func (r *clusterRun) addResult(report *workload.Report, disk diskUsage, isHeld b
 		fmt.Sprintf("%.2f", disk.writtenBytesPerSecond/replicatedBytesPerSecond), fmt.Sprintf("%d to %d", disk.lowestBytes/mebibyte, disk.highestBytes/mebibyte),
 		fmt.Sprintf("%.0f", report.Server.MaxNodeResidentBytes/mebibyte), fmt.Sprint(isHeld),
 	}
-	log.Printf("%q; generator %.1f cores, steal %.0f%%", cells, report.GeneratorCPUSeconds/report.DurationSeconds, 100*report.StealFraction)
-	if report.FailedReadCount+report.FailedWriteCount > 0 {
-		log.Printf("failed reads by code: %v; failed writes: %v", report.ReadFailures, report.WriteFailures)
-	}
+	harness.LogResult(cells, report)
 	r.Table.CountChecks(report)
 	r.Table.AddCells(cells...)
 }

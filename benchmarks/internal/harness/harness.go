@@ -126,3 +126,11 @@ func IsLoadHeld(config workload.Config, report *workload.Report) bool {
 	return report.FailedReadCount+report.FailedWriteCount == 0 &&
 		report.ReadsPerSecond >= minFraction*float64(config.ReadsPerSecond) && report.WritesPerSecond >= minFraction*float64(config.WritesPerSecond)
 }
+
+// LogResult logs a table's row as soon as it is known, with the state of the generator and the causes of failures.
+func LogResult(cells []string, report *workload.Report) {
+	log.Printf("%q; generator %.1f cores, steal %.0f%%", cells, report.GeneratorCPUSeconds/report.DurationSeconds, 100*report.StealFraction)
+	if report.FailedReadCount+report.FailedWriteCount > 0 {
+		log.Printf("failed reads by code: %v; failed writes: %v", report.ReadFailures, report.WriteFailures)
+	}
+}

@@ -83,11 +83,22 @@ func (n *Node) WaitUntilReady(ctx context.Context) error {
 	return fmt.Errorf("the node at %s is not ready: %w", n.Address, ctx.Err())
 }
 
-// EvictFiles removes the files of DataDirectory from the page cache. It skips those that are deleted meanwhile.
+// EvictFiles syncs the files of DataDirectory, and removes them from the page cache.
 func (n *Node) EvictFiles() error {
+	return n.visitFiles(func(file *os.File) error { return errors.Join(file.Sync(), evictCleanPages(file)) })
+}
+
+// EvictCleanPages is EvictFiles without the syncs, which would disturb a node that takes writes.
+func (n *Node) EvictCleanPages() error { return n.visitFiles(evictCleanPages) }
+
+// visitFiles opens each file of DataDirectory. It skips those that are deleted meanwhile.
+func (n *Node) visitFiles(visit func(*os.File) error) error {
 	return filepath.WalkDir(n.DataDirectory, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
-			err = evictFile(path)
+			var file *os.File
+			if file, err = os.Open(path); err == nil {
+				err = errors.Join(visit(file), file.Close())
+			}
 		}
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil

@@ -2,9 +2,12 @@
 
 package harness
 
-import "errors"
+import (
+	"errors"
+	"os"
+)
 
-func evictFile(string) error { return errors.ErrUnsupported }
+func evictCleanPages(*os.File) error { return errors.ErrUnsupported }
 
 // CountDiskReads needs Linux.
 func (*Node) CountDiskReads() (float64, error) { return 0, errors.ErrUnsupported }

@@ -25,6 +25,11 @@ var Profiles = map[string]Profile{
 		NodeCount: 3, RangeCount: 5000, KeyCount: 800_000, Memory: "4GiB", Retention: 20 * time.Second,
 		ReadsPerSecond: 400_000, Duration: 80 * time.Second,
 	},
+	// One node's share of the full-size run on 30 machines.
+	"slice": {
+		NodeCount: 3, RangeCount: 25_000, KeyCount: 2_500_000, Memory: "1GiB", Retention: 20 * time.Second,
+		ReadsPerSecond: 150_000, WarmUp: 45 * time.Second, Duration: time.Minute,
+	},
 	// The measured period includes the merges and compactions that the data load leaves.
 	"dense": {
 		NodeCount: 9, RangeCount: 250_000, KeyCount: 40_000_000, Memory: "10GiB", Retention: time.Minute,
@@ -37,7 +42,7 @@ var Profiles = map[string]Profile{
 	},
 	// Duration is that of each fault.
 	"faults": {NodeCount: 9, RangeCount: 75_000, KeyCount: 12_000_000, ReadsPerSecond: 450_000, Duration: 15 * time.Second},
-	"slice":  {NodeCount: 30, RangeCount: 16_700, KeyCount: 2_700_000, ReadsPerSecond: 100_000, Duration: 20 * time.Second},
+	"small":  {NodeCount: 30, RangeCount: 16_700, KeyCount: 2_700_000, ReadsPerSecond: 100_000, Duration: 20 * time.Second},
 	"wide":   {NodeCount: 450, RangeCount: 250_000, KeyCount: 1_000_000, ReadsPerSecond: 12_500, Duration: 10 * time.Second},
 	// Every node has a replica of every range.
 	"failover": {NodeCount: 3, RangeCount: 250_000, KeyCount: 500_000, Memory: "4GiB", ReadsPerSecond: 5000, Duration: 20 * time.Second},
