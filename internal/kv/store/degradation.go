@@ -22,17 +22,6 @@ type applyProbe struct {
 	lastLag time.Duration
 }
 
-// estimateDuration returns the age of an operation in progress. Unless that is very low, the duration of one that
-// has ended just before counts too, so that a series of slow operations is slow in every interval.
-func estimateDuration(startedAt, now, lastEndedAt hlc.Instant, lastDuration time.Duration) time.Duration {
-	const minAge = 20 * time.Millisecond
-	age := now.Sub(startedAt)
-	if age < minAge || startedAt.Sub(lastEndedAt) > lastDuration {
-		return age
-	}
-	return max(age, lastDuration)
-}
-
 // recordCommit runs when r takes a Ready.
 func (h *health) recordCommit(r *localReplica, commitIndex meta.LogIndex) {
 	if h.probe.replica == nil && commitIndex > r.state.AppliedIndex {
@@ -45,7 +34,7 @@ func (h *health) measureApplyLag(r *localReplica) {
 	if r != h.probe.replica {
 		return
 	}
-	lag := estimateDuration(h.probe.startedAt, h.now, h.probe.endedAt, h.probe.lastLag)
+	lag := peerhealth.EstimateDuration(h.probe.startedAt, h.now, h.probe.endedAt, h.probe.lastLag)
 	if r.state.AppliedIndex >= h.probe.index || r.isRemoved() {
 		lag = h.now.Sub(h.probe.startedAt)
 		h.probe = applyProbe{endedAt: h.now, lastLag: lag}
@@ -90,7 +79,7 @@ func (fd *failureDetector) evaluateNode() {
 		fd.health.measureApplyLag(r)
 	}
 	detector.Current.RecordDuration(peerhealth.CauseApply, fd.flow.getEngineLag())
-	detector.Current.RecordDuration(peerhealth.CauseRead, fd.reader.probe.measureLatency(fd.now))
+	detector.Current.RecordDuration(peerhealth.CauseRead, fd.reader.MeasureDiskLatency(fd.now))
 	fd.evaluatedPeers = fd.evaluatedPeers[:0]
 	for _, p := range fd.peers.all {
 		record, _ := fd.deps.Cluster.GetNode(p.id)

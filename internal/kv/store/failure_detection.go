@@ -28,7 +28,7 @@ type failureDetector struct {
 	elector    *elector
 	replicator *replicator
 	flow       *flowControl
-	reader     *reader
+	reader     *replicaReader
 	checks     *restartChecks
 
 	// evaluatedPeers is the buffer of evaluateNode.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/prefetch"
-	"github.com/tidemark-db/tidemark/internal/kv/store/readview"
+	"github.com/tidemark-db/tidemark/internal/kv/reader/readview"
 )
 
 // replicaIndex finds the replica of a request, or says why there is none.

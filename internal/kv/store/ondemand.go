@@ -4,6 +4,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
+	"github.com/tidemark-db/tidemark/internal/kv/reader"
 )
 
 // onDemandCloser makes a leaseholder's promises on demand, for the reads that the periodic ones do not cover.
@@ -49,7 +50,7 @@ func (s *Store) CloseTimestamp(read *meta.Read, done func(hlc.Timestamp, *meta.E
 		s.admission.ReleaseBytes(sizeBytes)
 		done(timestamp, requestErr)
 	}}
-	task := s.replicas.bindToReplica(read.RangeID, getFirstKey(read), request.failRequest, func(r *localReplica) {
+	task := s.replicas.bindToReplica(read.RangeID, read.GetFirstKey(), request.failRequest, func(r *localReplica) {
 		request.replica = r
 		s.load.countLeaseholderRequest(r)
 		request.continueRequest(nil)
@@ -89,7 +90,7 @@ func (c *closeRequest) tryClose() bool {
 		return false
 	}
 	// A promise made after a split was appended holds only for the left half.
-	if !coversRead(r.state.Descriptor.Span, c.read) {
+	if !reader.CoversRead(r.state.Descriptor.Span, c.read) {
 		c.failRequest(c.owner.replicas.newMismatchError(r.state.GetInfo()))
 		return true
 	}
@@ -120,7 +121,7 @@ func (c *closeRequest) makePromise() *meta.Error {
 	switch closed := r.getClosed(); {
 	case !c.owner.availability.isServing(r):
 		return nil
-	case !coversRead(r.state.Descriptor.Span, c.read):
+	case !reader.CoversRead(r.state.Descriptor.Span, c.read):
 		// A merge may bring the keys before the promise applies, but the timestamp would not cover their earlier writes.
 		return c.owner.replicas.newMismatchError(r.state.GetInfo())
 	case c.read.Mode == meta.ReadStrong:

@@ -48,12 +48,12 @@ func (p *parts) connectSplitParts(env *environment) {
 
 // readParts serve reads, and close timestamps on demand.
 type readParts struct {
-	reader   reader
+	reader   replicaReader
 	promises onDemandCloser
 }
 
 func (p *parts) connectReadParts(env *environment) {
-	p.reader = reader{environment: env, replicas: &p.replicas, load: &p.load}
+	p.reader = replicaReader{environment: env, replicas: &p.replicas, load: &p.load}
 	p.promises = onDemandCloser{
 		environment: env, replicas: &p.replicas, health: &p.health, availability: &p.availability, views: &p.views,
 		confirmer: &p.confirmer, waiting: &p.waiting,

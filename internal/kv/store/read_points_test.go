@@ -17,7 +17,9 @@ func TestBatchAnswersOnlyCachedReadsThatTheViewAllows(t *testing.T) {
 	r := s.replicas.GetReplica(1)
 	r.state.CollectionThreshold = threshold
 	r.history.Raise(closed)
+	r.state.Lease.Sequence = 5
 	s.views.publishView(r)
+	version, sequence := r.state.Descriptor.Version, r.state.Lease.Sequence
 	reads := []meta.PointRead{
 		{RangeID: 1, Key: []byte("z"), Timestamp: closed},
 		{RangeID: 1, Key: []byte("a"), Timestamp: closed + 1},
@@ -25,10 +27,15 @@ func TestBatchAnswersOnlyCachedReadsThatTheViewAllows(t *testing.T) {
 		{RangeID: 1, Key: []byte("b"), Timestamp: closed},
 		{RangeID: 3, Key: []byte("a"), Timestamp: closed},
 		{RangeID: 1 << 40, Key: []byte("a"), Timestamp: closed},
+		{RangeID: 1, Key: []byte("a"), Timestamp: closed, ChecksRange: true, DescriptorVersion: version - 1, LeaseSequence: sequence},
+		{RangeID: 1, Key: []byte("a"), Timestamp: closed, ChecksRange: true, DescriptorVersion: version + 1, LeaseSequence: sequence},
+		{RangeID: 1, Key: []byte("a"), Timestamp: closed, ChecksRange: true, DescriptorVersion: version, LeaseSequence: sequence - 1},
+		{RangeID: 1, Key: []byte("a"), Timestamp: closed, ChecksRange: true, DescriptorVersion: version, LeaseSequence: sequence},
+		{RangeID: 1, Key: []byte("a"), Timestamp: closed, ChecksRange: true, DescriptorVersion: version, LeaseSequence: sequence + 1},
 		{RangeID: 1, Key: []byte("a"), Timestamp: threshold},
 		{RangeID: 1, Key: []byte("a"), Mode: meta.ReadBounded},
 	}
-	const firstAllowedIndex = 6
+	const firstAllowedIndex = 9
 	s.ReadPoints(reads, discardedRows{})
 	for index, read := range reads {
 		if isExpected := index >= firstAllowedIndex; read.IsAnswered != isExpected {

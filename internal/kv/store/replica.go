@@ -8,9 +8,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/closedts"
 	"github.com/tidemark-db/tidemark/internal/kv/election"
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
+	"github.com/tidemark-db/tidemark/internal/kv/reader/readview"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 	"github.com/tidemark-db/tidemark/internal/kv/store/localstate"
-	"github.com/tidemark-db/tidemark/internal/kv/store/readview"
 )
 
 // readyPhase says where a replica's Ready is. A replica has at most one.

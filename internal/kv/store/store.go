@@ -2,7 +2,7 @@
 //
 // One thread runs the protocol: it steps the ranges that have work, writes their log records with one
 // sync, applies their entries in one batch and sends one message per peer. An idle range has no
-// timer and no traffic. Reads bypass that thread; see read.go. parts.go lists the parts among which the work is divided.
+// timer and no traffic. Reads bypass that thread; see package reader. parts.go lists the parts among which the work is divided.
 //
 // The package does no I/O of its own and is deterministic given its Dependencies.
 package store
@@ -37,7 +37,7 @@ func Open(config Config, deps Dependencies) (*Store, error) {
 	if err := s.storage.openStorage(s.replicas.findRange); err != nil {
 		return nil, err
 	}
-	s.reader.data = s.storage.data
+	s.reader.openReader(s.storage.data)
 	s.connectFeed()
 	s.initializeTransfers()
 	s.scheduler.startWheel(s.now)

@@ -4,7 +4,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/closedts"
-	"github.com/tidemark-db/tidemark/internal/kv/store/readview"
+	"github.com/tidemark-db/tidemark/internal/kv/reader/readview"
 	"github.com/tidemark-db/tidemark/internal/kv/watch"
 )
 

@@ -14,3 +14,8 @@ func (s *Store) NewChangeExporter(span meta.Span, after, through hlc.Timestamp) 
 	}
 	return &Exporter{cursor: c, after: after, through: through, nextTimestamp: hlc.MaxTimestamp}, nil
 }
+
+// ReadChanges is that of history.Store.
+func (s *Store) ReadChanges(query meta.ChangeQuery) (meta.ChangePage, error) {
+	return s.versions.ReadChanges(query)
+}

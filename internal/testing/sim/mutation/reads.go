@@ -5,11 +5,11 @@ var cacheModel = inPackage("storage/mvcc", "TestCachedStoreMatchesModel")
 // readPathMutations breaks the batches of point reads, the row cache, and the separation of cached reads from the disk.
 var readPathMutations = []Mutation{
 	newMutation("A batch of point reads ignores the closed timestamp", randomSeeds,
-		newEdit("kv/store/read_points.go", "lookup.At <= closed && ", "")),
+		newEdit("kv/reader/points.go", "lookup.At <= closed && ", "")),
 	newMutation("A batch of point reads ignores the replica's span", inPackage("kv/store", "TestBatchAnswersOnlyCachedReadsThatTheViewAllows"),
-		newEdit("kv/store/read_points.go", " && v.Span.ContainsKey(read.Key)", "")),
+		newEdit("kv/reader/points.go", " && v.Span.ContainsKey(read.Key)", "")),
 	newMutation("A batch of point reads outlives its view", inPackage("kv/store", "TestBatchAnswersNothingOnceItsViewIsReplaced"),
-		newEdit("kv/store/read_points.go", " && !v.IsReplaced()", "")),
+		newEdit("kv/reader/points.go", " && !v.IsReplaced()", "")),
 	newMutation("A strong read asks both followers", inPackage("testing/sim", "TestStrongReadAsksOneFollower"),
 		newEdit("kv/store/confirmation.go", "return near.NodeID", "return 0")),
 	newMutation("A strong read keeps waiting for a late follower", inPackage("testing/sim", "TestStrongReadAsksTheOtherFollowerIfOneIsLate"),

@@ -49,7 +49,7 @@ var ruleMutations = []Mutation{
 
 	// Reading, and closing on demand.
 	newMutation("A replica serves a timestamp that it has not closed", randomSeeds,
-		newEdit("kv/store/read.go", "result.Timestamp > closed || read.Mode", "read.Mode")),
+		newEdit("kv/reader/reader.go", "result.Timestamp > closed || read.Mode", "read.Mode")),
 	newMutation("A timestamp closed on demand does not wait for the appended writes", randomSeeds,
 		newEdit("kv/store/ondemand.go", "timestamp, r.group.GetLastIndex()", "timestamp, r.state.AppliedIndex")),
 	newMutation("A timestamp closed on demand does not move the clock", randomSeeds,

@@ -1,31 +1,30 @@
-package store
+package reader
 
 import (
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/prefetch"
-	"github.com/tidemark-db/tidemark/internal/kv/store/readview"
-	"github.com/tidemark-db/tidemark/internal/storage/mvcc"
+	"github.com/tidemark-db/tidemark/internal/kv/reader/readview"
 	"github.com/tidemark-db/tidemark/internal/storage/rowcache"
 )
 
 // ReadPoints answers those of reads that Read would answer from the cache, and leaves the others, errors included, to Read.
-// It is safe for concurrent use and never waits.
-func (s *Store) ReadPoints(reads []meta.PointRead, output meta.PointWriter) {
+// It never waits.
+func (rd *Reader[R]) ReadPoints(reads []meta.PointRead, output meta.PointWriter) {
 	for group := range slices.Chunk(reads, rowcache.MaxLookupCount) {
-		s.reader.readPointGroup(group, output)
+		rd.readPointGroup(group, output)
 	}
 }
 
 // readPointGroup takes each step for all reads, so that their cache misses overlap.
-func (rd *reader) readPointGroup(reads []meta.PointRead, output meta.PointWriter) {
-	var slots [rowcache.MaxLookupCount]*readview.Slot[localReplica]
-	var views [rowcache.MaxLookupCount]*readView
+func (rd *Reader[R]) readPointGroup(reads []meta.PointRead, output meta.PointWriter) {
+	var slots [rowcache.MaxLookupCount]*readview.Slot[R]
+	var views [rowcache.MaxLookupCount]*readview.View[R]
 	var lookups [rowcache.MaxLookupCount]rowcache.Lookup
 	var batch prefetch.Batch
 	for index := range reads {
-		slots[index] = rd.replicas.FindSlot(reads[index].RangeID)
+		slots[index] = rd.index.FindSlot(reads[index].RangeID)
 		prefetch.AddObject(&batch, slots[index])
 	}
 	batch.Load()
@@ -59,10 +58,11 @@ func (rd *reader) readPointGroup(reads []meta.PointRead, output meta.PointWriter
 	}
 
 	// The cache is read only now, so it includes everything that the closed timestamps cover.
-	reader := rd.data.GetCache().OpenReader()
+	reader := rd.config.Data.GetCache().OpenReader()
 	defer reader.Close()
 	reader.FindVersions(lookups[:len(allowed)])
-	sampledIndex := unitsPerSample - 1 - int((rd.pointReadCount.Add(uint32(len(allowed)))-uint32(len(allowed)))%unitsPerSample)
+	previousCount, interval := rd.pointReadCount.Add(uint32(len(allowed)))-uint32(len(allowed)), rd.config.SampleInterval
+	sampledIndex := int(interval - 1 - previousCount%interval)
 	for index, read := range allowed {
 		read.IsUncached = !lookups[index].IsCached
 		// Data is deleted only after the view is replaced.
@@ -73,11 +73,8 @@ func (rd *reader) readPointGroup(reads []meta.PointRead, output meta.PointWriter
 			}
 			read.IsAnswered = output.WritePoint(read, rd.newReadResult(v, lookup.At), version.Value, version.Timestamp, version.ExpiresAt)
 			if index == sampledIndex && read.IsAnswered {
-				rd.load.postSample(v.Replica, read.Key)
+				rd.replicas.AddSample(v.Replica, read.Key)
 			}
 		}
 	}
 }
-
-// GetData returns the stored versions and their cache, whose limit and content the caller may manage. It is safe for concurrent use.
-func (s *Store) GetData() *mvcc.Store { return s.storage.data }

@@ -1,10 +1,11 @@
-package store
+package reader
 
 import (
 	"sync/atomic"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
 )
 
 // readProbe times one uncached get of a single key at a time. Larger reads take long on a healthy disk too.
@@ -26,11 +27,12 @@ func (p *readProbe) finishRead(clock *hlc.ClusterClock) {
 	p.startedAt.Store(0)
 }
 
-// measureLatency returns zero unless a read is in progress.
-func (p *readProbe) measureLatency(now hlc.Instant) time.Duration {
+// MeasureDiskLatency returns the latency of an uncached get that is in progress, or zero.
+func (rd *Reader[R]) MeasureDiskLatency(now hlc.Instant) time.Duration {
+	p := &rd.probe
 	startedAt := hlc.Instant(p.startedAt.Load())
 	if startedAt == 0 {
 		return 0
 	}
-	return estimateDuration(startedAt, now, hlc.Instant(p.endedAt.Load()), time.Duration(p.lastDuration.Load()))
+	return peerhealth.EstimateDuration(startedAt, now, hlc.Instant(p.endedAt.Load()), time.Duration(p.lastDuration.Load()))
 }
