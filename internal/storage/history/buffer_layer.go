@@ -56,12 +56,12 @@ func (l *bufferLayer) findVersion(v *view, key []byte, at hlc.Timestamp) (found 
 	return found
 }
 
-func (l *bufferLayer) openSource(_ *view, span meta.Span) source {
+func (l *bufferLayer) openSource(v *view, span meta.Span) source {
 	var sources []source
 	if l.cut.end > 0 {
 		for _, run := range l.getRuns(l.cut) {
 			if run.newest > l.after {
-				sources = append(sources, &runSource{layer: l, run: run.positions, span: span})
+				sources = append(sources, v.skipNewerBlocks(&runSource{layer: l, run: run.positions, span: span}, run.newest, run.getBlocks))
 			}
 		}
 	}

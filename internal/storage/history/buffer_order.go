@@ -29,6 +29,19 @@ type bufferOrder struct {
 type bufferRun struct {
 	positions []position
 	newest    hlc.Timestamp
+	// getBlocks reads all records in its first call.
+	getBlocks func() timestampBlocks
+}
+
+func (b *buffer) buildTimestampBlocks(positions []position) timestampBlocks {
+	var writer timestampBlockWriter
+	var previousKey []byte
+	for _, at := range positions {
+		r := b.getRecord(at)
+		writer.addVersion(r.getKey(), r.getTimestamp(), !bytes.Equal(r.getKey(), previousKey))
+		previousKey = r.getKey()
+	}
+	return writer.blocks
 }
 
 // getRuns returns sorted runs that hold at least the records of cut.
@@ -48,7 +61,8 @@ func (b *buffer) getRuns(cut *bufferCut) []bufferRun {
 		positions = append(positions, last...)
 	}
 	b.sortPositions(positions)
-	o.runs, o.end = append(o.runs[:keptCount:keptCount], bufferRun{positions, cut.newestRecord}), end
+	getBlocks := sync.OnceValue(func() timestampBlocks { return b.buildTimestampBlocks(positions) })
+	o.runs, o.end = append(o.runs[:keptCount:keptCount], bufferRun{positions, cut.newestRecord, getBlocks}), end
 	return o.runs
 }
 

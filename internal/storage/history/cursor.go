@@ -10,7 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/storage/engine"
 )
 
-// maxStepCount is how many versions a cursor steps over before it seeks. A seek costs about that many steps.
+// maxStepCount is how many versions a source steps over before it seeks. A seek costs about that many steps.
 const maxStepCount = 8
 
 // layer holds versions and range tombstones that are newer than those of the same keys in the layers below it.
@@ -39,12 +39,20 @@ type view struct {
 	// Sources omit what range tombstones at or below minReadTimestamp have deleted in older layers.
 	// prunedThrough is the newest of those that has had an effect.
 	minReadTimestamp, prunedThrough hlc.Timestamp
+	// Sources may omit the versions above maxReadTimestamp, unless it is zero. hasOmittedVersions is true once one may have.
+	maxReadTimestamp   hlc.Timestamp
+	hasOmittedVersions bool
 	// lookup has an iterator over the whole engine, and clones holds the copies of it that sources use.
 	lookup tableSource
 	clones []engine.Iterator
 	// buffers holds the write buffers to release.
 	buffers []*bufferPair
 	err     error
+}
+
+// isAboveReads reports whether no read through the view can see a version at timestamp.
+func (v *view) isAboveReads(timestamp hlc.Timestamp) bool {
+	return v.maxReadTimestamp != 0 && timestamp > v.maxReadTimestamp
 }
 
 // openSource returns nil if no layer has anything in span.
@@ -195,7 +203,7 @@ func (c *Cursor) MoveToNextKey() bool {
 // If there is none, it moves to the next key and returns false. It must not follow SeekVersion.
 func (c *Cursor) SkipNewerVersions(at hlc.Timestamp) bool {
 	for stepCount := 0; c.Timestamp > at; stepCount++ {
-		if stepCount < maxStepCount {
+		if stepCount == 0 { // Most keys have one version.
 			c.MoveToNextVersion()
 		} else {
 			c.finishMove(skipSourceTo(c.source, c.Key, at))

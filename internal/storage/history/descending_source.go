@@ -27,7 +27,7 @@ func listDescendingTableSource(s source) []descendingSource {
 	if s == nil {
 		return nil
 	}
-	return []descendingSource{s.(*tableSource)}
+	return []descendingSource{s.(descendingSource)}
 }
 
 func (s *tableSource) seekBefore(end []byte) *item {
@@ -37,10 +37,10 @@ func (s *tableSource) seekBefore(end []byte) *item {
 
 func (s *tableSource) moveToPrevious() *item { return s.finishMove(s.iterator.Prev()) }
 
-func (l *bufferLayer) openDescendingSources(*view, meta.Span) (sources []descendingSource) {
+func (l *bufferLayer) openDescendingSources(v *view, _ meta.Span) (sources []descendingSource) {
 	if l.cut.end > 0 {
 		for _, run := range l.getRuns(l.cut) {
-			sources = append(sources, &runSource{layer: l, run: run.positions})
+			sources = append(sources, v.skipNewerBlocks(&runSource{layer: l, run: run.positions}, run.newest, run.getBlocks))
 		}
 	}
 	return sources

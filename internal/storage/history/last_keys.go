@@ -2,21 +2,24 @@ package history
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
 // FindLastKeys returns the start of a suffix of span that has about keyCount keys, or values of about sizeBytes,
-// and at least one stored key. It does not count the keys that a ScanCursor at the timestamp at skips unread.
+// and at least one stored key. It does not count the keys that a ScanCursor at the timestamp at skips unread,
+// or that were first written after it. hasNewerBlocks is true if the suffix may have a long series of the latter.
 //
 // A descending scan reads such suffixes in ascending order, one after the other. So the result affects only its cost.
 // It is safe for concurrent use.
-func (s *Store) FindLastKeys(span meta.Span, at hlc.Timestamp, keyCount, sizeBytes int) (start []byte, err error) {
+func (s *Store) FindLastKeys(span meta.Span, at hlc.Timestamp, keyCount, sizeBytes int) (start []byte, hasNewerBlocks bool, err error) {
 	c, err := s.OpenScanCursor(span, at)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
+	c.RestrictToTimestamp()
 	var heads []descendingHead
 	for layerIndex, l := range c.layers {
 		for _, source := range l.openDescendingSources(&c.view, span) {
@@ -24,7 +27,7 @@ func (s *Store) FindLastKeys(span meta.Span, at hlc.Timestamp, keyCount, sizeByt
 			heads[len(heads)-1].skipHidden(c, source.seekBefore(span.End))
 		}
 	}
-	for ; keyCount > 0 && sizeBytes > 0; keyCount-- {
+	for keyCount > 0 && sizeBytes > 0 {
 		var highest *item
 		for _, head := range heads {
 			if head.item != nil && (highest == nil || bytes.Compare(head.key, highest.key) > 0) {
@@ -32,14 +35,22 @@ func (s *Store) FindLastKeys(span meta.Span, at hlc.Timestamp, keyCount, sizeByt
 			}
 		}
 		if highest == nil || bytes.Compare(highest.key, span.Start) <= 0 {
-			return span.Start, c.Close()
+			return span.Start, c.hasOmittedVersions, c.Close()
 		}
 		start = append(start[:0], highest.key...)
+		// A descending source reaches a key's oldest version first.
+		isCounted := slices.ContainsFunc(heads, func(h descendingHead) bool {
+			return h.item != nil && h.Timestamp <= at && bytes.Equal(h.key, start)
+		})
+		valueBytes := 0
 		for index := range heads {
-			sizeBytes -= heads[index].skipKey(c, start)
+			valueBytes += heads[index].skipKey(c, start)
+		}
+		if isCounted {
+			keyCount, sizeBytes = keyCount-1, sizeBytes-valueBytes
 		}
 	}
-	return start, c.Close()
+	return start, c.hasOmittedVersions, c.Close()
 }
 
 // descendingHead is the position of a descendingSource.

@@ -89,6 +89,9 @@ func (m *storeMachine) ScanRows(t *rapid.T) {
 		at := m.now - hlc.Timestamp(rapid.Int64Range(-20, int64(m.now-max(m.thresholds[0], m.thresholds[1]))).Draw(t, "age"))
 		c, err := m.store.OpenScanCursor(span, at)
 		testkit.RequireNoError(t, err)
+		if rapid.Bool().Draw(t, "isRestricted") {
+			c.RestrictToTimestamp()
+		}
 		rows := map[string]hlc.Timestamp{}
 		for c.SeekKey(nil); c.MoveToRow(); c.MoveToNextKey() {
 			rows[string(c.Key)] = c.Timestamp

@@ -29,7 +29,7 @@ func (s *expandedSource) seek(key []byte, at hlc.Timestamp) *item {
 
 // skipTo is seek for an older version of the current key.
 func (s *expandedSource) skipTo(key []byte, at hlc.Timestamp) *item {
-	if s.stored != nil {
+	if s.stored != nil && s.stored.isBefore(key, at) {
 		s.stored = skipSourceTo(s.source, key, at)
 	}
 	return s.selectVersion(at)

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -38,6 +39,16 @@ func (s *Store) OpenScanCursor(span meta.Span, at hlc.Timestamp) (*ScanCursor, e
 			return nil, err
 		}
 	}
+}
+
+// RestrictToTimestamp limits the cursor to MoveToRow at its own timestamp, so that it can skip the sorted runs and blocks
+// that have only newer versions. It precedes the first seek.
+func (c *ScanCursor) RestrictToTimestamp() { c.maxReadTimestamp = c.minReadTimestamp }
+
+// HasSortedRunAbove reports whether a sorted run that may have keys in span has only versions above timestamp.
+// It reads no table, and is safe for concurrent use.
+func (s *Store) HasSortedRunAbove(span meta.Span, timestamp hlc.Timestamp) bool {
+	return slices.ContainsFunc(s.layers.Load().sortedRuns, func(g *sortedRun) bool { return g.oldest > timestamp && g.mayOverlap(span) })
 }
 
 // GetSkippedThrough returns a timestamp, at most the cursor's, from which all keys that it has omitted or skipped are absent.
@@ -113,7 +124,8 @@ func (c *ScanCursor) skipKnownGaps() bool {
 // finishGap ends the current series of absent keys at end, before which the view has no other key.
 func (c *ScanCursor) finishGap(end []byte, minKeyCount int) {
 	g := &c.current
-	if g.keyCount >= minKeyCount && bytes.Compare(g.Start, end) < 0 {
+	// A gap must also hold for later reads, which would see the omitted versions.
+	if !c.hasOmittedVersions && g.keyCount >= minKeyCount && bytes.Compare(g.Start, end) < 0 {
 		span := meta.Span{Start: bytes.Clone(g.Start), End: bytes.Clone(end)}
 		c.pendingGaps = append(c.pendingGaps, gap{Span: span, validFrom: max(g.validFrom, c.prunedThrough), keyCount: g.keyCount})
 	}

@@ -66,6 +66,8 @@ type sortedRun struct {
 	filter     []byte
 	fences     fenceSet
 	tombstones *tombstoneTree
+	// timestampBlocks is empty if the sorted run was loaded by Open, or is incomplete.
+	timestampBlocks timestampBlocks
 }
 
 type keyInterval struct{ first, last []byte }
@@ -97,16 +99,31 @@ func (g *sortedRun) findVersion(v *view, key []byte, at hlc.Timestamp) Version {
 	return v.lookup.findVersion(g.format, key, at, len(g.filter) == 0)
 }
 
+func (g *sortedRun) mayOverlap(span meta.Span) bool {
+	interval := g.findInterval(span.Start)
+	return interval != nil && span.EndsAfter(interval.first)
+}
+
 func (g *sortedRun) openSource(v *view, span meta.Span) source {
-	if interval := g.findInterval(span.Start); interval == nil || !span.EndsAfter(interval.first) {
+	if !g.mayOverlap(span) {
+		return nil
+	}
+	if v.isAboveReads(g.oldest) {
+		v.hasOmittedVersions = true
 		return nil
 	}
 	// A merge removes the versions before the first interval only after it has published the cut.
 	if first := g.intervals[0].first; bytes.Compare(span.Start, first) < 0 {
 		span.Start = first
 	}
-	return g.tableLayer.openSource(v, span)
+	stored, isOpen := g.tableLayer.openSource(v, span).(bidirectionalSource)
+	if !isOpen {
+		return nil
+	}
+	return v.skipNewerBlocks(stored, g.newest, g.getTimestampBlocks)
 }
+
+func (g *sortedRun) getTimestampBlocks() timestampBlocks { return g.timestampBlocks }
 
 func (g *sortedRun) isEmpty() bool {
 	return len(g.intervals) == 0 && g.fences.tree == nil && g.tombstones == nil

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// summaryShareDivisor bounds a sorted run's filter, and separately its intervals, to a share of a write buffer.
+	// summaryShareDivisor bounds a sorted run's filter, and separately its intervals and its timestamp blocks, to a share of a write buffer.
 	summaryShareDivisor = 64
 	// intervalOverheadBytes is the memory of a keyInterval.
 	intervalOverheadBytes = 48
@@ -28,6 +28,7 @@ type sortedRunWriter struct {
 	// rangeEnd is the end of the range of the last interval, and intervalBytes the memory of all intervals.
 	rangeEnd      []byte
 	intervalBytes int64
+	blockWriter   timestampBlockWriter
 }
 
 func (s *Store) newSortedRunWriter(id sortedRunID) *sortedRunWriter {
@@ -44,8 +45,13 @@ func (w *sortedRunWriter) addVersion(key []byte, v Version) {
 	w.oldest, w.newest = min(w.oldest, v.Timestamp), max(w.newest, v.Timestamp)
 	w.expiries.addExpiry(v.ExpiresAt)
 	w.sizeBytes += GetVersionSize(key, v.Value)
-	if len(w.intervals) == 0 || !bytes.Equal(key, w.intervals[len(w.intervals)-1].last) {
+	isNewKey := len(w.intervals) == 0 || !bytes.Equal(key, w.intervals[len(w.intervals)-1].last)
+	if isNewKey {
 		w.addKey(key)
+	}
+	w.blockWriter.addVersion(key, v.Timestamp, isNewKey)
+	if len(w.blockWriter.blocks) > 1 && w.blockWriter.sizeBytes > w.config.BufferBytes/summaryShareDivisor {
+		w.blockWriter.joinBlocks()
 	}
 }
 
@@ -76,12 +82,16 @@ func (w *sortedRunWriter) joinIntervals() {
 	w.intervals, w.intervalBytes = w.intervals[:(count+1)/2], w.intervalBytes/2
 }
 
-// finishSortedRun is saveSummary after the last version. Only this summary has a filter.
+// finishSortedRun is saveSummary after the last version. Only this sorted run has a filter and timestamp blocks.
 func (w *sortedRunWriter) finishSortedRun(summaries engine.TableWriter, r rank) (*sortedRun, error) {
 	if w.keys != nil {
 		w.filter = w.keys.Finish(nil)
 	}
-	return w.saveSummary(summaries, r)
+	finished, err := w.saveSummary(summaries, r)
+	if finished != nil {
+		finished.timestampBlocks = w.blockWriter.blocks
+	}
+	return finished, err
 }
 
 // saveSummary adds the summary of the versions so far to summaries, and returns nil instead if the sorted run holds nothing.

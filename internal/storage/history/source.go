@@ -21,6 +21,12 @@ func compareItems(a, b *item) int {
 	return cmp.Compare(b.Timestamp, a.Timestamp)
 }
 
+// isBefore reports whether a seek of key and at would pass the item.
+func (i *item) isBefore(key []byte, at hlc.Timestamp) bool {
+	order := bytes.Compare(i.key, key)
+	return order < 0 || order == 0 && i.Timestamp > at
+}
+
 // source is a sequence of items in order. Its moves return nil at the end, or after an error that its view keeps.
 // An item is valid until the next move.
 type source interface {
@@ -84,7 +90,7 @@ func (m *mergedSource) next() *item {
 
 // skipTo is seek for a target beyond the current item. It moves only the sources that are before the target.
 func (m *mergedSource) skipTo(key []byte, at hlc.Timestamp) *item {
-	for target := (item{key, Version{Timestamp: at}}); len(m.heap) > 0 && compareItems(m.heap[0].item, &target) < 0; m.restoreTop() {
+	for ; len(m.heap) > 0 && m.heap[0].isBefore(key, at); m.restoreTop() {
 		if m.heap[0].item = skipSourceTo(m.heap[0].source, key, at); m.heap[0].item == nil {
 			last := len(m.heap) - 1
 			m.heap[0], m.heap = m.heap[last], m.heap[:last]
@@ -93,12 +99,18 @@ func (m *mergedSource) skipTo(key []byte, at hlc.Timestamp) *item {
 	return m.restoreTop()
 }
 
+// skipSourceTo is seek for a target beyond the current item of s.
 func skipSourceTo(s source, key []byte, at hlc.Timestamp) *item {
 	switch s := s.(type) {
 	case *mergedSource:
 		return s.skipTo(key, at)
 	case *expandedSource:
 		return s.skipTo(key, at)
+	}
+	for range maxStepCount {
+		if next := s.next(); next == nil || !next.isBefore(key, at) {
+			return next
+		}
 	}
 	return s.seek(key, at)
 }

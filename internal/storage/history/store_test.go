@@ -141,8 +141,9 @@ func TestScanSeeksPastManyVersions(t *testing.T) {
 	moveCount := countMoves(t, s, storage, meta.Span{}, func(c *Cursor) bool {
 		return c.SeekKey(nil) && c.SkipNewerVersions(15_000) && c.Timestamp == 15_000 && c.MoveToNextKey() && string(c.Key) == "b"
 	})
-	if moveCount > 4*maxStepCount {
-		t.Errorf("the iterators moved %d times, expected at most %d", moveCount, 4*maxStepCount)
+	// Each of the two skips costs each sorted run that it moves some steps and one seek.
+	if maxMoveCount := 5 * (maxStepCount + 1); moveCount > maxMoveCount {
+		t.Errorf("the iterators moved %d times, expected at most %d", moveCount, maxMoveCount)
 	}
 }
 

@@ -20,16 +20,19 @@ func (s *Store) scanReverse(span meta.Span, at hlc.Timestamp, output *rowcache.S
 	var window rowBuffer
 	keyCount := max(min(output.RowLimit, maxRunKeyCount-1)+1, minRunKeyCount)
 	for windowIndex := 0; span.EndsAfter(span.Start); windowIndex++ {
-		for reason := rowcache.StopSkipLimit; s.cache != nil && reason == rowcache.StopSkipLimit; {
+		// The engine continues after the cache's limit on skipped keys, because it passes absent and newer keys unread.
+		if s.cache != nil {
+			var reason rowcache.StopReason
 			if reason, span.End = s.cache.ScanReverse(span, at, output); reason == rowcache.StopComplete {
 				return nil
 			}
 		}
-		start, err := s.versions.FindLastKeys(span, at, keyCount, maxWindowBytes)
+		start, hasNewerBlocks, err := s.versions.FindLastKeys(span, at, keyCount, maxWindowBytes)
 		if err != nil {
 			return err
 		}
-		fillsCache := windowIndex < maxRunFillsPerRead && s.cache != nil && (s.cache.HasCapacity() || output.RowLimit <= maxFillingRowLimit)
+		fillsCache := !hasNewerBlocks && windowIndex < maxRunFillsPerRead && s.cache != nil &&
+			(s.cache.HasCapacity() || output.RowLimit <= maxFillingRowLimit)
 		if err := s.readWindow(meta.Span{Start: start, End: span.End}, at, fillsCache, &window); err != nil {
 			return err
 		}

@@ -77,6 +77,7 @@ func (s *Store) scanEngine(span meta.Span, at hlc.Timestamp, output *rowcache.Sc
 	if err != nil {
 		return err
 	}
+	c.RestrictToTimestamp()
 	for c.SeekKey(span.Start); c.MoveToRow() && output.AddVersion(c.Key, c.Version, at); {
 		c.MoveToNextKey()
 	}
@@ -123,6 +124,10 @@ func (s *fillingScan) scanThroughCache() (isComplete bool) {
 // tryRunFill loads the next run, if that is worthwhile.
 func (s *fillingScan) tryRunFill() bool {
 	store, hasCapacity := s.store, s.store.cache.HasCapacity()
+	// A cached row starts at its newest version, and would not reach back to an old read.
+	if store.versions.HasSortedRunAbove(s.span, min(s.at, hlc.MaxTimestamp.Add(-maxFillAge)).Add(maxFillAge)) {
+		return false
+	}
 	if hasCapacity && !s.hasFilledRun {
 		store.requestReadAhead(s.span.Start, s.at, true)
 	}

@@ -1,0 +1,132 @@
+package history
+
+import (
+	"bytes"
+	"sort"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+)
+
+const (
+	// versionsPerTimestampBlock is the smallest length of a timestampBlock.
+	versionsPerTimestampBlock = 64
+	// timestampBlockOverheadBytes is the memory of a timestampBlock without its key.
+	timestampBlockOverheadBytes = 32
+	// newerItemsPerSkip consecutive items must be newer than the read before a source looks for blocks to skip.
+	// A skip ends the cursor's search for gaps, so it must not follow from a few scattered writes.
+	newerItemsPerSkip = 16
+)
+
+// timestampBlock bounds the timestamps of one layer's keys from firstKey up to the next block.
+type timestampBlock struct {
+	firstKey []byte
+	oldest   hlc.Timestamp
+}
+
+// timestampBlocks lets a scan skip long series of keys that were first written after its timestamp,
+// such as the newest events of a log. The blocks are in key order, and exist only in memory.
+type timestampBlocks []timestampBlock
+
+// findNewerBlock returns the index of the block that contains key, or -1 if that may have a version at or below at.
+func (b timestampBlocks) findNewerBlock(key []byte, at hlc.Timestamp) int {
+	index := sort.Search(len(b), func(index int) bool { return bytes.Compare(b[index].firstKey, key) > 0 }) - 1
+	if index < 0 || b[index].oldest <= at {
+		return -1
+	}
+	return index
+}
+
+// timestampBlockWriter builds timestampBlocks from versions in order.
+type timestampBlockWriter struct {
+	blocks timestampBlocks
+	// versionCount is that of the last block. Each join doubles the length of the blocks.
+	versionCount, joinCount int
+	sizeBytes               int64
+}
+
+// addVersion starts a block only at a new key.
+func (w *timestampBlockWriter) addVersion(key []byte, timestamp hlc.Timestamp, isNewKey bool) {
+	if len(w.blocks) == 0 || isNewKey && w.versionCount >= versionsPerTimestampBlock<<w.joinCount {
+		w.blocks, w.versionCount = append(w.blocks, timestampBlock{bytes.Clone(key), timestamp}), 0
+		w.sizeBytes += int64(timestampBlockOverheadBytes + len(key))
+	}
+	last := &w.blocks[len(w.blocks)-1]
+	last.oldest = min(last.oldest, timestamp)
+	w.versionCount++
+}
+
+// joinBlocks halves their number.
+func (w *timestampBlockWriter) joinBlocks() {
+	count := len(w.blocks)
+	for index := 0; index < count; index += 2 {
+		oldest := min(w.blocks[index].oldest, w.blocks[min(index+1, count-1)].oldest)
+		w.blocks[index/2] = timestampBlock{w.blocks[index].firstKey, oldest}
+	}
+	clear(w.blocks[(count+1)/2:])
+	w.blocks, w.sizeBytes, w.joinCount = w.blocks[:(count+1)/2], w.sizeBytes/2, w.joinCount+1
+}
+
+// bidirectionalSource is a stored sequence of items. One caller uses only one of its directions.
+type bidirectionalSource interface {
+	source
+	descendingSource
+}
+
+// blockSkippingSource may omit the blocks whose versions are all above view.maxReadTimestamp.
+type blockSkippingSource struct {
+	bidirectionalSource
+	view      *view
+	getBlocks func() timestampBlocks
+	// newerCount is the number of consecutive items above view.maxReadTimestamp.
+	newerCount int
+}
+
+// skipNewerBlocks returns stored itself, unless the view serves only one timestamp and stored has versions above that.
+func (v *view) skipNewerBlocks(stored bidirectionalSource, newest hlc.Timestamp, getBlocks func() timestampBlocks) bidirectionalSource {
+	if !v.isAboveReads(newest) {
+		return stored
+	}
+	return &blockSkippingSource{bidirectionalSource: stored, view: v, getBlocks: getBlocks}
+}
+
+// findSkippedBlock returns the index of the block of current if the source should skip it, and otherwise -1.
+func (s *blockSkippingSource) findSkippedBlock(current *item) int {
+	if current == nil || !s.view.isAboveReads(current.Timestamp) {
+		s.newerCount = 0
+		return -1
+	}
+	if s.newerCount++; s.newerCount%newerItemsPerSkip != 0 {
+		return -1
+	}
+	index := s.getBlocks().findNewerBlock(current.key, s.view.maxReadTimestamp)
+	s.view.hasOmittedVersions = s.view.hasOmittedVersions || index >= 0
+	return index
+}
+
+func (s *blockSkippingSource) next() *item {
+	current := s.bidirectionalSource.next()
+	index := s.findSkippedBlock(current)
+	if index < 0 {
+		return current
+	}
+	for _, block := range s.getBlocks()[index:] {
+		if !s.view.isAboveReads(block.oldest) {
+			return s.seek(block.firstKey, hlc.MaxTimestamp)
+		}
+	}
+	return nil
+}
+
+func (s *blockSkippingSource) moveToPrevious() *item {
+	current := s.bidirectionalSource.moveToPrevious()
+	index := s.findSkippedBlock(current)
+	if index < 0 {
+		return current
+	}
+	for blocks := s.getBlocks(); index > 0; index-- {
+		if !s.view.isAboveReads(blocks[index-1].oldest) {
+			return s.seekBefore(blocks[index].firstKey)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,83 @@
+package history
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/storage/engine/memengine"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+func formatEventKey(index int) []byte { return fmt.Appendf(nil, "event/%08d", index) }
+
+func countRowsAt(t *testing.T, s *Store, at hlc.Timestamp) (rowCount int) {
+	t.Helper()
+	c, err := s.OpenScanCursor(meta.Span{}, at)
+	testkit.RequireNoError(t, err)
+	c.RestrictToTimestamp()
+	for c.SeekKey(nil); c.MoveToRow(); c.MoveToNextKey() {
+		rowCount++
+	}
+	testkit.RequireNoError(t, c.Close())
+	return rowCount
+}
+
+func TestScanReadsNoSortedRunAboveItsTimestamp(t *testing.T) {
+	const keyCount, flushCount = 100, 10
+	storage := &countingEngine{Engine: memengine.New()}
+	s, err := Open(storage, Config{BufferBytes: 1 << 20, MaxSortedRunCount: 32})
+	testkit.RequireNoError(t, err)
+	for timestamp := range hlc.Timestamp(flushCount) {
+		for index := range keyCount {
+			s.AddVersion(formatEventKey(index), Version{Timestamp: timestamp + 1})
+		}
+		testkit.RequireNoError(t, s.FlushNow())
+	}
+	storage.moveCount = 0
+	requireEqual(t, countRowsAt(t, s, 1), keyCount)
+	if storage.moveCount > keyCount+2 {
+		t.Errorf("the scan of %d rows took %d moves", keyCount, storage.moveCount)
+	}
+}
+
+func TestScansSkipBlocksOfNewerKeys(t *testing.T) {
+	// Two logs get appends, so a series of newer keys lies between older ones, and another at the end.
+	const eventCount, secondLogStart, maxMoveCount = 5000, 100_000, 600
+	for _, isFlushed := range []bool{false, true} {
+		storage := &countingEngine{Engine: memengine.New()}
+		s, err := Open(storage, Config{BufferBytes: 1 << 18, MaxSortedRunCount: 32})
+		testkit.RequireNoError(t, err)
+		for index := 1; index <= eventCount; index++ {
+			s.AddVersion(formatEventKey(index), Version{Timestamp: hlc.Timestamp(index)})
+			s.AddVersion(formatEventKey(secondLogStart+index), Version{Timestamp: hlc.Timestamp(index)})
+		}
+		if s.Commit(); isFlushed {
+			testkit.RequireNoError(t, s.FlushNow())
+		}
+		for at := 1; at <= eventCount; at += 37 {
+			storage.moveCount = 0
+			requireEqual(t, countRowsAt(t, s, hlc.Timestamp(at)), 2*at)
+			start, hasNewerBlocks, err := s.FindLastKeys(meta.Span{}, hlc.Timestamp(at), 1, 1)
+			testkit.RequireNoError(t, err)
+			requireEqual(t, string(start), string(formatEventKey(secondLogStart+at)))
+			if at < eventCount/2 && !hasNewerBlocks || storage.moveCount > 2*at+2*maxMoveCount {
+				t.Fatalf("at timestamp %d: %d moves, hasNewerBlocks is %t", at, storage.moveCount, hasNewerBlocks)
+			}
+		}
+	}
+}
+
+func TestScanThatOmitsNewerVersionsRecordsNoGap(t *testing.T) {
+	s, err := Open(memengine.New(), Config{BufferBytes: 1 << 20, MaxSortedRunCount: 32})
+	testkit.RequireNoError(t, err)
+	for index := range 4 * minGapKeyCount {
+		s.AddVersion(formatEventKey(index), Version{Timestamp: 1, IsTombstone: true})
+	}
+	testkit.RequireNoError(t, s.FlushNow())
+	s.AddVersion(formatEventKey(minGapKeyCount), Version{Timestamp: 2})
+	testkit.RequireNoError(t, s.FlushNow())
+	requireEqual(t, countRowsAt(t, s, 1), 0)
+	requireEqual(t, countRowsAt(t, s, 2), 1)
+}
