@@ -12,7 +12,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
 	"github.com/tidemark-db/tidemark/internal/kv/store"
 	"github.com/tidemark-db/tidemark/internal/net/security"
-	"github.com/tidemark-db/tidemark/internal/storage/engine/pebbleengine"
 )
 
 // scrapeTimeout bounds the wait for the event loops. A scrape then reports the last sample.
@@ -35,7 +34,7 @@ func newRegistry(version string, guard *security.Guard) *prometheus.Registry {
 // nodeCollector reports the node's state at the time of a scrape.
 type nodeCollector struct {
 	monitor *monitor
-	engine  *pebbleengine.Engine
+	*storage
 }
 
 // Describe sends nothing, because the set of metrics depends on who leads the system group.
@@ -60,6 +59,7 @@ func (c *nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 	output.addGauge("tidemark_engine_index_bytes", "Indexes and filters of tables in memory. At a sixth of --memory, further tables cost more to read.", c.engine.GetIndexBytes())
 	output.addCounter("tidemark_engine_indirect_seeks_total", "Seeks through the block cache: long scans, and tables whose index is not in memory.", c.engine.GetIndirectSeekCount())
 	output.addCounter("tidemark_engine_rewrites_total", "Slices of the base that were rewritten to free space.", c.engine.GetRewriteCount())
+	c.collectWrittenBytes(output)
 	// status is outdated while the engine blocks the store's loop.
 	output.addFlag("tidemark_engine_overloaded", "1 while writes wait or are refused because checkpoints, merges or compactions are behind.",
 		status.History.IsOverloaded || c.engine.IsOverloaded())

@@ -193,7 +193,7 @@ func (p *process) openNode(front *frontend, disks *storage, markers node.BootMar
 		disks.engine.SetDiskLow(isLow)
 		setStoreLow(isLow)
 	}
-	front.registry.MustRegister(&nodeCollector{monitor: r.monitor, engine: disks.engine})
+	front.registry.MustRegister(&nodeCollector{monitor: r.monitor, storage: disks})
 	return r, nil
 }
 

@@ -44,6 +44,24 @@ func GetPrefixLength(key []byte) int {
 	return len(key)
 }
 
+// Purpose is the label under which written bytes are counted.
+type Purpose int
+
+// The purposes. An ingestion starts with PurposeCheckpoint, or if it is optional with PurposeMerge.
+const (
+	PurposeCheckpoint Purpose = iota
+	PurposeJoin
+	PurposeMerge
+	PurposeCompaction
+	PurposeRewrite
+	PurposeSnapshot
+	PurposeCount
+)
+
+func (p Purpose) String() string {
+	return [PurposeCount]string{"checkpoint", "join", "merge", "compaction", "rewrite", "snapshot"}[p]
+}
+
 // Engine is safe for concurrent use.
 type Engine interface {
 	// NewIterator returns an iterator over [lower, upper) that sees exactly the changes made so far.
@@ -70,6 +88,8 @@ type Ingestion interface {
 	// SetDeferrable makes the writers pause, so that more urgent work gets the disk and the processors,
 	// except while isUrgent returns true. It precedes their first change.
 	SetDeferrable(isUrgent func() bool)
+	// SetPurpose precedes the first change.
+	SetPurpose(purpose Purpose)
 	// UseFullCompression compresses versions like other keys, at the cost of CPU time. It precedes the first change.
 	UseFullCompression()
 	// NewTableWriter returns a writer whose keys must all be below, or all above, those of each other writer.

@@ -118,6 +118,13 @@ func (m *Merge) MakeUrgent() { m.isUrgent = true }
 // IsExpiry reports whether NewExpiry has returned the merge.
 func (m *Merge) IsExpiry() bool { return m.isExpiry }
 
+func (m *Merge) getPurpose() engine.Purpose {
+	if m.isExpiry {
+		return engine.PurposeMerge
+	}
+	return engine.PurposeJoin
+}
+
 // IsComplete reports whether the last slice has been published.
 func (m *Merge) IsComplete() bool { return len(m.inputs) == 0 }
 
@@ -182,6 +189,7 @@ func (m *Merge) startSlice(inputs []layer) error {
 	c.SeekKey(nil)
 
 	ingestion := m.store.storage.NewOptionalIngestion()
+	ingestion.SetPurpose(m.getPurpose())
 	ingestion.SetDeferrable(func() bool { return m.isUrgent || m.store.hasMergeBacklog() })
 	m.mergeSlice = mergeSlice{cursor: c, ingestion: ingestion, base: newTableWriter(ingestion, baseFormat{}, baseFences)}
 	m.output.startTables(ingestion)

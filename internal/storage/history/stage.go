@@ -45,6 +45,7 @@ type Stage struct {
 func (s *Store) NewStage() *Stage {
 	s.lastID++
 	stage := &Stage{store: s, ingestion: s.storage.NewOptionalIngestion(), output: s.newSortedRunWriter(s.lastID)}
+	stage.ingestion.SetPurpose(engine.PurposeSnapshot)
 	stage.output.startTables(stage.ingestion)
 	return stage
 }

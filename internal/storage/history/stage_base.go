@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/storage/engine"
 )
 
 // stageIndexShareDivisor bounds baseStage.index to a share of a write buffer. Many stages are written at once.
@@ -97,6 +98,7 @@ func (s *Stage) commitIndex() {
 	s.base.committedIndexBytes += index.sizeBytes
 	ingestion := s.store.storage.NewOptionalIngestion()
 	defer ingestion.Discard()
+	ingestion.SetPurpose(engine.PurposeSnapshot)
 	firstExpiry := index.writeChanges(ingestion.NewTableWriter())
 	s.err = cmp.Or(s.err, ingestion.Commit())
 	s.store.lowerNextExpiry(firstExpiry)

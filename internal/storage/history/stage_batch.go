@@ -26,6 +26,7 @@ type StageBatch struct {
 // SealStages orders stages after all flushes so far, and before all later ones. Their spans must not overlap, and none may be obsolete.
 func (s *Store) SealStages(stages ...*Stage) *StageBatch {
 	b := &StageBatch{store: s, stages: stages, ingestion: s.storage.NewIngestion()}
+	b.ingestion.SetPurpose(engine.PurposeSnapshot)
 	s.lastID++
 	shared := s.newSortedRunWriter(s.lastID)
 	b.outputs = append(b.outputs, shared)

@@ -81,6 +81,9 @@ func (l *Log) GetCounter() meta.DiskCounter {
 	return l.counter
 }
 
+// GetWrittenBytes returns the bytes that were written to segments since Open, including padding.
+func (l *Log) GetWrittenBytes() uint64 { return l.writer.writtenBytes.Load() }
+
 // Append buffers a copy of record. It does no I/O and wakes no goroutine.
 func (l *Log) Append(record []byte) { l.AppendEncoded(wire.Encoded(record)) }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -34,6 +35,9 @@ type segmentWriter struct {
 	directory  string
 	spare      *spareSegment
 	syncMarker *syncmarker.Marker
+
+	// writtenBytes may be loaded by any goroutine.
+	writtenBytes atomic.Uint64
 
 	counter meta.DiskCounter // of the last synced write
 	end     int64            // of the newest segment's blocks
@@ -122,6 +126,7 @@ func (w *segmentWriter) writeBlock(b *block) error {
 // writeSynced writes aligned pages at offset, then fillBytes of unused sectors, and syncs them.
 func (w *segmentWriter) writeSynced(pages []byte, offset, fillBytes int64) error {
 	end := offset + int64(len(pages))
+	w.writtenBytes.Add(uint64(int64(len(pages)) + fillBytes))
 	// Extending the file would block in the kernel even with AIO.
 	if w.async != nil && end <= w.fileBytes {
 		if gate, isGated := w.fs.(syncGate); isGated {

@@ -85,6 +85,8 @@ func (*ingestion) SetDeferrable(func() bool) {}
 
 func (*ingestion) UseFullCompression() {}
 
+func (*ingestion) SetPurpose(engine.Purpose) {}
+
 func (i *ingestion) Err() error { return i.err }
 
 func (i *ingestion) MakeRequired() error { return i.err }

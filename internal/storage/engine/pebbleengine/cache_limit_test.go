@@ -33,3 +33,26 @@ func TestLimitCacheResizesTheBlockCache(t *testing.T) {
 		}
 	}
 }
+
+func TestRaisingTheCacheLimitEvictsNothing(t *testing.T) {
+	e, _ := openEngine(t, vfs.NewMem())
+	defer func() { testkit.RequireNoError(t, e.Close()) }()
+	ingestion := e.NewIngestion()
+	writer := ingestion.NewTableWriter()
+	for index := range 2 * MinMemoryBytes / 1000 {
+		writer.Set(fmt.Appendf(nil, "%c%08d", engine.PrefixBase, index), makeValue(index))
+	}
+	testkit.RequireNoError(t, ingestion.Commit())
+	e.LimitCache(MinMemoryBytes * 2 / 5)
+	iterator, err := e.db.NewIter(nil)
+	testkit.RequireNoError(t, err)
+	for isValid := iterator.First(); isValid; {
+		isValid = iterator.Next()
+	}
+	testkit.RequireNoError(t, iterator.Close())
+	initialBytes := e.db.Metrics().BlockCache.Size
+	e.LimitCache(MinMemoryBytes / 2)
+	if sizeBytes := e.db.Metrics().BlockCache.Size; sizeBytes < initialBytes {
+		t.Errorf("raising the limit shrank the block cache from %d to %d bytes, expected no eviction", initialBytes, sizeBytes)
+	}
+}

@@ -30,6 +30,7 @@ const (
 type ingestion struct {
 	engine   *Engine
 	category vfs.DiskWriteCategory
+	purpose  engine.Purpose
 	// isUrgent is nil if the caller paces the writes.
 	isUrgent           func() bool
 	hasFullCompression bool
@@ -52,10 +53,12 @@ func (e *Engine) NewIngestion() engine.Ingestion {
 
 // NewOptionalIngestion implements engine.Engine.
 func (e *Engine) NewOptionalIngestion() engine.Ingestion {
-	return &ingestion{engine: e, category: diskspace.CategoryOptional}
+	return &ingestion{engine: e, category: diskspace.CategoryOptional, purpose: engine.PurposeMerge}
 }
 
 func (i *ingestion) SetDeferrable(isUrgent func() bool) { i.isUrgent = isUrgent }
+
+func (i *ingestion) SetPurpose(purpose engine.Purpose) { i.purpose = purpose }
 
 func (i *ingestion) UseFullCompression() { i.hasFullCompression = true }
 
@@ -212,6 +215,7 @@ func (w *tableWriter) createTable(hasVersions bool) {
 	}
 	options.BlockSize = max(options.BlockSize, minKeysPerBlock*w.maxKeyBytes)
 	options.IndexBlockSize = max(options.IndexBlockSize, 2*minKeysPerBlock*w.maxKeyBytes)
+	file = countedFile{file, &e.writtenBytes[i.purpose]}
 	if i.isUrgent != nil {
 		file = e.pacer.paceTable(file, i.isUrgent)
 	}

@@ -109,6 +109,7 @@ func (fs pacingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 		return file, err
 	}
 	processors.StartLongTask()
+	file = countedFile{file, &fs.engine.writtenBytes[engine.PurposeCompaction]}
 	return compactionTable{fs.engine.pacer.paceTable(file, fs.engine.isCompactionUrgent.Load), sync.OnceFunc(processors.EndLongTask)}, nil
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tidemark-db/tidemark/internal/storage/engine"
 	"github.com/tidemark-db/tidemark/internal/storage/syncmarker"
 )
 
@@ -40,6 +41,7 @@ type Engine struct {
 	files             *tableFiles
 	indirectSeekCount atomic.Uint64
 	visibility        visibility
+	writtenBytes      [engine.PurposeCount]atomic.Uint64
 
 	// commitMutex keeps ingestions and excises out of the slice that is being rewritten.
 	commitMutex  sync.RWMutex
@@ -122,7 +124,7 @@ func (e *Engine) Excise(lower, upper []byte) error {
 // LimitCache sets the size of the block cache to sizeBytes, up to Config.MemoryBytes. One goroutine at a time may call it.
 func (e *Engine) LimitCache(sizeBytes int64) {
 	if e.releaseCache != nil {
-		defer e.releaseCache()
+		e.releaseCache() // Two reservations at once could evict every block.
 	}
 	e.reservedCacheBytes.Store(max(e.config.MemoryBytes-sizeBytes, 0))
 	e.releaseCache = e.options.Cache.Reserve(int(e.reservedCacheBytes.Load()))

@@ -249,7 +249,7 @@ func (e *Engine) rewriteSlice(slice pebble.KeyRange) error {
 	if err != nil {
 		return err
 	}
-	output := &ingestion{engine: e, category: diskspace.CategoryOptional}
+	output := &ingestion{engine: e, category: diskspace.CategoryOptional, purpose: engine.PurposeRewrite}
 	defer output.Discard()
 	writer := output.NewTableWriter()
 	for isValid := iterator.SeekGE(slice.Start); isValid && output.err == nil; isValid = iterator.Next() {
