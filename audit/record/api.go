@@ -57,6 +57,12 @@ type response struct {
 // jsonObject is the body of a request.
 type jsonObject map[string]any
 
+// A request for decommissionPath requires a ticket in ticketHeader.
+const (
+	decommissionPath = "/v1/admin/decommission"
+	ticketHeader     = "Tidemark-Command-Ticket"
+)
+
 func formatTimestamp(timestamp history.Timestamp) string {
 	return strconv.FormatInt(int64(timestamp), 10)
 }
@@ -73,17 +79,27 @@ func (r *recorder) exchangeHTTP(gateway history.NodeIndex, path string, body jso
 			return 0, nil, err
 		}
 	}
-	request, err := http.NewRequest(method, address, bytes.NewReader(content))
-	if err != nil {
-		return 0, nil, err
+	header := http.Header{}
+	if path == decommissionPath {
+		header.Set(ticketHeader, "none")
 	}
-	reply, err := r.httpClient.Do(request)
-	if err != nil {
-		return 0, nil, err
+	for {
+		request, err := http.NewRequest(method, address, bytes.NewReader(content))
+		if err != nil {
+			return 0, nil, err
+		}
+		request.Header = header.Clone()
+		reply, err := r.httpClient.Do(request)
+		if err != nil {
+			return 0, nil, err
+		}
+		replyContent, err := io.ReadAll(reply.Body)
+		_ = reply.Body.Close()
+		if err != nil || reply.Header.Get(ticketHeader) == "" {
+			return reply.StatusCode, replyContent, err
+		}
+		header.Add(ticketHeader, reply.Header.Get(ticketHeader))
 	}
-	defer reply.Body.Close()
-	content, err = io.ReadAll(reply.Body)
-	return reply.StatusCode, content, err
 }
 
 // sendRequest sends a GET, or a POST if body is not nil.

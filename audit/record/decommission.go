@@ -53,7 +53,7 @@ func (in *injection) removeNodes(gateway history.NodeIndex) error {
 	if err := in.forEachNode(func(index history.NodeIndex, _ *node) error {
 		reply, err := in.sendControl(index, "/v1/status/node", nil)
 		if err == nil {
-			_, err = in.sendControl(gateway, "/v1/admin/decommission", jsonObject{"node_id": reply.Status.Node.ID})
+			_, err = in.sendControl(gateway, decommissionPath, jsonObject{"node_id": reply.Status.Node.ID})
 		}
 		return err
 	}); err != nil {

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/commandticket"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -174,23 +175,41 @@ func (n *testNode) dialNode() *grpc.ClientConn {
 func (n *testNode) getAdmin() tidemarkv1.AdminClient { return tidemarkv1.NewAdminClient(n.dialNode()) }
 
 // callHTTP sends a POST if body is not empty. The status is zero if there was no reply.
+// It obtains the tickets of the commands that require them, and sends all other requests without any.
 func (n *testNode) callHTTP(path, body string) (status int, reply string) {
+	if path != "/v1/admin/setting" && path != "/v1/admin/decommission" {
+		status, reply, _ = n.sendHTTP(path, body, nil)
+		return status, reply
+	}
+	for tickets := []string{"none"}; ; {
+		status, reply, ticket := n.sendHTTP(path, body, tickets)
+		if ticket == "" {
+			return status, reply
+		}
+		tickets = append(tickets, ticket)
+	}
+}
+
+// sendHTTP is one attempt of callHTTP. It also returns the ticket of a refusal.
+func (n *testNode) sendHTTP(path, body string, tickets []string) (status int, reply, ticket string) {
 	method := http.MethodGet
 	if body != "" {
 		method = http.MethodPost
 	}
 	request, err := http.NewRequestWithContext(n.t.Context(), method, "http://"+n.config.HTTPAddress+path, strings.NewReader(body))
 	if err != nil {
-		return 0, err.Error()
+		return 0, err.Error(), ""
 	}
-	request.Close = true
+	if request.Close = true; tickets != nil {
+		request.Header.Set(commandticket.Header, strings.Join(tickets, ", "))
+	}
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return 0, err.Error()
+		return 0, err.Error(), ""
 	}
 	defer response.Body.Close()
 	content, _ := io.ReadAll(response.Body)
-	return response.StatusCode, string(content)
+	return response.StatusCode, string(content), response.Header.Get(commandticket.Header)
 }
 
 // awaitHTTPResult keeps the node's timeouts from deciding the result of a request. A read or write that must succeed is sent once,

@@ -82,9 +82,16 @@ func TestDelayedCommandDoesNotUndoALaterOne(t *testing.T) {
 			if _, err := runCommand(admin, false); !errors.Is(err, client.ErrOutcomeUnknown) {
 				t.Errorf("%s through node %d: the error without a reply is %v, expected outcome_unknown", name, index, err)
 			}
+			laterNode := nodes[(index+1)%len(nodes)]
+			laterAdmin := laterNode.getAdmin()
+			if name == "setting" { // Only the other commands work without a ticket.
+				ticketClient := requireValue(rpcclient.New(rpcclient.Config{Address: laterNode.config.ListenAddress}))
+				t.Cleanup(func() { _ = ticketClient.Close() })
+				laterAdmin = ticketClient
+			}
 			// A timeout of the nodes is no failure of this test.
 			testkit.WaitUntil(t, testTimeout, name+" is acknowledged", func() bool {
-				_, err := runCommand(nodes[(index+1)%len(nodes)].getAdmin(), true)
+				_, err := runCommand(laterAdmin, true)
 				return err == nil
 			})
 			if repeatRequest() == nil {

@@ -14,36 +14,12 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
-	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 	"github.com/tidemark-db/tidemark/internal/net/commandticket"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 	v1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
-
-// delayingProxy fails each call, and keeps its request for a later delivery.
-type delayingProxy struct {
-	v1.UnimplementedAdminServer
-	requests chan *v1.SetSettingRequest
-}
-
-func (p delayingProxy) SetSetting(_ context.Context, request *v1.SetSettingRequest) (*v1.SetSettingResponse, error) {
-	p.requests <- request
-	return nil, status.Error(codes.DeadlineExceeded, "the proxy has not delivered the request yet")
-}
-
-// repeatSetSetting repeats request after a timeout of the node.
-func (n *testNode) repeatSetSetting(ctx context.Context, request *v1.SetSettingRequest) (err error) {
-	n.t.Helper()
-	testkit.WaitUntil(n.t, testTimeout, "the setting has a definite outcome", func() bool {
-		_, err = v1.NewAdminClient(n.dialNode()).SetSetting(ctx, request)
-		return err == nil || apiconvert.FromStatus(err).Code != meta.CodeUnavailable && apiconvert.FromStatus(err).Code != meta.CodeOutcomeUnknown
-	})
-	return err
-}
 
 // heldUplink keeps what the client writes while isHeld is true, for a later delivery.
 type heldUplink struct {
@@ -74,54 +50,58 @@ func TestGRPCRequestOnADelayedConnectionDoesNotUndoALaterOne(t *testing.T) {
 	abandoned, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
 	group.Go(func() {
-		_, _ = v1.NewAdminClient(connection).SetSetting(abandoned, &v1.SetSettingRequest{Name: "retention", Value: "30m"})
+		_, _ = v1.NewAdminClient(connection).SetLeasePreference(abandoned, &v1.SetLeasePreferenceRequest{Prefix: []byte("delayed"), Region: "us-east"})
 	})
 	var request []byte
-	for !bytes.Contains(request, []byte("30m")) {
+	for !bytes.Contains(request, []byte("delayed")) {
 		request = append(request, <-uplink.chunks...)
 	}
 	cancel()
 	group.Wait()
 
-	testkit.RequireNoError(t, node.repeatSetSetting(ctx, &v1.SetSettingRequest{Name: "retention", Value: "2h"}))
+	node.expectHTTP("/v1/admin/lease-preference", `{"prefix": "delayed", "region": ""}`, http.StatusOK, "")
 	requireValue(uplink.Conn.Write(request))
 	testkit.SleepExcludingStalls(time.Second)
-	node.expectHTTP("/v1/status/settings", "", http.StatusOK, "2h")
+	node.expectHTTP("/v1/status", "", http.StatusOK, `"lease_preferences":[]`)
 }
 
-// A request without a ticket has nothing by which a node could distinguish it from a new one.
-func TestKnownIssueRequestDelayedBeforeItsGatewayUndoesALaterOne(t *testing.T) {
+// A node cannot distinguish a request that a proxy has delayed from a new one, unless it has a ticket.
+func TestCommandThatCanLoseDataRequiresATicket(t *testing.T) {
 	node, ctx := startCluster(t, 1)[0], newContext(t)
-	proxy, server := delayingProxy{requests: make(chan *v1.SetSettingRequest, 1)}, grpc.NewServer()
-	v1.RegisterAdminServer(server, proxy)
-	listener := requireValue(net.Listen("tcp", "127.0.0.1:0"))
-	go func() { _ = server.Serve(listener) }()
-	t.Cleanup(server.Stop)
-	connection := requireValue(grpc.NewClient("passthrough:///"+listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy()))
-	t.Cleanup(func() { _ = connection.Close() })
-	if _, err := v1.NewAdminClient(connection).SetSetting(ctx, &v1.SetSettingRequest{Name: "retention", Value: "30m"}); status.Code(err) != codes.DeadlineExceeded {
-		t.Fatalf("the call through the proxy returns %v, expected a timeout", err)
+	node.expectHTTP("/v1/admin/setting", `{"name": "retention", "value": "2h"}`, http.StatusOK, "")
+	for _, test := range []struct {
+		path, body string
+		isRefused  bool
+	}{
+		{"setting", `{"name": "retention", "value": "30m"}`, true},
+		{"setting", `{"name": "retention", "is_reset": true}`, true},
+		{"setting", `{"name": "backup_hold", "value": "1m"}`, true},
+		{"decommission", `{"node_id": 1}`, true},
+		{"decommission", `{"node_id": 1, "is_check_only": true}`, false},
+		{"decommission", `{"node_id": 1, "is_cancelled": true}`, false},
+	} {
+		code, reply, _ := node.sendHTTP("/v1/admin/"+test.path, test.body, nil)
+		if isRefused := code == http.StatusBadRequest && strings.Contains(reply, commandticket.Header+": none"); isRefused != test.isRefused {
+			t.Errorf("%+v without a ticket gets status %d: %s", test, code, reply)
+		}
 	}
-	testkit.RequireNoError(t, node.repeatSetSetting(ctx, &v1.SetSettingRequest{Name: "retention", Value: "1h"}))
-	var violation error
-	if delayed := <-proxy.requests; node.repeatSetSetting(ctx, delayed) == nil {
-		violation = fmt.Errorf("the delayed retention %s has replaced the acknowledged 1h", delayed.GetValue())
+	admin := v1.NewAdminClient(node.dialNode())
+	_, settingErr := admin.SetSetting(ctx, &v1.SetSettingRequest{Name: "retention", Value: "30m"})
+	_, decommissionErr := admin.Decommission(ctx, &v1.DecommissionRequest{NodeId: 1})
+	for _, err := range []error{settingErr, decommissionErr} {
+		if status.Code(err) != codes.InvalidArgument || !strings.Contains(err.Error(), commandticket.Header) {
+			t.Errorf("a gRPC call without a ticket returns %v, expected instructions to get one", err)
+		}
 	}
-	testkit.RequireKnownIssue(t, violation)
+	node.expectHTTP("/v1/status/settings", "", http.StatusOK, "2h")
 }
 
 func TestDelayedHTTPRequestWithTicketsDoesNotUndoALaterOne(t *testing.T) {
 	node := startCluster(t, 1)[0]
 	// sendRequest returns the status, and the ticket of a refusal.
 	sendRequest := func(retention string, tickets ...string) (int, string) {
-		body := strings.NewReader(fmt.Sprintf(`{"name": "retention", "value": %q}`, retention))
-		request := requireValue(http.NewRequestWithContext(newContext(t), http.MethodPost, "http://"+node.config.HTTPAddress+"/v1/admin/setting", body))
-		request.Header.Set(commandticket.Header, strings.Join(tickets, ", "))
-		request.Close = true
-		response, err := http.DefaultClient.Do(request)
-		testkit.RequireNoError(t, err)
-		defer response.Body.Close()
-		return response.StatusCode, response.Header.Get(commandticket.Header)
+		code, _, ticket := node.sendHTTP("/v1/admin/setting", fmt.Sprintf(`{"name": "retention", "value": %q}`, retention), tickets)
+		return code, ticket
 	}
 	code, delayedTicket := sendRequest("30m", "none")
 	if code != http.StatusServiceUnavailable || delayedTicket == "" {
@@ -139,4 +119,16 @@ func TestDelayedHTTPRequestWithTicketsDoesNotUndoALaterOne(t *testing.T) {
 		}
 	}
 	node.expectHTTP("/v1/status/settings", "", http.StatusOK, "2h")
+}
+
+// The request stands for one that a proxy has delayed, which has the same bytes as a new one.
+func TestKnownIssueRequestDelayedBeforeItsGatewayUndoesALaterOne(t *testing.T) {
+	node := startCluster(t, 1)[0]
+	const path, delayedBody = "/v1/admin/lease-preference", `{"prefix": "delayed", "region": "us-east"}`
+	node.expectHTTP(path, `{"prefix": "delayed", "region": ""}`, http.StatusOK, "")
+	var violation error
+	if code, _ := awaitHTTPResult(node.callHTTP, path, delayedBody, http.StatusOK, ""); code == http.StatusOK {
+		violation = fmt.Errorf("the delayed request %s has replaced the acknowledged one", delayedBody)
+	}
+	testkit.RequireKnownIssue(t, violation)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"net/http"
 	"hash/crc32"
 	"os"
 	"path/filepath"
@@ -56,7 +57,7 @@ func startNodeWithOldRecords(t *testing.T) *testNode {
 // collectHistoryThrough lowers the retention, and waits until key is unreadable at timestamp.
 func collectHistoryThrough(n *testNode, key []byte, timestamp client.Timestamp) {
 	database := n.dialClient()
-	requireValue(n.getAdmin().SetSetting(newContext(n.t), &tidemarkv1.SetSettingRequest{Name: "retention", Value: minRetention.String()}))
+	n.expectHTTP("/v1/admin/setting", fmt.Sprintf(`{"name": "retention", "value": %q}`, minRetention), http.StatusOK, "")
 	testkit.WaitUntil(n.t, testTimeout, "the timestamp is collected", func() bool {
 		_, err := database.Get(n.t.Context(), key, client.ReadOptions{Timestamp: timestamp})
 		return errors.Is(err, client.ErrHistoryCollected)

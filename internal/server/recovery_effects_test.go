@@ -19,7 +19,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 	"github.com/tidemark-db/tidemark/internal/tools/recoveryclient"
 	"github.com/tidemark-db/tidemark/internal/tools/rpcclient"
-	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
 // moveNodes restarts nodes at new addresses, with the first as the seed of the others.
@@ -110,7 +109,7 @@ func TestRestartedSurvivorOutsideTheSystemGroupKeepsTheRetention(t *testing.T) {
 			return len(members) == 3 && !slices.Contains(members, meta.NodeID(n.getID()))
 		})
 	})
-	requireValue(survivor.getAdmin().SetSetting(newContext(t), &tidemarkv1.SetSettingRequest{Name: "retention", Value: "77h"}))
+	survivor.expectHTTP("/v1/admin/setting", `{"name": "retention", "value": "77h"}`, http.StatusOK, "")
 	testkit.WaitUntil(t, testTimeout, "the survivor stores the setting", func() bool {
 		return survivor.readStoredView().Settings[settings.Retention] == 77*time.Hour
 	})

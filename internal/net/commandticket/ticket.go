@@ -4,7 +4,7 @@
 // A command that begins after the caller has given up therefore gets a later ticket. The node refuses a ticket once it has
 // started a command with a later one for the same subject, or once another node can have run commands.
 //
-// Tickets travel in gRPC metadata or HTTP headers. A node that does not know them runs the command at once, as does a node whose caller sends none.
+// Tickets travel in gRPC metadata or HTTP headers. If a caller sends none, its gateway obtains them, unless RequireIncoming refuses the command.
 package commandticket
 
 import (
@@ -31,6 +31,17 @@ const (
 // ListIncoming returns the values of Header in a server's context. It is empty if the caller does not use tickets.
 func ListIncoming(ctx context.Context) []string {
 	return metadata.ValueFromIncomingContext(ctx, Header)
+}
+
+// RequireIncoming refuses a command whose caller does not use tickets. It precedes each command that can lose data if it
+// arrives late, because only a ticket distinguishes a request that a proxy has delayed from a new one.
+func RequireIncoming(ctx context.Context, commandName string) error {
+	if len(ListIncoming(ctx)) > 0 {
+		return nil
+	}
+	return meta.NewError(meta.CodeInvalidArgument, "%s requires a ticket, because a delayed request could lose data: "+
+		"send the header %s: %s, and while the reply has a ticket in that header (gRPC: in the error's key), "+
+		"repeat the request with that ticket as a further value; the tidemark command does this itself", commandName, Header, noTicket)
 }
 
 // AppendOutgoing adds tickets to the metadata of a client's context.

@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
+	"github.com/tidemark-db/tidemark/internal/net/commandticket"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
@@ -36,6 +37,11 @@ func (s *Service) Decommission(ctx context.Context, request *tidemarkv1.Decommis
 			return nil, meta.NewError(meta.CodeInvalidArgument, "is_cancelled and is_check_only exclude each other")
 		}
 		membership = meta.MembershipActive
+	} else if !request.GetIsCheckOnly() {
+		// If the node is down when the request arrives, its write-off gives up the writes that only it has kept.
+		if err := commandticket.RequireIncoming(ctx, "a decommission"); err != nil {
+			return nil, err
+		}
 	}
 	return newCall(s, tidemarkv1.Admin_Decommission_FullMethodName, request, func(ctx context.Context) (*tidemarkv1.DecommissionResponse, error) {
 		var group []meta.NodeID

@@ -7,6 +7,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/settings"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
+	"github.com/tidemark-db/tidemark/internal/net/commandticket"
 	"github.com/tidemark-db/tidemark/internal/server/httpapi"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -32,6 +33,10 @@ func (s *Service) SetSetting(ctx context.Context, request *tidemarkv1.SetSetting
 	}
 	value, err := parseSettingValue(id, request)
 	if err != nil {
+		return nil, err
+	}
+	// A lower value of any setting lets the nodes collect history, and the value that a late request replaces is unknown.
+	if err := commandticket.RequireIncoming(ctx, "a change of "+id.GetDefinition().Name); err != nil {
 		return nil, err
 	}
 	setLocally := func(ctx context.Context) (*tidemarkv1.SetSettingResponse, error) {
