@@ -28,10 +28,10 @@ func TestManualListsEveryKnownIssueTest(t *testing.T) {
 		}
 		return err
 	}))
-	listed := knownIssueReferencePattern.FindAllString(readFile(t, root, "README.md"), -1)
+	listed := knownIssueReferencePattern.FindAllString(readFile(t, root, "docs/known-issues.md"), -1)
 	slices.Sort(declared)
 	slices.Sort(listed)
 	if listed = slices.Compact(listed); !slices.Equal(declared, listed) {
-		t.Errorf("README.md lists %v, but the source declares %v", listed, declared)
+		t.Errorf("docs/known-issues.md lists %v, but the source declares %v", listed, declared)
 	}
 }

@@ -1,6 +1,6 @@
 # Bugs
 
-One file per bug: how it showed, its cause, its fix and its test. The [known issues](../../README.md#known-issues) link to those that are still open.
+One file per bug: how it showed, its cause, its fix and its test. The [known issues](../../docs/known-issues.md) link to those that are still open.
 
 ## Access control
 

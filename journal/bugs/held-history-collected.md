@@ -1,6 +1,6 @@
 # History was collected under a hold
 
-**The case of restored voters is fixed for file copies** by [seals](../seals.md) (05823d8e): `TestRestoredNodesConfirmNoHoldThatAStoppedNodeHasCollected`. Snapshots that keep their seals are a [known issue](../../README.md#known-issues). The rest of this page describes the earlier state.
+**The case of restored voters is fixed for file copies** by [seals](../seals.md) (05823d8e): `TestRestoredNodesConfirmNoHoldThatAStoppedNodeHasCollected`. Snapshots that keep their seals are a [known issue](../../docs/known-issues.md). The rest of this page describes the earlier state.
 
 An independent tester (a model) found the first case on real processes. The simulation's random seeds found the others, and replay only at 697212c.
 

@@ -1,6 +1,6 @@
 # The system leader's failure just after a clock step ends all epochs
 
-**Superseded** by [one place for steps of the cluster time](../cluster-time-steps.md) (34342b3f), which removed the notices and the known-issue test. A step of all voters' clocks is still a [known issue](../../README.md#known-issues). The rest of this page describes the earlier state.
+**Superseded** by [one place for steps of the cluster time](../cluster-time-steps.md) (34342b3f), which removed the notices and the known-issue test. A step of all voters' clocks is still a [known issue](../../docs/known-issues.md). The rest of this page describes the earlier state.
 
 **Found by** an independent tester (a model), on real processes at d3d9c74a. All wall clocks stepped forward, and the system leader stopped 1 to 3.8 s later.
 

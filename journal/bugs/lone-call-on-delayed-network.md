@@ -1,6 +1,6 @@
 # A lone call through a delayed gateway never succeeded
 
-**Such a node fails `/readyz`** since 3bae2d37: `TestDelayedGatewayIsNotReady`. Its own calls are still slow, which is a [known issue](../../README.md#known-issues). The rest of this page describes the earlier state.
+**Such a node fails `/readyz`** since 3bae2d37: `TestDelayedGatewayIsNotReady`. Its own calls are still slow, which is a [known issue](../../docs/known-issues.md). The rest of this page describes the earlier state.
 
 **Found by** writing a test for a gateway with a degraded network. With 1 s of delay on its node, 9 of 10 consecutive puts timed out, although each needs only 2.2 s.
 

@@ -1,6 +1,6 @@
 # A read at a past time of day ignored that the cluster time had been wrong
 
-**Clocks that are all slow** are still a [known issue](../../README.md#known-issues), because [no node can detect them](../cluster-time-steps.md). Commit 34342b3f removed the test of that case. The rest of this page describes the earlier state.
+**Clocks that are all slow** are still a [known issue](../../docs/known-issues.md), because [no node can detect them](../cluster-time-steps.md). Commit 34342b3f removed the test of that case. The rest of this page describes the earlier state.
 
 **Found by** a model, while it fixed [reads at the present time of day](wrong-clock-at-restart.md). A node ran an hour slow, and restarted with a correct clock. A get at an RFC 3339 time between two earlier puts returned the later one.
 

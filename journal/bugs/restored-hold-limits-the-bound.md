@@ -1,6 +1,6 @@
 # A hold keeps restored voters from learning the collection bound
 
-**Fixed for file copies** by [seals](../seals.md) (05823d8e): `TestRestoredHoldHidesNoCollectionOfAStoppedNode`. Snapshots that keep their seals are a [known issue](../../README.md#known-issues). The rest of this page describes the earlier state.
+**Fixed for file copies** by [seals](../seals.md) (05823d8e): `TestRestoredHoldHidesNoCollectionOfAStoppedNode`. Snapshots that keep their seals are a [known issue](../../docs/known-issues.md). The rest of this page describes the earlier state.
 
 An independent tester (a model) restored the five voters of seven nodes from copies 35 s old. One other node stayed down, and the last ran on its current disk, where it had collected nothing.
 A hold of a timestamp that the stopped node had collected was confirmed, and reads got `history_collected` after its return.

@@ -29,7 +29,7 @@ A lock around the call would also work, but every uncached read would then wait 
 The fault suite's `uncached-rows` (`TestReplicasAgreeOnUncachedRows`) failed 8 of 8 times with the fix removed. Under steady load it failed only 3 of 5 times,
 probably because idle iterators keep the old tables open, so that no slow close falls into the interval. It therefore sends bursts.
 
-The [repair of replicas that already differ](../../docs/older-releases.md#replicas-that-differ) was tried once, on three nodes that 697212c had made differ: it listed the one lost write, and restored it.
+The [repair of replicas that already differ](../../docs/older-releases.md#replicas-that-differ-after-02) was tried once, on three nodes that 697212c had made differ: it listed the one lost write, and restored it.
 
 Four of the testers' five cases caused their rewrites by deleting tiny rows, which Pebble's estimate took for large ones. They passed with this fix alone, but since deletions [record their size](full-disk-does-not-recover.md) they cause almost no rewrite.
 They were therefore repeated with large rows that reach the base before their deletion.

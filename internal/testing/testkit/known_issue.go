@@ -11,7 +11,7 @@ type KnownIssueReporter interface {
 func RequireKnownIssue(t KnownIssueReporter, violation error) {
 	t.Helper()
 	if violation == nil {
-		t.Fatalf("the known issue did not show; if it is fixed, turn this into a regression test and remove its line from README.md")
+		t.Fatalf("the known issue did not show; if it is fixed, turn this into a regression test and remove its line from docs/known-issues.md")
 	}
 	t.Logf("expected failure: %v", violation)
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // releaseVersion is replaced by deploy/build-release.sh. Go records the commit, unless the build has -buildvcs=false.
-var releaseVersion = "v0.4.0-dev"
+var releaseVersion = "v0.7.0-dev"
 
 type buildInfo struct {
 	Version string `json:"version"`
