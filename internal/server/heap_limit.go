@@ -225,7 +225,7 @@ func limitWrite[Result any](l *heapLimiter, done func(Result, *meta.Error), star
 // startSecond is called about once a second.
 func (l *heapLimiter) startSecond() {
 	// A node also follows the writes that its peers admit.
-	const bytesPerWriteRate = placement.ReplicationFactor * requestRecordBytes * int64(meta.MaxNonceLifetime/time.Second)
+	const bytesPerWriteRate = placement.VoterCount * requestRecordBytes * int64(meta.MaxNonceLifetime/time.Second)
 	l.mutex.Lock()
 	l.writeAllowance.Store(l.getRecordReserveBytes() / bytesPerWriteRate)
 	l.loan.decayPeak()

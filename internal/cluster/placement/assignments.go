@@ -88,7 +88,7 @@ func (n *nodeState) canJoinCopyset(source []*nodeState) bool {
 	case !n.isMember() || !n.Record.IsLive || n.Load.IsDiskLow:
 		return false
 	}
-	return len(source) < ReplicationFactor || n.hasSpace() && slices.ContainsFunc(source, func(node *nodeState) bool { return !node.isMember() })
+	return len(source) < meta.MinRedundantVoterCount || n.hasSpace() && slices.ContainsFunc(source, func(node *nodeState) bool { return !node.isMember() })
 }
 
 func (n *nodeState) hasSpace() bool { return !n.Load.IsDiskLow && !n.Load.IsBelowPlacementReserve }

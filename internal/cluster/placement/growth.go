@@ -7,7 +7,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
-// CompleteCopyset returns the voters of descriptor, followed by other nodes up to ReplicationFactor if there are enough.
+// CompleteCopyset returns the voters of descriptor, followed by other nodes up to VoterCount if there are enough.
 // A leaseholder uses it when a write cannot wait for its range's turn in Plan, which corrects the balance later.
 // The ranges of one copyset get the same nodes, which keeps the peers few.
 func CompleteCopyset(nodes []meta.NodeRecord, descriptor *meta.Descriptor) []meta.NodeID {
@@ -21,7 +21,7 @@ func CompleteCopyset(nodes []meta.NodeRecord, descriptor *meta.Descriptor) []met
 			candidates = append(candidates, record)
 		}
 	}
-	for len(chosen) > 0 && len(chosen) < ReplicationFactor && len(candidates) > 0 {
+	for len(chosen) > 0 && len(chosen) < VoterCount && len(candidates) > 0 {
 		best := slices.MinFunc(candidates, func(a, b meta.NodeRecord) int {
 			// The unsigned difference orders the IDs cyclically, from the last chosen one.
 			last := chosen[len(chosen)-1]

@@ -42,7 +42,7 @@ func newPermutation(regions []*domain, random *rand.Rand) permutation {
 
 // getCopyset returns the sorted nodes at position, which is in [0, 1).
 func (p permutation) getCopyset(position float64) []meta.NodeID {
-	nodeIDs := make([]meta.NodeID, min(ReplicationFactor, len(p)))
+	nodeIDs := make([]meta.NodeID, min(VoterCount, len(p)))
 	for i := range nodeIDs {
 		offset := math.Mod(position+positionTolerance, 1) + float64(i)
 		nodeIDs[i] = p[sort.Search(len(p)-1, func(j int) bool { return p[j].end > offset })].nodeID

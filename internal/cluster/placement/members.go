@@ -10,9 +10,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
-// maxSystemMembers voters over three regions survive the loss of a region, or of any two nodes.
-const maxSystemMembers = 5
-
 // ChooseSystemMembers returns the sorted nodes that should vote in the system group: five, or
 // three in a cluster of three or four, or all, spread evenly over the regions, and then over their zones and hosts. It returns three
 // where five would give one region or zone a majority and three do not. It keeps as many
@@ -26,12 +23,12 @@ func ChooseSystemMembers(nodes []Node, current []meta.NodeID) []meta.NodeID {
 		}
 	}
 	// Removing a dead voter without a replacement would tolerate no more failures, and it may return.
-	if len(candidates) < max(1, min(ReplicationFactor, len(current))) {
+	if len(candidates) < max(1, min(MinSystemVoterCount, len(current))) {
 		return slices.Sorted(slices.Values(current))
 	}
-	memberCount := maxSystemMembers
-	if len(candidates) < maxSystemMembers {
-		memberCount = min(ReplicationFactor, len(candidates)) // Four voters tolerate no more failures than three.
+	memberCount := MaxSystemVoterCount
+	if len(candidates) < MaxSystemVoterCount {
+		memberCount = min(MinSystemVoterCount, len(candidates)) // Four voters tolerate no more failures than three.
 	}
 	var members []meta.NodeID
 	countByRegion, countByZone := make(map[meta.Region]int), make(map[meta.ZoneID]int)
@@ -54,7 +51,7 @@ func ChooseSystemMembers(nodes []Node, current []meta.NodeID) []meta.NodeID {
 	}
 	// The first three members are in as many regions and zones as possible.
 	if hasAvoidableMajority(countByRegion, len(members)) || hasAvoidableMajority(countByZone, len(members)) {
-		members = members[:ReplicationFactor]
+		members = members[:MinSystemVoterCount]
 	}
 	slices.Sort(members)
 	return members
@@ -65,9 +62,9 @@ func getHost(record meta.NodeRecord) string {
 	return record.Address[:max(strings.LastIndexByte(record.Address, ':'), 0)]
 }
 
-// hasAvoidableMajority reports whether one of at least ReplicationFactor failure domains has most of memberCount.
+// hasAvoidableMajority reports whether one of at least DataRegionCount failure domains has most of memberCount.
 func hasAvoidableMajority[Domain comparable](countByDomain map[Domain]int, memberCount int) bool {
-	return len(countByDomain) >= ReplicationFactor && 2*slices.Max(slices.Collect(maps.Values(countByDomain))) > memberCount
+	return len(countByDomain) >= DataRegionCount && 2*slices.Max(slices.Collect(maps.Values(countByDomain))) > memberCount
 }
 
 // CheckDecommission returns an error if decommissioning nodeIDs would leave the ranges with
@@ -95,11 +92,11 @@ func CheckDecommission(nodes []Node, nodeIDs ...meta.NodeID) error {
 			}
 		}
 	}
-	if replicaCount := min(ReplicationFactor, nodeCount); len(after) < replicaCount {
+	if replicaCount := min(VoterCount, nodeCount); len(after) < replicaCount {
 		return fmt.Errorf("decommissioning nodes %v would leave %d nodes for %d replicas of each range; add a node first",
 			nodeIDs, len(after), replicaCount)
 	}
-	expectedCount := min(ReplicationFactor, len(groupByRegion(before)))
+	expectedCount := min(DataRegionCount, len(groupByRegion(before)))
 	if regionCount := len(groupByRegion(after)); regionCount < expectedCount {
 		return fmt.Errorf("decommissioning nodes %v would leave %d regions for ranges that are stored in %d; add a node to the region first",
 			nodeIDs, regionCount, expectedCount)

@@ -22,11 +22,11 @@ func CheckReadOnlyRegion(nodes []Node, name meta.Region) error {
 			}
 		}
 	}
-	if len(after) < ReplicationFactor {
-		return fmt.Errorf("%d nodes outside region %q can vote, expected at least %d; add nodes first", len(after), name, ReplicationFactor)
+	if len(after) < VoterCount {
+		return fmt.Errorf("%d nodes outside region %q can vote, expected at least %d; add nodes first", len(after), name, VoterCount)
 	}
-	if len(groupByRegion(before)) >= ReplicationFactor && len(groupByRegion(after)) < ReplicationFactor {
-		return fmt.Errorf("region %q is one of only %d that vote, so the cluster would no longer survive the loss of a region", name, ReplicationFactor)
+	if len(groupByRegion(before)) >= DataRegionCount && len(groupByRegion(after)) < DataRegionCount {
+		return fmt.Errorf("region %q is one of only %d that vote, so the cluster would no longer survive the loss of a region", name, DataRegionCount)
 	}
 	return nil
 }
@@ -83,7 +83,7 @@ func canKeepNonVoter(node *nodeState) bool {
 func (p *planner) isSettled(group *groupState) bool {
 	set := group.copyset
 	areVotersPlaced := set.isValid && p.isPreferenceMet(group, set.nodes) || !p.canReplaceVoter(group)
-	return areVotersPlaced && len(set.nodes) == ReplicationFactor && !group.hasMisplacedLease()
+	return areVotersPlaced && len(set.nodes) == VoterCount && !group.hasMisplacedLease()
 }
 
 // canReplaceVoter reports whether group needs a repair, and some other node can take one of its voters.

@@ -47,11 +47,11 @@ func (n *nodeState) countSpareContacts() int {
 }
 
 // hasSpareContacts reports whether the node can exchange a range with any copyset.
-func (n *nodeState) hasSpareContacts() bool { return n.countSpareContacts() >= ReplicationFactor }
+func (n *nodeState) hasSpareContacts() bool { return n.countSpareContacts() >= VoterCount }
 
 // canAddContacts reports whether all nodes of source and target may share a range for a while.
 func canAddContacts(source, target []*nodeState) bool {
-	nodes := append(make([]*nodeState, 0, 2*ReplicationFactor), source...)
+	nodes := append(make([]*nodeState, 0, 2*VoterCount), source...)
 	for _, node := range target {
 		if !slices.Contains(source, node) {
 			nodes = append(nodes, node)

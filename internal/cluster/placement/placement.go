@@ -10,8 +10,6 @@ package placement
 import "github.com/tidemark-db/tidemark/internal/base/meta"
 
 const (
-	// ReplicationFactor is the number of voters of a range, in a cluster with enough nodes.
-	ReplicationFactor = 3
 	// MaxPeers bounds the peers of a node, where the sizes of the regions allow it.
 	MaxPeers = 16
 	// MaxReadOnlyRegions bounds the non-voters of a range, to each of which its leaseholder sends every write.

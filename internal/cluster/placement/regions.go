@@ -11,11 +11,11 @@ import (
 // destination, and that a replica leaves as soon as it can.
 const spareReplicaCount = 1e-6
 
-// findSpareRegions returns the regions with a member, except the ReplicationFactor oldest. Each of those stores every range,
+// findSpareRegions returns the regions with a member, except the DataRegionCount oldest. Each of those stores every range,
 // so a spare region could get a replica only by taking it from one of them. It does for a lease preference, or for a repair without another destination.
 //
 // A region is as old as its first node since it last had none, even if that has been removed. meta.DefaultRegion counts as the newest.
-// The regions of init have no order of age, so one of a single node is a spare if ReplicationFactor of them have several: its name may be mistyped.
+// The regions of init have no order of age, so one of a single node is a spare if DataRegionCount of them have several: its name may be mistyped.
 func findSpareRegions(nodes []Node) []meta.Region {
 	firstIDs := make(map[meta.Region]meta.NodeID)
 	nodeCounts := make(map[meta.Region]int)
@@ -39,12 +39,12 @@ func findSpareRegions(nodes []Node) []meta.Region {
 		return nodeCounts[name] == 1 || name == meta.DefaultRegion || hasJoined[name]
 	})
 	isPreferred := func(name meta.Region) bool {
-		return name != meta.DefaultRegion && (nodeCounts[name] > 1 || len(multiNodeNames) < ReplicationFactor)
+		return name != meta.DefaultRegion && (nodeCounts[name] > 1 || len(multiNodeNames) < DataRegionCount)
 	}
 	slices.SortFunc(names, func(a, b meta.Region) int {
 		return cmp.Or(compareTrueFirst(isPreferred(a), isPreferred(b)), cmp.Compare(firstIDs[a], firstIDs[b]))
 	})
-	return names[min(ReplicationFactor, len(names)):]
+	return names[min(DataRegionCount, len(names)):]
 }
 
 // ListSpareRegions returns the regions that get no share of the replicas while none of records is dead.

@@ -16,7 +16,7 @@ const drainedNodeCost = 0.01 / spareReplicaCount
 // members to replace a dead node, its replicas stay: the node may still return.
 func (p *planner) needsRepair(group *groupState) bool {
 	set := group.copyset
-	if p.replicaCount < min(ReplicationFactor, len(set.nodes)) {
+	if p.replicaCount < min(VoterCount, len(set.nodes)) {
 		return false
 	}
 	return !set.isValid || group.key.hasLearner || !p.isPreferenceMet(group, set.nodes)
@@ -62,7 +62,7 @@ func (p *planner) repairBatch(group *groupState) bool {
 // It goes on until the node has no excess, or reports space, which it then keeps from being refilled.
 // The other nodes may lack the space for all those replicas, so the ranges with the most low disks go first.
 func (p *planner) relieveFullNodes() {
-	for lowCount := ReplicationFactor; lowCount >= max(1, p.movingLowDiskCount); lowCount-- {
+	for lowCount := VoterCount; lowCount >= max(1, p.movingLowDiskCount); lowCount-- {
 		for _, node := range p.members {
 			if node.hasExcessReplicas() {
 				p.relieveNode(node, lowCount)
@@ -94,7 +94,7 @@ func (c *copysetState) countLowDisks() int {
 			lowCount++
 		}
 	}
-	return min(lowCount, ReplicationFactor)
+	return min(lowCount, VoterCount)
 }
 
 // completeBatch assigns some ranges of group to target and enough further nodes, and reports whether it could.

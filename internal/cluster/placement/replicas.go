@@ -11,7 +11,7 @@ import (
 
 const (
 	// maxSpareNodes bounds the nodes that are considered for new copysets.
-	maxSpareNodes = 4 * ReplicationFactor
+	maxSpareNodes = 4 * VoterCount
 	// scoreSlack accepts a move that is nearly the best, instead of scoring all the others again.
 	scoreSlack = 0.9
 )
@@ -179,7 +179,7 @@ func (p *planner) findLightestCopyset() *copysetState {
 func (p *planner) listSpareNodes() []*nodeState {
 	var spareNodes []*nodeState
 	for _, node := range p.members {
-		if node.canReceiveReplica() && node.hasSpareContacts() && len(node.peers)+ReplicationFactor-1 <= node.peerLimit &&
+		if node.canReceiveReplica() && node.hasSpareContacts() && len(node.peers)+VoterCount-1 <= node.peerLimit &&
 			float64(node.replicaCount) < node.evenReplicaCount {
 			spareNodes = append(spareNodes, node)
 		}
@@ -189,7 +189,7 @@ func (p *planner) listSpareNodes() []*nodeState {
 	spareNodes = slices.DeleteFunc(spareNodes, func(node *nodeState) bool {
 		zone := [2]string{string(node.Record.Region), node.Record.Zone}
 		countByZone[zone]++
-		return countByZone[zone] > ReplicationFactor
+		return countByZone[zone] > VoterCount
 	})
 	return spareNodes[:min(len(spareNodes), maxSpareNodes)]
 }

@@ -31,7 +31,7 @@ func groupByRegion(nodes []meta.NodeRecord) []*domain {
 		}
 		region.nodes, zone.nodes = append(region.nodes, node.ID), append(zone.nodes, node.ID)
 	}
-	replicaCount := min(ReplicationFactor, len(nodes))
+	replicaCount := min(VoterCount, len(nodes))
 	getMaxShare := func(domainCount int) float64 { return float64(max(1, replicaCount-domainCount+1)) }
 	regions := make([]*domain, 0, len(regionsByName))
 	for _, name := range slices.Sorted(maps.Keys(regionsByName)) {

@@ -130,8 +130,8 @@ func (p *planner) addNodes(nodes []Node) {
 		}
 	}
 	regions := groupByRegion(memberRecords)
-	p.replicaCount, p.regionCount = min(ReplicationFactor, len(p.members)), min(ReplicationFactor, len(regions))
-	p.zoneCount = min(ReplicationFactor, len(zoneIndexes))
+	p.replicaCount, p.regionCount = min(VoterCount, len(p.members)), min(DataRegionCount, len(regions))
+	p.zoneCount = min(VoterCount, len(zoneIndexes))
 	minNodeShare := 1.0
 	for _, zone := range listZones(regions) {
 		minNodeShare = min(minNodeShare, zone.getNodeShare())

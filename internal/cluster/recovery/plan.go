@@ -174,7 +174,7 @@ func (p *planner) planView(former *system.View, reports map[meta.NodeID]*Report)
 	// Writes need three voters, so read-only regions become ordinary ones unless three other nodes have survived.
 	votingNodes := slices.DeleteFunc(slices.Clone(view.Nodes), func(record meta.NodeRecord) bool { return record.IsReadOnly || reports[record.ID] == nil })
 	for i := range view.Nodes {
-		if record := &view.Nodes[i]; record.IsReadOnly && len(votingNodes) < placement.ReplicationFactor {
+		if record := &view.Nodes[i]; record.IsReadOnly && len(votingNodes) < meta.MinRedundantVoterCount {
 			if record.IsReadOnly = false; reports[record.ID] != nil {
 				p.PromotedRegions = append(p.PromotedRegions, record.Region)
 			}
@@ -197,7 +197,7 @@ func chooseSystemVoters(records []meta.NodeRecord) []meta.NodeID {
 		nodes[i].Record = record
 	}
 	voters := placement.ChooseSystemMembers(nodes, nil)
-	if len(voters) < placement.ReplicationFactor {
+	if len(voters) < placement.MinSystemVoterCount {
 		return voters[:1]
 	}
 	return voters
@@ -210,7 +210,7 @@ func (p *planner) planRange(s segment) {
 	planned := PlannedRange{RebuiltRange: store.RebuiltRange{Closed: s.closed, IsEmpty: len(s.newest) == 0, Decisions: s.decisions}}
 	planned.CompleteThrough = s.getCompleteThrough()
 	var voters []meta.NodeID
-	for _, c := range s.newest[:min(len(s.newest), placement.ReplicationFactor)] {
+	for _, c := range s.newest[:min(len(s.newest), placement.VoterCount)] {
 		voters, planned.HasMajority = append(voters, c.nodeID), planned.HasMajority || c.hasMajority
 		if bytes.Equal(c.getSpan().Start, s.span.Start) {
 			descriptor.RangeID = c.Info.Descriptor.RangeID
@@ -227,7 +227,7 @@ func (p *planner) planRange(s segment) {
 	for i, nodeID := range voters {
 		descriptor.Replicas = append(descriptor.Replicas, meta.Replica{NodeID: nodeID, ID: meta.ReplicaID(i + 1)})
 	}
-	learners := s.older[:min(len(s.older), placement.ReplicationFactor-len(voters))]
+	learners := s.older[:min(len(s.older), placement.VoterCount-len(voters))]
 	for _, c := range learners {
 		descriptor.Replicas = append(descriptor.Replicas, meta.Replica{NodeID: c.nodeID, ID: meta.ReplicaID(len(descriptor.Replicas) + 1), Role: meta.RoleLearner})
 	}

@@ -78,7 +78,7 @@ func (l *leader) assessHealth(unreachableNodes []meta.NodeID) (health Health) {
 		}
 	}
 	health.liveNodes, health.ReadOnlyRegions = liveNodes, l.state.summarizeReadOnlyRegions(liveNodes)
-	health.HealthCounts = l.state.counts.CountUnhealthy(min(placement.ReplicationFactor, nodeCount), liveNodes)
+	health.HealthCounts = l.state.counts.CountUnhealthy(min(placement.VoterCount, nodeCount), liveNodes)
 	health.IsGroupUnderReplicated = len(health.LackingSystemVoters) > 0 || nodeCount >= minVoterCount && !l.voters.toleratesVoterLoss()
 	// No replica reports a fault of a range that is unlisted, or that no node holds.
 	lacksReplica := func(node *nodeState) bool {

@@ -40,7 +40,7 @@ type pendingJoin struct {
 
 func (o *overrides) recordJoin(request JoinRequest, now hlc.Instant) {
 	o.joins = slices.DeleteFunc(o.joins, func(join pendingJoin) bool { return join.request.Address == request.Address })
-	o.joins = append(o.joins[max(len(o.joins)+1-placement.ReplicationFactor, 0):], pendingJoin{request, now})
+	o.joins = append(o.joins[max(len(o.joins)+1-placement.VoterCount, 0):], pendingJoin{request, now})
 }
 
 func (o *overrides) hasRecentRequest(nodeID meta.NodeID, now hlc.Instant) bool {

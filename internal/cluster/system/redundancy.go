@@ -44,7 +44,7 @@ func (l *leader) findRedundancy() meta.Redundancy {
 		return meta.RedundancyComplete
 	case isGroupRedundant:
 		return meta.RedundancyOfSystemGroup
-	case len(l.state.listCountedNodes()) < placement.ReplicationFactor:
+	case len(l.state.listCountedNodes()) < meta.MinRedundantVoterCount:
 		return meta.RedundancyWaived
 	}
 	return meta.RedundancyPending

@@ -13,7 +13,6 @@ import (
 
 	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/cluster/placement"
 	"github.com/tidemark-db/tidemark/internal/tools/localcluster"
 )
 
@@ -26,7 +25,7 @@ const (
 )
 
 const (
-	replicationFactor = placement.ReplicationFactor
+	replicationFactor = 3
 	maxSystemMembers  = 5
 	probeBatchSize    = 1000
 )

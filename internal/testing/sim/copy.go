@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/cluster/placement"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/kv/restartcheck"
 	"github.com/tidemark-db/tidemark/internal/server/node"
@@ -70,7 +69,7 @@ func (m *machine) retireCopy() {
 
 // waitForRequiredCopy reports whether the copy of one of two voters has stopped the cluster.
 func (s *simulation) waitForRequiredCopy() bool {
-	if !s.growth.isSecondNodeRestored || s.parameters.machineCount >= placement.ReplicationFactor {
+	if !s.growth.isSecondNodeRestored || s.parameters.machineCount >= oracle.VoterCount {
 		return false
 	}
 	return !s.waitForRecovery() && s.hasWaitingCopy()
@@ -79,7 +78,7 @@ func (s *simulation) waitForRequiredCopy() bool {
 // waitForBlockedSoleVoter reports whether a cluster that grows from one or two nodes needs recover, because a restarted
 // sole voter waits for a node on a copy. That copy is kept while a range has a sole voter. Any other stall fails the run.
 func (s *simulation) waitForBlockedSoleVoter() bool {
-	if s.growth.isComplete || s.growth.isSecondNodeRestored || s.parameters.machineCount >= placement.ReplicationFactor ||
+	if s.growth.isComplete || s.growth.isSecondNodeRestored || s.parameters.machineCount >= oracle.VoterCount ||
 		!slices.ContainsFunc(s.machines, func(m *machine) bool { return m.hasOldDisk }) || s.waitForRecovery() {
 		return false
 	}

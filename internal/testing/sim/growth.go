@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/cluster/placement"
 	"github.com/tidemark-db/tidemark/internal/kv/store"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 )
@@ -36,21 +35,21 @@ type growth struct {
 // the loss of a disk at the first acknowledgement, at the first readiness or at the time before them.
 func (s *simulation) startGrowth() {
 	r, g := s.random, &s.growth
-	if s.updateGrowth(); g.isComplete || len(s.machines) < placement.ReplicationFactor && !r.drawChance(growthPercent) {
+	if s.updateGrowth(); g.isComplete || len(s.machines) < oracle.VoterCount && !r.drawChance(growthPercent) {
 		return
 	}
-	for range placement.ReplicationFactor - len(s.machines) {
+	for range oracle.VoterCount - len(s.machines) {
 		s.scheduleEvent(r.drawSkewedDuration(s.parameters.faultPhase/2, 5), func() {
-			if len(s.machines) < placement.ReplicationFactor {
+			if len(s.machines) < oracle.VoterCount {
 				s.addMachine().startProcess()
-				s.canLoseNode = len(s.machines) == placement.ReplicationFactor
+				s.canLoseNode = len(s.machines) == oracle.VoterCount
 			}
 		})
 	}
 	isLossDue := drawElement(r,
 		func() bool { return len(s.listPromisedRanges()) > 0 },
 		func() bool { return g.isComplete },
-		func() bool { return len(s.machinesByNode) >= placement.ReplicationFactor && r.drawChance(2) },
+		func() bool { return len(s.machinesByNode) >= oracle.VoterCount && r.drawChance(2) },
 		func() bool { return false })
 	var poll func()
 	poll = func() {
@@ -74,7 +73,7 @@ func (s *simulation) updateGrowth() {
 }
 
 func (s *simulation) startProbe() {
-	if key := s.drawKey(); len(s.machinesByNode) >= placement.ReplicationFactor && s.random.drawChance(30) {
+	if key := s.drawKey(); len(s.machinesByNode) >= oracle.VoterCount && s.random.drawChance(30) {
 		s.growth.probes = append(s.growth.probes, s.startPut(s.getLeaseholder(key), key))
 	}
 }
@@ -97,7 +96,7 @@ func (s *simulation) isLossTolerated(m *machine) bool {
 // possible only in a cluster of one or two nodes, and before the first acknowledgement of a new cluster.
 func (s *simulation) waitForLostMajority() bool {
 	lostNodeID := s.growth.lostNodeID
-	if lostNodeID == 0 || s.parameters.machineCount >= placement.ReplicationFactor && (lostNodeID != 1 || s.counts[CounterAcknowledgedWrite] > 0) {
+	if lostNodeID == 0 || s.parameters.machineCount >= oracle.VoterCount && (lostNodeID != 1 || s.counts[CounterAcknowledgedWrite] > 0) {
 		return false
 	}
 	// A promotion of the lost node may be in a log, or a newer configuration on its way.

@@ -53,11 +53,11 @@ func (p *process) transferLease(key oracle.KeyIndex, target meta.NodeID) {
 func requestMove(s *simulation, key oracle.KeyIndex) {
 	var targets []meta.NodeID
 	for _, index := range s.random.Perm(len(s.machines)) {
-		if m := s.machines[index]; m.disk.nodeID != 0 && !m.isDecommissioning && m.mayVote() && len(targets) < placement.ReplicationFactor {
+		if m := s.machines[index]; m.disk.nodeID != 0 && !m.isDecommissioning && m.mayVote() && len(targets) < oracle.VoterCount {
 			targets = append(targets, m.disk.nodeID)
 		}
 	}
-	if p := s.getLeaseholder(key).process; p != nil && len(targets) == placement.ReplicationFactor {
+	if p := s.getLeaseholder(key).process; p != nil && len(targets) == oracle.VoterCount {
 		p.assignMove(key, targets...)
 	}
 }
@@ -114,7 +114,7 @@ func (p *process) acquireHold(request collection.CreateHold, ttl time.Duration, 
 func requestMembershipChange(s *simulation, _ oracle.KeyIndex) {
 	m := s.drawMachine()
 	others := slices.DeleteFunc(slices.Clone(s.machines), func(other *machine) bool { return other == m || other.isRetired || other.region == readOnlyRegion })
-	isReplaceable := len(others) >= placement.ReplicationFactor &&
+	isReplaceable := len(others) >= oracle.VoterCount &&
 		(!m.mayVote() || slices.ContainsFunc(others, func(other *machine) bool { return other.region == m.region }))
 	switch {
 	case s.parameters.togglesReadOnly && s.random.drawChance(50):

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/cluster/placement"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/kv/store"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
@@ -120,7 +119,7 @@ func (s *simulation) checkSystemGroup() error {
 	hasLostVoter := slices.ContainsFunc(voters, func(nodeID meta.NodeID) bool {
 		return s.findProcess(nodeID) == nil || s.findProcess(nodeID).isReadOnly()
 	})
-	if hasLostVoter || leader.node.Member.IsGroupForming() || s.countVotingProcesses() >= placement.ReplicationFactor && len(voters) < placement.ReplicationFactor {
+	if hasLostVoter || leader.node.Member.IsGroupForming() || s.countVotingProcesses() >= oracle.VoterCount && len(voters) < oracle.VoterCount {
 		return fmt.Errorf("the system group has not settled, and has the voters %v", voters)
 	}
 	return nil

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/cluster/placement"
+	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 )
 
 // CounterNonVoter counts the non-voters that have caught up after a fault phase.
@@ -16,7 +16,7 @@ const readOnlyRegion meta.Region = "read-only"
 // drawTopology gives some clusters zones, and some a read-only region.
 func (p *parameters) drawTopology(r random) {
 	p.zoneCount = drawElement(r, 0, 0, 2, 3)
-	if p.machineCount >= placement.ReplicationFactor {
+	if p.machineCount >= oracle.VoterCount {
 		p.readOnlyMachineCount = drawElement(r, 0, 0, 0, 0, 0, 0, 1, 2)
 		p.togglesReadOnly = p.readOnlyMachineCount > 0 && r.drawChance(30)
 	}
@@ -64,7 +64,7 @@ func (s *simulation) countVotingProcesses() int {
 // checkRoles checks that a range has its voters, one non-voter if a region is read-only, and no other replica.
 func (s *simulation) checkRoles(descriptor *meta.Descriptor) error {
 	votingCount := s.countVotingProcesses()
-	voterCount, nonVoterCount := min(placement.ReplicationFactor, votingCount), min(1, len(s.listProcesses())-votingCount)
+	voterCount, nonVoterCount := min(oracle.VoterCount, votingCount), min(1, len(s.listProcesses())-votingCount)
 	if descriptor.CountVoters() != voterCount || len(descriptor.ListNonVoters()) != nonVoterCount || len(descriptor.Replicas) != voterCount+nonVoterCount {
 		return fmt.Errorf("expected %d voters, %d non-voters and no learner", voterCount, nonVoterCount)
 	}

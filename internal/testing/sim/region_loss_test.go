@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/cluster/placement"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 )
 
@@ -19,7 +18,7 @@ func TestLeaseholderWithoutASuccessorSwapsItselfOut(t *testing.T) {
 		s.holder.process.assignMove(0, spare.disk.nodeID, s.follower.disk.nodeID, s.otherFollower.disk.nodeID)
 		s.requireEvent(availabilityTimeout, "the move", func() bool {
 			descriptor := s.model.GetRange(0).Descriptor
-			oracle.Require(descriptor.IsJoint() || descriptor.CountVoters() == placement.ReplicationFactor, "the replicas are %v", descriptor.Replicas)
+			oracle.Require(descriptor.IsJoint() || descriptor.CountVoters() == oracle.VoterCount, "the replicas are %v", descriptor.Replicas)
 			_, hasHolder := descriptor.FindNode(s.holder.disk.nodeID)
 			return !hasHolder
 		})

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/cluster/placement"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 )
 
@@ -26,7 +25,7 @@ func TestReplacingTheLeaseholderNeverNeedsThreeOfFourVoters(t *testing.T) {
 			s.getLeaseholder(0).process.assignMove(0, targets...)
 			s.runFor(5 * time.Millisecond)
 			descriptor := s.model.GetRange(0).Descriptor
-			oracle.Require(descriptor.IsJoint() || descriptor.CountVoters() == placement.ReplicationFactor, "the replicas are %v", descriptor.Replicas)
+			oracle.Require(descriptor.IsJoint() || descriptor.CountVoters() == oracle.VoterCount, "the replicas are %v", descriptor.Replicas)
 			_, hasHolder := descriptor.FindNode(s.holder.disk.nodeID)
 			isMoved = !hasHolder
 		}

@@ -4,7 +4,7 @@ var placementMutations = []Mutation{
 	newMutation("Ranges that wait for a verifier stop the repair of their copyset", inPackage("testing/sim", "TestRangesAreRepairedBesideWaitingRangesOfTheirCopyset"),
 		newEdit("kv/store/range_health.go", "c.listWritableRanges()\n", "nil\n")),
 	newMutation("One region gets three of five system voters", inPackage("cluster/placement", "TestChooseSystemMembers"),
-		newEdit("cluster/placement/members.go", "members = members[:ReplicationFactor]", "")),
+		newEdit("cluster/placement/members.go", "members = members[:MinSystemVoterCount]", "")),
 	newMutation("The system group passes through two of four voters in one region", inPackage("cluster/system", "TestGrowingGroupNeverDependsOnOneRegion"),
 		newEdit("cluster/system/leader_membership.go", " || isPremature {", " || false && isPremature {")),
 	newMutation("A leaseholder promotes its replacement as a fourth voter", inPackage("testing/sim", "TestLeaseholderWithoutASuccessorSwapsItselfOut"),
