@@ -5,13 +5,13 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/kv/nodelog"
 	"github.com/tidemark-db/tidemark/internal/kv/raftutil"
-	"github.com/tidemark-db/tidemark/internal/kv/store"
 )
 
 // Log is a member's own log. Its checkpoints are records, so it is replayed from whichever segment is the oldest.
 type Log interface {
-	store.Log
+	nodelog.Log
 	GetOldestSegment() uint64
 }
 

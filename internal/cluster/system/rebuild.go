@@ -12,7 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/cluster/backupstate"
 	"github.com/tidemark-db/tidemark/internal/cluster/collection"
 	"github.com/tidemark-db/tidemark/internal/cluster/settings"
-	"github.com/tidemark-db/tidemark/internal/kv/store"
+	"github.com/tidemark-db/tidemark/internal/kv/nodelog"
 )
 
 // NewLostNodeError returns the error that stops a node when it meets one of a later cluster generation.
@@ -97,7 +97,7 @@ func (m *Member) Rebuild(rebuild *Rebuild) error {
 		}
 		appendFirstState(m.Log, s, m.config.NodeID)
 	}
-	if err := store.SyncLog(m.Log); err != nil {
+	if err := nodelog.SyncLog(m.Log); err != nil {
 		return err
 	}
 	return m.Log.RemoveBefore(segment)

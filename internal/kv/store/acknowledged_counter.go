@@ -1,6 +1,9 @@
 package store
 
-import "github.com/tidemark-db/tidemark/internal/base/meta"
+import (
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/nodelog"
+)
 
 // GetAcknowledgedCounter returns the highest argument of SaveAcknowledgedCounter. A Rebuild resets it to zero.
 func (s *Store) GetAcknowledgedCounter() meta.DiskCounter { return s.log.acknowledgedCounter }
@@ -14,5 +17,5 @@ func (s *Store) SaveAcknowledgedCounter(counter meta.DiskCounter) {
 }
 
 func (lw *logWriter) logAcknowledgedCounter() {
-	lw.appendNodeRecord(&logRecord{kind: recordAcknowledgedCounter, counter: lw.acknowledgedCounter})
+	lw.AppendRecord(&nodelog.Record{Kind: nodelog.KindAcknowledgedCounter, Counter: lw.acknowledgedCounter})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
+	"github.com/tidemark-db/tidemark/internal/storage/raftlog/memlog"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
@@ -18,9 +19,8 @@ type slowDiskExecutor struct {
 	background []func()
 }
 
-func (*slowDiskExecutor) Post(task func())             { task() }
-func (*slowDiskExecutor) PostPriorityTask(task func()) { task() }
-func (e *slowDiskExecutor) Go(task func())             { e.background = append(e.background, task) }
+func (*slowDiskExecutor) Post(task func()) { task() }
+func (e *slowDiskExecutor) Go(task func()) { e.background = append(e.background, task) }
 
 func (e *slowDiskExecutor) runBackground() {
 	for ; len(e.background) > 0; e.background = e.background[1:] {
@@ -41,7 +41,8 @@ func replicateWrites(s *Store, r *localReplica, writes ...replica.StampedWrite) 
 	})
 	r.group.TakeReady(&s.pipeline.ready)
 	s.pipeline.persistReady(r, &s.pipeline.ready, nil)
-	s.log.open.moveTo(&s.log.durable)
+	s.log.StartSync(s.now)
+	s.deps.Log.(*memlog.Log).CompleteSync()
 	s.pipeline.finishDurable()
 	s.applier.loader.startWorkers(s.deps.Executor, s.now)
 }

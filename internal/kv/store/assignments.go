@@ -100,7 +100,7 @@ func (mv *replicaMover) executeAssignment(r *localReplica) {
 		return
 	}
 	successor := mv.peers.findEligibleFollower(r, assignment.Leaseholder)
-	if successor != nil && (!mv.peers.isFit(successor.NodeID) || mv.peers.getPeer(successor.NodeID).IsOnProbation(mv.now) || mv.sources.owesThirdCopy(r)) {
+	if successor != nil && (!mv.peers.IsFit(successor.NodeID) || mv.peers.GetPeer(successor.NodeID).IsOnProbation(mv.now) || mv.sources.owesThirdCopy(r)) {
 		successor = nil
 	}
 	if successor == nil && isSurplus {

@@ -29,7 +29,7 @@ func (r *localReplica) isPausedByMerge() bool {
 }
 
 func (av *availability) hasUsableLease(r *localReplica) bool {
-	return av.isServing(r) && r.getProposalLease().IsSettled() && !av.health.isDiskStalled && av.peers.hasLiveQuorum(r.state.Descriptor)
+	return av.isServing(r) && r.getProposalLease().IsSettled() && !av.health.isDiskStalled && av.peers.HasLiveQuorum(r.state.Descriptor)
 }
 
 // canProposeControl reports whether a split, transfer or replica change may be proposed now.
@@ -74,8 +74,8 @@ func (av *availability) expectsToServe(r *localReplica) bool {
 // It cannot learn of their new lease, so a request that waited here would only be kept from finding it.
 func (av *availability) mayBeReplaced(r *localReplica) bool {
 	leaderNodeID := r.search.Leader.NodeID
-	isLeaderSuspected := r.leader == nil && leaderNodeID != 0 && av.now >= av.peers.getSuspicionTime(leaderNodeID)
-	return isLeaderSuspected || av.health.isDiskStalled || !av.peers.hasLiveQuorum(r.state.Descriptor)
+	isLeaderSuspected := r.leader == nil && leaderNodeID != 0 && av.now >= av.peers.GetSuspicionTime(leaderNodeID)
+	return isLeaderSuspected || av.health.isDiskStalled || !av.peers.HasLiveQuorum(r.state.Descriptor)
 }
 
 // newUnavailableError says why a request cannot start or finish.
@@ -84,7 +84,7 @@ func (av *availability) newUnavailableError(r *localReplica) *meta.Error {
 	switch {
 	case av.health.isDiskStalled:
 		reason = "the node's disk is stalled"
-	case !av.peers.hasLiveQuorum(r.state.Descriptor):
+	case !av.peers.HasLiveQuorum(r.state.Descriptor):
 		reason = "a majority of its replicas is unreachable"
 	case av.now >= av.health.liveness.ValidUntil:
 		reason = "the node cannot reach the system group"

@@ -18,11 +18,11 @@ type CatchUpStatus struct {
 func (s *Store) GetCatchUpStatus(maxLag time.Duration) (status CatchUpStatus) {
 	s.readClock()
 	dg := s.diagnostics
-	for _, p := range dg.peers.all {
-		if p.stream == nil || !p.IsServing() {
+	for _, p := range dg.peers.All {
+		if p.Stream == nil || !p.IsServing() {
 			continue
 		}
-		for rangeID := range p.stream.VisitRanges() {
+		for rangeID := range p.Stream.VisitRanges() {
 			if r := dg.replicas.GetReplica(rangeID); r == nil || !r.isInstalled() {
 				status.MissingRanges = append(status.MissingRanges, rangeID)
 			}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/peers"
 )
 
 // census summarizes the suspect replicas: those with unfinished work, or with a member that waits for a verifier.
@@ -14,7 +15,7 @@ type census struct {
 	activeCount int
 	// followerLags covers the active followers, and followerCounts counts them by the peer that they follow.
 	followerLags   []LagSample
-	followerCounts map[*peer]int
+	followerCounts map[*peers.Peer]int
 	// lagging holds up to maxLaggingRanges replicas, worst first.
 	lagging []*localReplica
 	faults  []meta.FaultyRanges
@@ -34,7 +35,7 @@ type censusSweep struct {
 }
 
 func newCensus() *census {
-	return &census{followerCounts: map[*peer]int{}, faultIndexes: map[meta.FaultyRanges]int{}, writableRanges: map[meta.VoterSet][]meta.RangeID{}}
+	return &census{followerCounts: map[*peers.Peer]int{}, faultIndexes: map[meta.FaultyRanges]int{}, writableRanges: map[meta.VoterSet][]meta.RangeID{}}
 }
 
 // takeCensus visits at most Config.CensusStepSize replicas. If more are suspect, its result is that of earlier calls too.
@@ -79,8 +80,8 @@ func (dg *diagnostics) advanceSweep() *census {
 // listSuspectReplicas returns false if there may be more than Config.CensusStepSize, or if only a sweep finds them.
 func (dg *diagnostics) listSuspectReplicas() (suspects []*localReplica, isComplete bool) {
 	count := dg.scheduler.countEntries()
-	for _, p := range dg.peers.all {
-		count += len(p.waits.ranges)
+	for _, p := range dg.peers.All {
+		count += len(p.Waits.Ranges)
 	}
 	if count > dg.config.CensusStepSize || dg.health.isDiskFull || len(dg.checks.absentVerifiers) > 0 {
 		return nil, false
@@ -92,8 +93,8 @@ func (dg *diagnostics) listSuspectReplicas() (suspects []*localReplica, isComple
 		}
 	}
 	dg.scheduler.visitPending(add)
-	for _, p := range dg.peers.all {
-		for _, rangeID := range slices.Sorted(maps.Keys(p.waits.ranges)) {
+	for _, p := range dg.peers.All {
+		for _, rangeID := range slices.Sorted(maps.Keys(p.Waits.Ranges)) {
 			add(dg.replicas.findShared(p, rangeID))
 		}
 	}
@@ -108,7 +109,7 @@ func (dg *diagnostics) countReplicas(c *census, replicas []*localReplica) {
 		case r.hasPendingWork() || dg.isWithheld(r):
 			dg.countLag(c, r)
 			c.countFault(r, dg.findFault(r))
-		case slices.ContainsFunc(r.state.Descriptor.Replicas, func(member meta.Replica) bool { return dg.peers.isWaiting(member.NodeID, r.getRangeID()) }):
+		case slices.ContainsFunc(r.state.Descriptor.Replicas, func(member meta.Replica) bool { return dg.peers.IsWaiting(member.NodeID, r.getRangeID()) }):
 			c.countFault(r, dg.findFault(r))
 		}
 	}
@@ -131,7 +132,7 @@ func (dg *diagnostics) countLag(c *census, r *localReplica) {
 		c.lagging = append(c.lagging[:min(len(c.lagging), maxLaggingRanges-1)], r)
 		slices.SortStableFunc(c.lagging, func(a, b *localReplica) int { return cmp.Compare(a.getClosed(), b.getClosed()) })
 	}
-	if r.followed == dg.peers.self {
+	if r.followed == dg.peers.Self {
 		return
 	}
 	c.followerCounts[r.followed]++

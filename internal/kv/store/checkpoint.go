@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/kv/nodelog"
 )
 
 // purgeCheckpointInterval spaces the checkpoints that let a low disk free the space of removed replicas.
@@ -35,7 +36,7 @@ type checkpointer struct {
 
 // startCheckpoint starts a new segment, and copies into it the entries that are not yet applied, the streams' timestamps and the exclusions.
 func (cp *checkpointer) startCheckpoint() {
-	isDue := cp.log.sizeBytes >= cp.config.CheckpointBytes || cp.storage.versions.NeedsFlush() || cp.isExpiryDue || len(cp.adoptions) > 0 || cp.isPurgeDue()
+	isDue := cp.log.SizeBytes >= cp.config.CheckpointBytes || cp.storage.versions.NeedsFlush() || cp.isExpiryDue || len(cp.adoptions) > 0 || cp.isPurgeDue()
 	isDue = isDue || cp.log.hasUnsavedSize && cp.now.Sub(cp.startedAt) >= sizeCheckpointInterval
 	if cp.isRunning || !isDue || !cp.health.isVerified() {
 		return
@@ -44,7 +45,7 @@ func (cp *checkpointer) startCheckpoint() {
 	segment := cp.deps.Log.Rotate()
 	for r := range visitReplicasPrefetched(cp.log.dirty, partReplication) {
 		if entries := r.group.Log.GetEntriesAfter(r.state.AppliedIndex); len(entries) > 0 {
-			cp.log.appendRecord(r, &logRecord{kind: recordAppend, hardState: r.group.GetHardState(), entries: entries})
+			cp.log.appendReplicaRecord(r, &nodelog.Record{Kind: nodelog.KindAppend, HardState: r.group.GetHardState(), Entries: entries})
 		}
 	}
 	cp.logAdoptions()
@@ -52,8 +53,8 @@ func (cp *checkpointer) startCheckpoint() {
 	cp.log.logExclusions()
 	cp.log.logAcknowledgedCounter()
 	cp.log.logIncarnations()
-	cp.isRunning, cp.log.sizeBytes = true, 0
-	cp.log.afterSync(func() { cp.sealCheckpoint(segment) })
+	cp.isRunning, cp.log.SizeBytes = true, 0
+	cp.log.AfterSync(func() { cp.sealCheckpoint(segment) })
 }
 
 // isPurgeDue reports whether a purge waits for the flush of its fences.

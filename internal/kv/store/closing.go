@@ -4,6 +4,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/closedts"
+	"github.com/tidemark-db/tidemark/internal/kv/peers"
 	"github.com/tidemark-db/tidemark/internal/kv/restartcheck"
 )
 
@@ -46,13 +47,13 @@ func (cl *closer) closeInterval() {
 	cl.sequence++
 	cl.nextAt = cl.now.Add(cl.config.CloseInterval)
 
-	for _, p := range cl.peers.all {
-		isRequested := p.Status.SharesRanges && cl.peers.hasRecentUpdate(p)
-		if p != cl.peers.self && p.sharedRanges.GetCount() == 0 && !p.sender.HasChanges() && !isRequested {
+	for _, p := range cl.peers.All {
+		isRequested := p.Status.SharesRanges && cl.peers.HasRecentUpdate(p)
+		if p != cl.peers.Self && p.SharedRanges.GetCount() == 0 && !p.Sender.HasChanges() && !isRequested {
 			continue
 		}
-		update := p.sender.BuildUpdate(cl.health.liveness.Epoch, cl.sequence, closed)
-		if p == cl.peers.self {
+		update := p.Sender.BuildUpdate(cl.health.liveness.Epoch, cl.sequence, closed)
+		if p == cl.peers.Self {
 			cl.receiveUpdate(p, &update)
 		} else {
 			cl.sendPeerUpdate(p, update)
@@ -66,13 +67,13 @@ func (cl *closer) announceLastIndex(r *localReplica) {
 	if cl.availability.isServing(r) {
 		current = r.state.Descriptor
 		for _, member := range current.Replicas {
-			cl.peers.getPeer(member.NodeID).sender.Announce(current.RangeID, r.group.GetLastIndex())
+			cl.peers.GetPeer(member.NodeID).Sender.Announce(current.RangeID, r.group.GetLastIndex())
 		}
 	}
 	if r.announced != nil && r.announced != current {
 		for _, member := range r.announced.Replicas {
 			if current == nil || !hasNode(current, member.NodeID) {
-				cl.peers.getOrCreate(member.NodeID).sender.Withdraw(r.getRangeID())
+				cl.peers.GetOrCreate(member.NodeID).Sender.Withdraw(r.getRangeID())
 			}
 		}
 	}
@@ -85,22 +86,22 @@ func hasNode(descriptor *meta.Descriptor, nodeID meta.NodeID) bool {
 }
 
 // receiveUpdate costs O(entries of the update): unchanged ranges read the timestamp from the stream.
-func (cl *closer) receiveUpdate(p *peer, update *closedts.Update) {
+func (cl *closer) receiveUpdate(p *peers.Peer, update *closedts.Update) {
 	// After a fatal error no view is published, so the streams that the views follow must not advance.
-	if cl.err != nil || update.Epoch == 0 || p.stream != nil && update.Epoch < p.stream.GetEpoch() {
+	if cl.err != nil || update.Epoch == 0 || p.Stream != nil && update.Epoch < p.Stream.GetEpoch() {
 		return
 	}
-	if p.stream == nil || update.Epoch > p.stream.GetEpoch() {
-		ended := p.stream
-		p.stream = closedts.NewStream(closedts.StreamID{Sender: p.id, Epoch: update.Epoch})
+	if p.Stream == nil || update.Epoch > p.Stream.GetEpoch() {
+		ended := p.Stream
+		p.Stream = closedts.NewStream(closedts.StreamID{Sender: p.ID, Epoch: update.Epoch})
 		if ended != nil {
 			cl.handleAnnouncements(ended.ListRanges())
 		}
 	}
-	if update.IsFull() && p != cl.peers.self {
+	if update.IsFull() && p != cl.peers.Self {
 		cl.counts.FullUpdateCount++
 	}
-	p.stream.Receive(update, cl.handleAnnouncements)
+	p.Stream.Receive(update, cl.handleAnnouncements)
 }
 
 func (cl *closer) handleAnnouncements(rangeIDs []meta.RangeID) {
@@ -122,16 +123,16 @@ func (cl *closer) handleAnnouncement(r *localReplica) {
 	}
 }
 
-func (r *localReplica) followPeer(p *peer) {
+func (r *localReplica) followPeer(p *peers.Peer) {
 	if r.followed != nil {
-		r.followed.followerCount--
+		r.followed.FollowerCount--
 		r.followed = nil
 	}
 	if p != nil {
-		if index, isAnnounced := p.stream.GetIndex(r.getRangeID()); isAnnounced {
+		if index, isAnnounced := p.Stream.GetIndex(r.getRangeID()); isAnnounced {
 			r.followed = p
-			p.followerCount++
-			r.history.Follow(p.stream, index, r.state.AppliedIndex)
+			p.FollowerCount++
+			r.history.Follow(p.Stream, index, r.state.AppliedIndex)
 			return
 		}
 	}

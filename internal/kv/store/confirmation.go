@@ -57,7 +57,7 @@ func (cf *confirmer) serveConfirmations(r *localReplica) {
 		}
 		for i := range r.leader.followers {
 			follower := &r.leader.followers[i]
-			if follower.NodeID == c.soleRecipient || c.soleRecipient == 0 && follower.IsVoter() && cf.peers.isLive(follower.NodeID) {
+			if follower.NodeID == c.soleRecipient || c.soleRecipient == 0 && follower.IsVoter() && cf.peers.IsLive(follower.NodeID) {
 				cf.outboxes.sendToReplica(r, follower.Replica, &envelope{kind: envelopeTermRequest, term: r.leader.term, round: c.sentRound})
 			}
 		}
@@ -74,7 +74,7 @@ func (cf *confirmer) serveConfirmations(r *localReplica) {
 // chooseSoleRecipient returns the node of the nearer follower if its answer alone makes a quorum and can be expected, or zero.
 func (cf *confirmer) chooseSoleRecipient(r *localReplica) meta.NodeID {
 	near, p := cf.peers.findNearFollower(r)
-	if near == nil || !near.IsVoter() || r.state.Descriptor.IsJoint() || !p.IsLive() || cf.now < p.outbox.lateUntil {
+	if near == nil || !near.IsVoter() || r.state.Descriptor.IsJoint() || !p.IsLive() || cf.now < p.LateUntil {
 		return 0
 	}
 	return near.NodeID
@@ -82,7 +82,7 @@ func (cf *confirmer) chooseSoleRecipient(r *localReplica) meta.NodeID {
 
 // getAnswerDeadline returns when the sole recipient becomes late for the oldest waiting read.
 func (cf *confirmer) getAnswerDeadline(c *confirmations) hlc.Instant {
-	if p := cf.peers.getPeer(c.soleRecipient); p != nil {
+	if p := cf.peers.GetPeer(c.soleRecipient); p != nil {
 		return c.waiting[0].addedAt.Add(p.GetRoundTrip() + lateMargin)
 	}
 	return hlc.Never
@@ -92,7 +92,7 @@ func (cf *confirmer) getAnswerDeadline(c *confirmations) hlc.Instant {
 func (cf *confirmer) detectLateRecipient(c *confirmations) bool {
 	isLate := cf.now >= cf.getAnswerDeadline(c)
 	if isLate {
-		cf.peers.getPeer(c.soleRecipient).outbox.lateUntil = cf.now.Add(lateDuration)
+		cf.peers.GetPeer(c.soleRecipient).LateUntil = cf.now.Add(lateDuration)
 	}
 	return isLate
 }

@@ -49,42 +49,20 @@ func (h *health) measureLateness() {
 	}
 }
 
-// syncMeter finds the mean duration of an interval's syncs. The longest would make a healthy disk's outliers count.
-type syncMeter struct {
-	totalDuration time.Duration
-	count         int
-}
-
-func (m *syncMeter) recordSync(duration time.Duration) {
-	m.totalDuration += duration
-	m.count++
-}
-
-// takeMeanSync ends an interval. It counts a sync in progress if that raises the mean.
-func (lw *logWriter) takeMeanSync() time.Duration {
-	meter := lw.syncs
-	lw.syncs = syncMeter{}
-	mean := meter.totalDuration / time.Duration(max(meter.count, 1))
-	if lw.syncStartedAt == 0 {
-		return mean
-	}
-	return max(mean, (meter.totalDuration+lw.now.Sub(lw.syncStartedAt))/time.Duration(meter.count+1))
-}
-
 // evaluateNode runs once per interval. A change wakes the leaders, which then shed their leases.
 func (fd *failureDetector) evaluateNode() {
 	detector := &fd.health.detector
-	detector.Current.RecordDuration(peerhealth.CauseSync, fd.log.takeMeanSync())
+	detector.Current.RecordDuration(peerhealth.CauseSync, fd.log.TakeMeanSync(fd.now))
 	if r := fd.health.probe.replica; r != nil {
 		fd.health.measureApplyLag(r)
 	}
 	detector.Current.RecordDuration(peerhealth.CauseApply, fd.flow.getEngineLag())
 	detector.Current.RecordDuration(peerhealth.CauseRead, fd.reader.MeasureDiskLatency(fd.now))
 	fd.evaluatedPeers = fd.evaluatedPeers[:0]
-	for _, p := range fd.peers.all {
-		record, _ := fd.deps.Cluster.GetNode(p.id)
+	for _, p := range fd.peers.All {
+		record, _ := fd.deps.Cluster.GetNode(p.ID)
 		// A read-only node can take no lease, so its health must not decide whether this node gives up its own.
-		if p.Region, p.isReadOnly = record.Region, record.IsReadOnly; p.sharedRanges.GetCount() > 0 && !p.isReadOnly {
+		if p.Region, p.IsReadOnly = record.Region, record.IsReadOnly; p.SharedRanges.GetCount() > 0 && !p.IsReadOnly {
 			fd.evaluatedPeers = append(fd.evaluatedPeers, &p.Peer)
 		}
 	}
@@ -110,9 +88,9 @@ func (s *Store) ObserveDegradedNodes(observe func([]meta.NodeID)) {
 
 func (fd *failureDetector) reportDegradedNodes() {
 	var nodeIDs []meta.NodeID
-	for _, p := range fd.peers.all {
-		if p == fd.peers.self && fd.health.detector.IsDegraded() || p.Status.IsDegraded && fd.now.Sub(p.ReceivedAt) < peerRetention {
-			nodeIDs = append(nodeIDs, p.id)
+	for _, p := range fd.peers.All {
+		if p == fd.peers.Self && fd.health.detector.IsDegraded() || p.Status.IsDegraded && fd.now.Sub(p.ReceivedAt) < peerRetention {
+			nodeIDs = append(nodeIDs, p.ID)
 		}
 	}
 	if h := fd.health; !slices.Equal(nodeIDs, h.degradedNodes) {
@@ -121,36 +99,13 @@ func (fd *failureDetector) reportDegradedNodes() {
 	}
 }
 
-// findRegionRoundTrip returns the shortest last round trip to the other live peers of p's region, or zero.
-func (ps *peerSet) findRegionRoundTrip(p *peer) (shortest time.Duration) {
-	for _, other := range ps.all {
-		roundTrip := other.GetLastRoundTrip()
-		if other != p && other.IsLive() && roundTrip > 0 && (shortest == 0 || roundTrip < shortest) && other.Region == p.Region {
-			shortest = roundTrip
-		}
-	}
-	return shortest
-}
-
 // isSuspect is peerhealth.DegradationDetector.IsSuspect for any node, or true for one in a crash loop.
 func (ps *peerSet) isSuspect(nodeID meta.NodeID) bool {
 	if nodeID == ps.config.NodeID {
 		return ps.health.detector.IsSuspect() || ps.health.isInCrashLoop()
 	}
-	p := ps.getPeer(nodeID)
+	p := ps.GetPeer(nodeID)
 	return p != nil && p.Status.IsSuspect
-}
-
-// isFit reports whether a peer may get a lease that could also stay where it is.
-func (ps *peerSet) isFit(nodeID meta.NodeID) bool {
-	p := ps.getPeer(nodeID)
-	return p != nil && !p.Status.IsDegraded && !p.Status.IsStarting
-}
-
-// isFitOrOnProbation reports whether a peer may get a lease that would otherwise stay on an impaired node.
-func (ps *peerSet) isFitOrOnProbation(nodeID meta.NodeID) bool {
-	p := ps.getPeer(nodeID)
-	return p != nil && !p.Status.IsStarting && !p.Status.IsImpaired
 }
 
 // newCapacityError turns overloaded, which ends a write, into an error after which it tries the next leaseholder,

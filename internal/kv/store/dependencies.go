@@ -8,7 +8,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/eventloop"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/kv/nodelog"
 	"github.com/tidemark-db/tidemark/internal/kv/raftutil"
 	"github.com/tidemark-db/tidemark/internal/kv/restartcheck"
 	"github.com/tidemark-db/tidemark/internal/storage/engine"
@@ -20,7 +20,7 @@ import (
 type Dependencies struct {
 	Time     *hlc.ClusterClock
 	Engine   engine.Engine
-	Log      Log
+	Log      nodelog.Log
 	Network  meta.Network
 	Cluster  Cluster
 	Executor eventloop.Executor
@@ -36,27 +36,6 @@ type Dependencies struct {
 	// The observers may be nil.
 	RaftObserver    raftutil.Observer
 	StorageObserver history.Observer
-}
-
-// Log is the append-only record log that all replicas of a node share. It is read only at start.
-// A crash keeps a prefix of the records that includes all synced ones.
-type Log interface {
-	// Replay visits the records of firstSegment and all later segments, in order. It is called once, before
-	// any other method. A new log starts at segment 0. A record is valid only during its visit.
-	Replay(firstSegment uint64, visit func(record []byte) error) error
-	// GetCounter returns the counter of the last synced write.
-	GetCounter() meta.DiskCounter
-	// Append buffers a copy of record. It does no I/O.
-	Append(record []byte)
-	// AppendEncoded is Append for a record that encodes itself into the buffer. It returns the size of the record.
-	AppendEncoded(record wire.Appender) int
-	// Sync starts making all appended records durable, with a write even if there are none, and calls done
-	// from any goroutine. Calls complete in order. After one error, every later call fails.
-	Sync(done func(counter meta.DiskCounter, err error))
-	// Rotate directs later records to a new segment, and returns its number. It does no I/O.
-	Rotate() uint64
-	// RemoveBefore deletes the segments below segment. It blocks, and is safe for concurrent use.
-	RemoveBefore(segment uint64) error
 }
 
 // Cluster is the store's view of the system group. All methods are called on the store's thread and return at once.

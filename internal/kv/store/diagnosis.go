@@ -54,19 +54,19 @@ func (dg *diagnostics) describeStore() Status {
 	c := dg.takeCensus()
 	status.ActiveCount, status.FollowerLags = c.activeCount, slices.Clone(c.followerLags)
 	status.UnservedCount = dg.countUnserved()
-	for _, p := range dg.peers.all {
-		if p == dg.peers.self {
+	for _, p := range dg.peers.All {
+		if p == dg.peers.Self {
 			continue
 		}
-		if p.sharedRanges.GetCount() > 0 {
+		if p.SharedRanges.GetCount() > 0 {
 			status.PeerCount++
 			status.LivePeerCount += getDelta(false, p.IsLive())
-			record, _ := dg.deps.Cluster.GetNode(p.id)
+			record, _ := dg.deps.Cluster.GetNode(p.ID)
 			status.LiveVotingPeerCount += getDelta(false, p.IsLive() && !record.IsReadOnly)
 			status.CutOffPeerCount += getDelta(false, !p.IsLive() && !p.HasFailedRecently(dg.now) && record.IsLive && !record.IsReadOnly)
 		}
-		if idleCount := p.followerCount - c.followerCounts[p]; idleCount > 0 {
-			status.FollowerLags = append(status.FollowerLags, LagSample{Lag: dg.health.measureLag(p.stream.GetClosed()), ReplicaCount: idleCount})
+		if idleCount := p.FollowerCount - c.followerCounts[p]; idleCount > 0 {
+			status.FollowerLags = append(status.FollowerLags, LagSample{Lag: dg.health.measureLag(p.Stream.GetClosed()), ReplicaCount: idleCount})
 		}
 	}
 	for _, r := range c.lagging {
@@ -80,9 +80,9 @@ func (dg *diagnostics) describeStore() Status {
 // countUnserved returns the number of replicas that neither hold a lease nor follow a peer that closes timestamps.
 func (dg *diagnostics) countUnserved() int {
 	count := dg.replicas.GetCount() - dg.counts.LeaseCount
-	for _, p := range dg.peers.all {
+	for _, p := range dg.peers.All {
 		if p.IsServing() && dg.health.isVerified() {
-			count -= p.followerCount
+			count -= p.FollowerCount
 		}
 	}
 	return max(count, 0)
@@ -137,7 +137,7 @@ func (dg *diagnostics) describeReplica(r *localReplica) ReplicaStatus {
 // the state of the applied lease's holder is no cause: that lease may have been replaced.
 func (dg *diagnostics) explainLag(r *localReplica, lag time.Duration) (LagCause, string) {
 	holder := r.state.Lease.Holder
-	p := dg.peers.getPeer(holder.NodeID)
+	p := dg.peers.GetPeer(holder.NodeID)
 	announcer, announcedIndex := dg.peers.findAnnouncer(r)
 	if index, _ := r.history.GetAnnouncedIndex(); index > announcedIndex {
 		announcedIndex = index
@@ -151,10 +151,10 @@ func (dg *diagnostics) explainLag(r *localReplica, lag time.Duration) (LagCause,
 		return LagNone, "The replica is up to date."
 	case !isCatchingUp && dg.hasEpochEnded(holder.NodeID, holder.Epoch):
 		return LagNoLease, fmt.Sprintf("The lease of node %d ended with its epoch %d, and no live node has announced a later entry.", holder.NodeID, holder.Epoch)
-	case !isCatchingUp && p != dg.peers.self && !dg.peers.hasRecentUpdate(p):
-		return LagMissedUpdate, fmt.Sprintf("No update has arrived from the leaseholder, node %d, for over %v.", p.id, dg.config.PeerTimeout)
-	case p.stream != nil && p.stream.HasGap():
-		return LagMissedUpdate, fmt.Sprintf("An update from node %d was lost, and the full update has not arrived yet.", p.id)
+	case !isCatchingUp && p != dg.peers.Self && !dg.peers.HasRecentUpdate(p):
+		return LagMissedUpdate, fmt.Sprintf("No update has arrived from the leaseholder, node %d, for over %v.", p.ID, dg.config.PeerTimeout)
+	case p.Stream != nil && p.Stream.HasGap():
+		return LagMissedUpdate, fmt.Sprintf("An update from node %d was lost, and the full update has not arrived yet.", p.ID)
 	case r.machine.Transactions.HasPrepared() && dg.health.measureLag(r.history.Advance(r.state.AppliedIndex).Get()) <= healthyLag:
 		return LagTransaction, fmt.Sprintf("Transaction %s is prepared in the range, and its outcome is not known yet.",
 			r.machine.Transactions.ListPrepared()[0].Step.ID.Attempt)
@@ -163,5 +163,5 @@ func (dg *diagnostics) explainLag(r *localReplica, lag time.Duration) (LagCause,
 	case r.followed == nil:
 		return LagNoLease, fmt.Sprintf("No node serves the range. Its last lease was held by node %d in epoch %d.", holder.NodeID, holder.Epoch)
 	}
-	return LagNoLease, fmt.Sprintf("The leaseholder, node %d, cannot renew its liveness with the system group, so it closes nothing new.", p.id)
+	return LagNoLease, fmt.Sprintf("The leaseholder, node %d, cannot renew its liveness with the system group, so it closes nothing new.", p.ID)
 }

@@ -36,7 +36,7 @@ func (el *elector) reconcileFollower(r *localReplica) {
 	// An announcer that stays behind its follower has been deposed, and learns that from the answer to its heartbeat.
 	if index != r.state.AppliedIndex && !el.scheduler.waitForBurst(r) {
 		if el.now.Sub(r.search.LeaderContactAt) >= retransmitTimeout {
-			el.outboxes.sendToNode(r, announcer.id, &envelope{kind: envelopeProbe})
+			el.outboxes.sendToNode(r, announcer.ID, &envelope{kind: envelopeProbe})
 		}
 		el.scheduler.wakeAfter(r, retransmitTimeout)
 	}
@@ -56,7 +56,7 @@ func (el *elector) seekLeader(r *localReplica) {
 			wakeAt = min(wakeAt, el.now.Add(el.config.CloseInterval)) // Its next update may show a stall.
 		}
 		// If a holder that has finished starting does not announce the range, that has probably moved or merged while this node was down.
-		if holder := r.state.Lease.Holder.NodeID; candidacy.Holder == election.HolderUnknown && el.peers.isAcceptingLeases(holder) && el.peers.isFit(holder) && r.search.TakeEarlyLookUp(node) {
+		if holder := r.state.Lease.Holder.NodeID; candidacy.Holder == election.HolderUnknown && el.peers.isAcceptingLeases(holder) && el.peers.IsFit(holder) && r.search.TakeEarlyLookUp(node) {
 			el.deps.Cluster.LookUpNewerRange(r.getRangeID(), r.listedVersion)
 		}
 	case election.WaitToLead:
@@ -112,19 +112,19 @@ func (el *elector) describeCandidacy(r *localReplica) election.Range {
 	described.IsHandoverStalled = el.peers.isHandoverStalled(r)
 	for _, member := range descriptor.Replicas {
 		if member.ID == r.group.GetID() {
-			described.IsCandidate = member.IsVoter() && !r.isBehindVerifier() && el.health.canLead() && el.peers.hasLiveQuorum(descriptor)
+			described.IsCandidate = member.IsVoter() && !r.isBehindVerifier() && el.health.canLead() && el.peers.HasLiveQuorum(descriptor)
 		} else if member.IsVoter() && el.peers.isAcceptingLeases(member.NodeID) && (el.peers.hasPrecedence(r, member.NodeID, el.config.NodeID) || el.health.isDraining()) {
 			described.Rank++
 		}
 	}
-	switch p := el.peers.getPeer(holder.NodeID); {
-	case p == el.peers.self && el.health.isInCrashLoop() && described.Rank > 0:
+	switch p := el.peers.GetPeer(holder.NodeID); {
+	case p == el.peers.Self && el.health.isInCrashLoop() && described.Rank > 0:
 		// It waits as for an unknown holder, so that another replica wins.
-	case p == el.peers.self:
+	case p == el.peers.Self:
 		described.Holder = election.HolderSelf
 	case p != nil && p.LiveSince != 0 && !p.IsLive():
 		described.Holder, described.HolderFailedAt = election.HolderFailed, p.FailedAt
-	case el.peers.isAcceptingLeases(holder.NodeID) && !p.Status.IsDegraded && p.stream.GetEpoch() != holder.Epoch && el.peers.hasPrecedence(r, holder.NodeID, el.config.NodeID):
+	case el.peers.isAcceptingLeases(holder.NodeID) && !p.Status.IsDegraded && p.Stream.GetEpoch() != holder.Epoch && el.peers.hasPrecedence(r, holder.NodeID, el.config.NodeID):
 		described.Holder, described.HolderLiveSince = election.HolderRestarted, p.LiveSince
 	}
 	return described
@@ -138,17 +138,17 @@ func (r *localReplica) getPriority(nodeID meta.NodeID) uint32 {
 // node with a bad link cannot depose a leader that the others can reach.
 func (el *elector) hasLiveLeaderOtherThan(r *localReplica, candidate meta.NodeID) bool {
 	if r.leader != nil {
-		return el.health.canLead() && el.peers.hasLiveQuorum(r.state.Descriptor)
+		return el.health.canLead() && el.peers.HasLiveQuorum(r.state.Descriptor)
 	}
 	// Below PeerTimeout, so that two followers that lost the same leader agree that it is gone.
 	recently := el.now.Add(-el.config.PeerTimeout * 2 / 3)
-	if announcer, _ := el.peers.findAnnouncer(r); announcer != nil && announcer.id != candidate && announcer == r.followed && announcer.ReceivedAt > recently {
+	if announcer, _ := el.peers.findAnnouncer(r); announcer != nil && announcer.ID != candidate && announcer == r.followed && announcer.ReceivedAt > recently {
 		return true
 	}
 	if el.peers.isLeaderResigning(r, r.search.Leader.NodeID) {
 		return false
 	}
-	return r.search.Leader.NodeID != candidate && r.search.LeaderContactAt > recently && el.peers.isLive(r.search.Leader.NodeID)
+	return r.search.Leader.NodeID != candidate && r.search.LeaderContactAt > recently && el.peers.IsLive(r.search.Leader.NodeID)
 }
 
 // isTermSuperseded reports whether the sender of preVote has applied an entry of a later term than this replica's.

@@ -7,8 +7,6 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
-	"github.com/tidemark-db/tidemark/internal/kv/closedts"
-	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
@@ -39,33 +37,5 @@ func FuzzEnvelope(f *testing.F) {
 			return nil, err
 		}
 		return e.appendTo(nil), decoder.Finish()
-	}, seeds...)
-}
-
-func FuzzPeerUpdate(f *testing.F) {
-	seed := peerUpdate{
-		status: peerhealth.Status{IsAvailable: true, NeedsFullUpdate: true, SentAt: 77, ClockLead: 5},
-		update: closedts.Update{Epoch: 1, Sequence: 2, Closed: 70, Indexes: []closedts.RangeIndex{{RangeID: 3, Index: 4}}},
-	}
-	testkit.FuzzRoundTrip(f, func(encoded []byte) ([]byte, error) {
-		b, err := decodePeerUpdate(encoded)
-		return b.encodeUpdate(), err
-	}, seed.encodeUpdate())
-}
-
-func FuzzLogRecord(f *testing.F) {
-	var seeds [][]byte
-	for _, kind := range []recordKind{recordAppend, recordSnapshot, recordDestroy} {
-		record := logRecord{kind: kind, rangeID: 3, replicaID: 1, hardState: raftpb.HardState{Term: 2, Vote: 1, Commit: 5}, entries: seedEntries, snapshot: []byte("x"), snapshotAfter: 7}
-		seeds = append(seeds, record.AppendTo(nil))
-	}
-	watermarks := logRecord{kind: recordWatermarks, watermarks: closedts.Record{
-		Streams:  []closedts.StreamTimestamp{{ID: closedts.StreamID{Sender: 2, Epoch: 4}, Closed: 70}},
-		Replicas: []closedts.ReplicaWatermark{{RangeID: 3, ReplicaID: 1}},
-	}}
-	seeds = append(seeds, watermarks.AppendTo(nil))
-	testkit.FuzzRoundTrip(f, func(encoded []byte) ([]byte, error) {
-		record, err := decodeLogRecord(encoded)
-		return record.AppendTo(nil), err
 	}, seeds...)
 }

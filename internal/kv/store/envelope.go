@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/kv/peers"
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 	"github.com/tidemark-db/tidemark/internal/kv/raftutil"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
@@ -81,7 +82,7 @@ type envelope struct {
 	hasHigherTerm bool                         // envelopeTerm
 
 	verifier    *restartCheckMessage // the verifier kinds
-	waitVersion waitVersion          // envelopeWaiting
+	waitVersion peers.WaitVersion    // envelopeWaiting
 
 	assignment meta.Assignment   // envelopeAssignment
 	mergeID    replica.MergeID   // envelopeMergeAborted

@@ -3,6 +3,7 @@ package store
 import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/kv/peers"
 )
 
 func appendRestartCheckBody(buffer []byte, e envelope) []byte {
@@ -33,7 +34,7 @@ func appendWaitingBody(buffer []byte, e envelope) []byte {
 
 func decodeWaitingBody(e *envelope, body []byte) error {
 	decoder := wire.NewDecoder(body)
-	e.waitVersion = wire.ReadInt[waitVersion](decoder)
+	e.waitVersion = wire.ReadInt[peers.WaitVersion](decoder)
 	return decoder.Finish()
 }
 

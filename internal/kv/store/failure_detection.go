@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/kv/closedts"
 	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
+	"github.com/tidemark-db/tidemark/internal/kv/peers"
 	"github.com/tidemark-db/tidemark/internal/kv/restartcheck"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
 )
@@ -38,19 +39,12 @@ type failureDetector struct {
 // detectFailures runs once per interval, in O(peers).
 func (fd *failureDetector) detectFailures() {
 	stoppedFor := max(fd.now.Sub(fd.closing.nextAt), 0)
-	fd.peers.all = slices.DeleteFunc(fd.peers.all, func(p *peer) bool {
-		if p == fd.peers.self {
-			return false
-		}
+	fd.peers.RemovePeers(func(p *peers.Peer) bool {
 		if stoppedFor > fd.config.CloseInterval {
 			p.ExcludePause(stoppedFor, fd.now)
 		}
 		fd.refreshPeer(p)
-		isUnused := p.sharedRanges.GetCount() == 0 && p.followerCount == 0 && !p.sender.HasChanges() && fd.now.Sub(p.ReceivedAt) > peerRetention
-		if isUnused {
-			fd.peers.forgetPeer(p.id)
-		}
-		return isUnused
+		return p.SharedRanges.GetCount() == 0 && p.FollowerCount == 0 && !p.Sender.HasChanges() && fd.now.Sub(p.ReceivedAt) > peerRetention
 	})
 	fd.checkDiskStall()
 	fd.checkCutOff()
@@ -59,31 +53,31 @@ func (fd *failureDetector) detectFailures() {
 	fd.elector.resumeElections()
 }
 
-func (fd *failureDetector) evaluatePeer(p *peer) peerhealth.State {
+func (fd *failureDetector) evaluatePeer(p *peers.Peer) peerhealth.State {
 	switch {
-	case !fd.peers.hasRecentUpdate(p) || !p.Status.IsAvailable || fd.exclusions.IsExcluded(p.id):
+	case !fd.peers.HasRecentUpdate(p) || !p.Status.IsAvailable || fd.exclusions.IsExcluded(p.ID):
 		return peerhealth.StateFailed
-	case p.stream == nil || fd.hasEpochEnded(p.id, p.stream.GetEpoch()):
+	case p.Stream == nil || fd.hasEpochEnded(p.ID, p.Stream.GetEpoch()):
 		return peerhealth.StateLive
 	}
 	return peerhealth.StateServing
 }
 
 // refreshPeer wakes the shared ranges once when a peer fails or returns. A peer that stays dead costs nothing per range.
-func (fd *failureDetector) refreshPeer(p *peer) {
+func (fd *failureDetector) refreshPeer(p *peers.Peer) {
 	state := fd.evaluatePeer(p)
 	switch previous := p.SetState(state, fd.now); {
 	case previous == state:
 		return
 	case state == peerhealth.StateFailed:
-		fd.incoming.AbandonTransfers(p.id)
+		fd.incoming.AbandonTransfers(p.ID)
 	case previous == peerhealth.StateFailed:
-		fd.scheduler.pace.ExpectExchanges(fd.now, p.sharedRanges.GetCount())
+		fd.scheduler.pace.ExpectExchanges(fd.now, p.SharedRanges.GetCount())
 	}
 	// The peer's own leases come first, because their closed timestamps stand still.
 	var others []*localReplica
 	for r := range visitReplicasPrefetched(fd.replicas.listShared(p), 0) {
-		if r.state.Lease.Holder.NodeID == p.id {
+		if r.state.Lease.Holder.NodeID == p.ID {
 			fd.scheduler.addToBacklog(r)
 		} else if r.leader != nil || r.followed == nil || r.hasPendingWork() { // An idle follower of another node is unaffected.
 			others = append(others, r)
@@ -94,23 +88,23 @@ func (fd *failureDetector) refreshPeer(p *peer) {
 	}
 }
 
-func (fd *failureDetector) handlePeerUpdate(p *peer, payload []byte) error {
-	b, err := decodePeerUpdate(payload)
+func (fd *failureDetector) handlePeerUpdate(p *peers.Peer, payload []byte) error {
+	b, err := peers.DecodeUpdate(payload)
 	if err != nil {
 		return err
 	}
-	fd.replicator.recordFullDisk(p, b.status.IsDiskFull)
-	p.RecordStatus(b.status, fd.now)
+	fd.replicator.recordFullDisk(p, b.Status.IsDiskFull)
+	p.RecordStatus(b.Status, fd.now)
 	if p.DetectOwnSuspension() {
 		fd.deps.Time.RecordSuspension()
 	}
-	if fd.replicator.recordStartEpoch(p, b.startEpoch); b.startEpoch == p.startEpoch {
-		fd.replicator.recordWaitVersion(p, b.waitVersion)
+	if fd.replicator.recordStartEpoch(p, b.StartEpoch); b.StartEpoch == p.StartEpoch {
+		fd.replicator.recordWaitVersion(p, b.WaitVersion)
 	}
-	if b.status.NeedsFullUpdate {
-		p.sender.RequestFull()
+	if b.Status.NeedsFullUpdate {
+		p.Sender.RequestFull()
 	}
-	fd.closing.receiveUpdate(p, &b.update)
+	fd.closing.receiveUpdate(p, &b.Closed)
 	fd.refreshPeer(p)
 	return nil
 }
@@ -134,8 +128,8 @@ func (fd *failureDetector) refreshLiveness() {
 	}
 	// The old epoch's leases are void. Each is regained by a takeover, above that epoch's expiration.
 	fd.clock.Reset()
-	for _, p := range fd.peers.all {
-		p.sender = closedts.Sender{}
+	for _, p := range fd.peers.All {
+		p.Sender = closedts.Sender{}
 	}
 	fd.replicas.visitAll(func(r *localReplica) {
 		r.announced = nil
@@ -169,10 +163,10 @@ func (fd *failureDetector) wakeLeaders() {
 }
 
 func (fd *failureDetector) checkDiskStall() {
-	startedAt := fd.log.syncStartedAt
-	isStalled := startedAt != 0 && fd.now.Sub(startedAt) > diskStallTimeout
+	syncAge := fd.log.GetSyncAge(fd.now)
+	isStalled := syncAge > diskStallTimeout
 	if isStalled && !fd.health.isDiskStalled {
-		fd.deps.Logger.Warn("a sync of the Raft log is stalled; peers will take over", "duration", fd.now.Sub(startedAt))
+		fd.deps.Logger.Warn("a sync of the Raft log is stalled; peers will take over", "duration", syncAge)
 	}
 	fd.setHealthFlag(&fd.health.isDiskStalled, isStalled)
 }
@@ -180,7 +174,7 @@ func (fd *failureDetector) checkDiskStall() {
 // checkCutOff notices that heartbeats go unanswered for this node only. If they still arrive,
 // its epoch never ends, so no peer would take over the leases that it cannot use.
 func (fd *failureDetector) checkCutOff() {
-	hasEligiblePeer := slices.ContainsFunc(fd.peers.all, func(p *peer) bool { return !p.isReadOnly && fd.peers.isAcceptingLeases(p.id) })
+	hasEligiblePeer := slices.ContainsFunc(fd.peers.All, func(p *peers.Peer) bool { return !p.IsReadOnly && fd.peers.isAcceptingLeases(p.ID) })
 	if fd.now < fd.health.liveness.ValidUntil || !hasEligiblePeer {
 		fd.health.cutOffSince = 0
 	} else if fd.health.cutOffSince == 0 {

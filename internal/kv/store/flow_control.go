@@ -107,7 +107,7 @@ func (fc *flowControl) isReplicated(e inflightEntry) bool {
 		return false
 	}
 	return !fc.admission.IsLimiting(fc.now) || !slices.ContainsFunc(leader.followers, func(follower raftdriver.Follower) bool {
-		p := fc.peers.getPeer(follower.NodeID)
+		p := fc.peers.GetPeer(follower.NodeID)
 		followsLog := follower.Applied >= max(e.replica.group.Log.GetCompactedIndex(), 1)
 		return followsLog && follower.Applied < e.index && follower.IsVoter() && !p.Status.IsDegraded && (p.IsLive() || p.HasFailedRecently(fc.now))
 	})

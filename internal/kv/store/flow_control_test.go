@@ -46,7 +46,7 @@ func TestWindowWaitsForASlowFollowerOnlyUnderOverload(t *testing.T) {
 		if test.needsSnapshot {
 			follower.Applied = 0
 		}
-		slow := s.peers.getPeer(3)
+		slow := s.peers.GetPeer(3)
 		if slow.SetState(peerhealth.StateLive, s.now); test.failedFor > 0 {
 			slow.SetState(peerhealth.StateFailed, s.now.Add(-test.failedFor))
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/peers"
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
@@ -38,39 +39,21 @@ func (s *Store) SetDiskFull(isFull bool) {
 	}
 }
 
-// isDiskFull is false for this node, whose log has every entry that it replicates.
-func (ps *peerSet) isDiskFull(nodeID meta.NodeID) bool {
-	p := ps.getPeer(nodeID)
-	return p != nil && p.Status.IsDiskFull
-}
-
-// canWithholdPuts reports whether the node's disk is full, and the range commits without any such follower.
-func (ps *peerSet) canWithholdPuts(descriptor *meta.Descriptor, nodeID meta.NodeID) bool {
-	return ps.isDiskFull(nodeID) && ps.hasQuorumWithout(descriptor, nodeID)
-}
-
-// hasQuorumWithout also omits the followers whose disk is full.
-func (ps *peerSet) hasQuorumWithout(descriptor *meta.Descriptor, nodeID meta.NodeID) bool {
-	return descriptor.HasQuorum(func(member meta.Replica) bool {
-		return member.NodeID != nodeID && ps.isLive(member.NodeID) && !ps.isDiskFull(member.NodeID) && !ps.isWaiting(member.NodeID, descriptor.RangeID)
-	})
-}
-
 // isNeededForQuorum reports whether r cannot commit without target. For a first copy, a full follower counts until it lacks a withheld put.
 // Otherwise one disk that is full for a moment would make the other scarce disks take a copy of each of its ranges.
 func (ss *snapshotSource) isNeededForQuorum(r *localReplica, target meta.Replica) bool {
-	if !target.IsVoter() || ss.peers.hasQuorumWithout(r.state.Descriptor, target.NodeID) {
+	if !target.IsVoter() || ss.peers.HasQuorumWithout(r.state.Descriptor, target.NodeID) {
 		return false
 	}
 	return !r.isEmptyFollower(target.ID) || !r.state.Descriptor.HasQuorum(func(member meta.Replica) bool {
 		follower := r.findFollower(member.ID)
 		isCurrent := follower != nil && follower.Applied != 0 && follower.Applied >= follower.WithheldIndex
-		return member.ID != target.ID && ss.peers.isReplicaLive(member.NodeID, r.getRangeID()) && (isCurrent || !ss.peers.isDiskFull(member.NodeID))
+		return member.ID != target.ID && ss.peers.IsReplicaLive(member.NodeID, r.getRangeID()) && (isCurrent || !ss.peers.IsDiskFull(member.NodeID))
 	})
 }
 
 // recordFullDisk precedes the update of p.Status.
-func (rp *replicator) recordFullDisk(p *peer, isFull bool) {
+func (rp *replicator) recordFullDisk(p *peers.Peer, isFull bool) {
 	if isFull != p.Status.IsDiskFull {
 		for _, r := range rp.replicas.listShared(p) {
 			rp.scheduler.requestReconcile(r)
@@ -80,7 +63,7 @@ func (rp *replicator) recordFullDisk(p *peer, isFull bool) {
 
 // withholdMessage reports whether a message must not go to the follower, and records that.
 func (rp *replicator) withholdMessage(r *localReplica, follower *raftdriver.Follower, message *raftpb.Message) bool {
-	if !rp.peers.canWithholdPuts(r.state.Descriptor, follower.NodeID) {
+	if !rp.peers.CanWithholdPuts(r.state.Descriptor, follower.NodeID) {
 		return false
 	}
 	index := slices.IndexFunc(message.Entries, containsPut)
@@ -97,7 +80,7 @@ func containsPut(entry raftpb.Entry) bool {
 
 // superviseFullFollower reports whether the follower lacks a withheld entry, and then offers it snapshots instead of retransmissions.
 func (rp *replicator) superviseFullFollower(r *localReplica, follower *raftdriver.Follower) bool {
-	if follower.Applied >= follower.WithheldIndex || !rp.peers.canWithholdPuts(r.state.Descriptor, follower.NodeID) {
+	if follower.Applied >= follower.WithheldIndex || !rp.peers.CanWithholdPuts(r.state.Descriptor, follower.NodeID) {
 		return false
 	}
 	r.group.PauseReplication(follower.ID)
@@ -112,7 +95,7 @@ func (rp *replicator) superviseFullFollower(r *localReplica, follower *raftdrive
 
 // prepareOfferToFullDisk reports whether the offer may be sent now. One that the target can refuse needs an accurate size.
 func (ss *snapshotSource) prepareOfferToFullDisk(r *localReplica, target meta.Replica) bool {
-	if ss.splitter.refreshSize(r); !ss.peers.canWithholdPuts(r.state.Descriptor, target.NodeID) {
+	if ss.splitter.refreshSize(r); !ss.peers.CanWithholdPuts(r.state.Descriptor, target.NodeID) {
 		return true
 	}
 	if follower := r.findFollower(target.ID); follower != nil {

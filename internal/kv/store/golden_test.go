@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidemark-db/tidemark/internal/kv/nodelog"
+	"github.com/tidemark-db/tidemark/internal/kv/peers"
 	"github.com/tidemark-db/tidemark/internal/testing/golden"
 )
 
@@ -17,13 +19,13 @@ func TestGoldenFormats(t *testing.T) {
 			return e.appendTo(nil)
 		})
 	}
-	for kind := range recordIncarnations + 1 {
-		golden.AddFormat(f, fmt.Sprintf("log record %d", kind), func(record *logRecord) []byte {
-			record.kind = kind
+	for kind := range nodelog.KindIncarnations + 1 {
+		golden.AddFormat(f, fmt.Sprintf("log record %d", kind), func(record *nodelog.Record) []byte {
+			record.Kind = kind
 			return record.AppendTo(nil)
 		})
 	}
-	golden.AddFormat(f, "peer update with closed timestamps", (*peerUpdate).encodeUpdate)
+	golden.AddFormat(f, "peer update with closed timestamps", (*peers.Update).Encode)
 	for kind := range inquiryRedirect + 1 {
 		golden.AddFormat(f, fmt.Sprintf("inquiry %d", kind), func(m *inquiryMessage) []byte {
 			m.kind, m.origin = kind, 0

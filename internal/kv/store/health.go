@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/lease"
 	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
+	"github.com/tidemark-db/tidemark/internal/kv/peers"
 )
 
 // diskStallTimeout is the age of a sync at which the node reports itself unavailable to its peers.
@@ -26,7 +27,7 @@ type health struct {
 	startEpoch meta.Epoch
 	// hasOverdueCheck means that a voter has been waiting for its verifiers for longer than PeerTimeout.
 	hasOverdueCheck bool
-	waitVersion     waitVersion
+	waitVersion     peers.WaitVersion
 	// openedAt is when the store opened, and verifiedAt when it got its first epoch.
 	openedAt, verifiedAt     hlc.Instant
 	bootCounter, diskCounter meta.DiskCounter

@@ -100,7 +100,7 @@ func (mg *historyCompactor) getHistoryHold() hlc.Timestamp {
 // It collects nothing without a majority of the range: other ranges have then stopped closing timestamps,
 // and the survivors can export only a snapshot that all of them still hold.
 func (mg *historyCompactor) limitThreshold(r *localReplica, threshold hlc.Timestamp) hlc.Timestamp {
-	if !mg.peers.hasLiveQuorum(r.state.Descriptor) {
+	if !mg.peers.HasLiveQuorum(r.state.Descriptor) {
 		return 0
 	}
 	return min(r.getClosed().Add(-mg.getRetention()), threshold)

@@ -1,5 +1,7 @@
 package store
 
+import "github.com/tidemark-db/tidemark/internal/kv/nodelog"
+
 // GetIncarnations returns the last argument of SaveIncarnations, which the caller must not modify. A Rebuild resets it to nil.
 func (s *Store) GetIncarnations() []uint64 { return s.log.incarnations }
 
@@ -12,6 +14,6 @@ func (s *Store) SaveIncarnations(incarnations []uint64) {
 
 func (lw *logWriter) logIncarnations() {
 	if len(lw.incarnations) > 0 {
-		lw.appendNodeRecord(&logRecord{kind: recordIncarnations, incarnations: lw.incarnations})
+		lw.AppendRecord(&nodelog.Record{Kind: nodelog.KindIncarnations, Incarnations: lw.incarnations})
 	}
 }

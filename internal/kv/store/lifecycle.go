@@ -37,14 +37,14 @@ func (lf *lifecycle) addReplica(id meta.ReplicaID, machine *replica.Machine) *lo
 	lf.highestThreshold = max(lf.highestThreshold, r.state.CollectionThreshold)
 	r.group.Init(id, r.state, &lf.compactor.logBytes)
 	lf.replicas.InsertReplica(r.state.Descriptor, r)
-	lf.peers.linkReplica(r.state.Descriptor)
+	lf.peers.LinkReplica(r.state.Descriptor)
 	return r
 }
 
 // handleDescriptorChange updates what depends on the set of replicas.
 func (lf *lifecycle) handleDescriptorChange(r *localReplica, previous *meta.Descriptor) {
-	lf.peers.unlinkReplica(previous)
-	lf.peers.linkReplica(r.state.Descriptor)
+	lf.peers.UnlinkReplica(previous)
+	lf.peers.LinkReplica(r.state.Descriptor)
 	r.unlistedSenders = nil
 	lf.sources.releaseSecondCopies(r, previous)
 	if r.leader != nil {

@@ -112,6 +112,6 @@ func (lc *logCompactor) limitRetainedLog() {
 // or has yet to apply the entries that committed during the transfer.
 func (lc *logCompactor) hasFollowerRestoringSnapshot(r *localReplica) bool {
 	return lc.outgoing.IsSending(r.getRangeID()) || r.leader != nil && slices.ContainsFunc(r.leader.followers, func(follower raftdriver.Follower) bool {
-		return follower.Applied < follower.CatchUpIndex && lc.peers.isLive(follower.NodeID)
+		return follower.Applied < follower.CatchUpIndex && lc.peers.IsLive(follower.NodeID)
 	})
 }

@@ -8,7 +8,7 @@ func (s *Store) SetDiskLow(isLow bool) { s.health.detector.IsDiskLow = isLow }
 // hasQuorumWithSpace reports whether a put can commit without the voters whose disk is low, or no disk is.
 func (ps *peerSet) hasQuorumWithSpace(descriptor *meta.Descriptor) bool {
 	return ps.findLowDisk(descriptor) == 0 ||
-		descriptor.HasQuorum(func(member meta.Replica) bool { return ps.isLive(member.NodeID) && !ps.isDiskLow(member.NodeID) })
+		descriptor.HasQuorum(func(member meta.Replica) bool { return ps.IsLive(member.NodeID) && !ps.isDiskLow(member.NodeID) })
 }
 
 // findLowDisk returns a live node of descriptor whose disk is low, or zero. It ignores non-voters.
@@ -22,6 +22,6 @@ func (ps *peerSet) findLowDisk(descriptor *meta.Descriptor) meta.NodeID {
 }
 
 func (ps *peerSet) isDiskLow(nodeID meta.NodeID) bool {
-	p := ps.getPeer(nodeID)
-	return p.IsLive() && p.Status.IsDiskLow || p == ps.self && ps.health.detector.IsDiskLow
+	p := ps.GetPeer(nodeID)
+	return p.IsLive() && p.Status.IsDiskLow || p == ps.Self && ps.health.detector.IsDiskLow
 }

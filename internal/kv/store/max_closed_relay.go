@@ -4,6 +4,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/lease"
+	"github.com/tidemark-db/tidemark/internal/kv/peers"
 )
 
 // maxUnreachablePeers is the most failed peers with which a node uses relays. More indicate the loss of a region,
@@ -13,19 +14,12 @@ const maxUnreachablePeers = 4
 // maxUnansweredRequestCount bounds the requests per retransmitTimeout to an unreachable node that answers none. It is most likely dead.
 const maxUnansweredRequestCount = 256
 
-// relayedRequests tracks the requests for the maximum closed timestamps of one unreachable peer.
-type relayedRequests struct {
-	periodEnd, answeredAt hlc.Instant
-	// count is the number of requests in the period that ends at periodEnd.
-	count int
-}
-
-func (q *relayedRequests) admitRequest(now hlc.Instant) bool {
-	if now >= q.periodEnd {
-		q.periodEnd, q.count = now.Add(retransmitTimeout), 0
+func admitRelayedRequest(q *peers.RelayedRequests, now hlc.Instant) bool {
+	if now >= q.PeriodEnd {
+		q.PeriodEnd, q.Count = now.Add(retransmitTimeout), 0
 	}
-	q.count++
-	return q.count <= maxUnansweredRequestCount || q.answeredAt != 0 && now.Sub(q.answeredAt) < 2*retransmitTimeout
+	q.Count++
+	return q.Count <= maxUnansweredRequestCount || q.AnsweredAt != 0 && now.Sub(q.AnsweredAt) < 2*retransmitTimeout
 }
 
 // requestMaxClosed asks a predecessor for its maximum closed timestamp: directly, and through the system group's members if it is unreachable or its network is degraded.
@@ -39,11 +33,11 @@ func (ls *leaseManager) requestMaxClosed(r *localReplica, predecessor lease.Hold
 		kind: envelopeMaxClosedTimestampRequest, rangeID: r.getRangeID(), from: r.group.GetID(), to: member.ID,
 		origin: ls.config.NodeID, destination: predecessor.NodeID, leaseSequence: r.state.Lease.Sequence,
 	}
-	p := ls.peers.getPeer(predecessor.NodeID)
-	if p.IsUnresponsive() && ls.peers.countUnreachable() <= maxUnreachablePeers && (p.relayed.admitRequest(ls.now) || r.isUrgent()) {
+	p := ls.peers.GetPeer(predecessor.NodeID)
+	if p.IsUnresponsive() && ls.peers.CountUnreachable() <= maxUnreachablePeers && (admitRelayedRequest(&p.Relayed, ls.now) || r.isUrgent()) {
 		ls.outboxes.sendEnvelope(predecessor.NodeID, &request) // Its messages may only be late, and a relay adds a round trip.
 		ls.sendToRelays(&request)
-		if p.relayed.count <= maxUnansweredRequestCount { // More would delay the updates.
+		if p.Relayed.Count <= maxUnansweredRequestCount { // More would delay the updates.
 			ls.outboxes.sendPriorityEnvelope(predecessor.NodeID, &request)
 		}
 	} else if p.IsLive() {
@@ -69,8 +63,8 @@ func (ls *leaseManager) routeRelayedEnvelope(from meta.NodeID, r *localReplica, 
 	case e.kind == envelopeMaxClosedTimestampRequest:
 		ls.reportMaxClosed(from, r, e)
 	case r != nil && r.group.GetID() == e.to:
-		if p := ls.peers.getPeer(e.origin); p != nil {
-			p.relayed.answeredAt = ls.now
+		if p := ls.peers.GetPeer(e.origin); p != nil {
+			p.Relayed.AnsweredAt = ls.now
 		}
 		ls.handleMaxClosed(r, meta.Replica{NodeID: e.origin, ID: e.from}, e)
 	}

@@ -119,7 +119,7 @@ func (rm *rangeMerger) keepsRetainedHistory(left, right *localReplica) bool {
 // areFollowersReady reports whether all followers of the leader r are likely to apply an entry without delay.
 func (rm *rangeMerger) areFollowersReady(r *localReplica) bool {
 	return !slices.ContainsFunc(r.leader.followers, func(follower raftdriver.Follower) bool {
-		return !rm.peers.isCaughtUp(r, &follower) || !rm.peers.isReplicaLive(follower.NodeID, r.getRangeID()) || follower.Applied < follower.WithheldIndex
+		return !rm.peers.isCaughtUp(r, &follower) || !rm.peers.IsReplicaLive(follower.NodeID, r.getRangeID()) || follower.Applied < follower.WithheldIndex
 	})
 }
 
@@ -195,7 +195,7 @@ func (rm *rangeMerger) proposeFreeze(left, right *localReplica, attempt *mergeAt
 func (rm *rangeMerger) findLongestRoundTrip(r *localReplica) time.Duration {
 	var roundTrip time.Duration
 	for _, follower := range r.leader.followers {
-		roundTrip = max(roundTrip, rm.peers.getPeer(follower.NodeID).GetRoundTrip())
+		roundTrip = max(roundTrip, rm.peers.GetPeer(follower.NodeID).GetRoundTrip())
 	}
 	return min(roundTrip, freezeTimeout)
 }

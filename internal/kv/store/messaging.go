@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
+	"github.com/tidemark-db/tidemark/internal/kv/peers"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
 )
 
@@ -54,18 +55,18 @@ func (r *localReplica) recordSender(sender meta.Replica) {
 
 // admitSender consumes the sender's health.startEpoch.
 // A delayed message of an earlier process would be missing from the reports that the current one relies on.
-func (dp *dispatcher) admitSender(p *peer, decoder *wire.Decoder) bool {
+func (dp *dispatcher) admitSender(p *peers.Peer, decoder *wire.Decoder) bool {
 	startEpoch := wire.ReadInt[meta.Epoch](decoder)
 	dp.replicator.recordStartEpoch(p, startEpoch)
-	isEarlierProcess := startEpoch != 0 && startEpoch < p.startEpoch
+	isEarlierProcess := startEpoch != 0 && startEpoch < p.StartEpoch
 	return !isEarlierProcess
 }
 
 // handleEnvelopes takes ownership of payload. It skips the envelopes that it cannot decode, and returns the first such error.
-func (dp *dispatcher) handleEnvelopes(p *peer, payload []byte) error {
+func (dp *dispatcher) handleEnvelopes(p *peers.Peer, payload []byte) error {
 	defer bufferpool.RecycleBuffer(payload)
 	decoder := wire.NewDecoder(payload)
-	p.outbox.readUrgency(decoder, dp.now)
+	p.ReadUrgency(decoder, dp.now)
 	if !dp.admitSender(p, decoder) {
 		return nil
 	}
@@ -83,7 +84,7 @@ func (dp *dispatcher) handleEnvelopes(p *peer, payload []byte) error {
 			}
 		}
 		for e := range visitPrefetched(group[:count], partsForMessages, func(e *envelope) *localReplica { return dp.replicas.GetReplica(e.rangeID) }) {
-			dp.routeEnvelope(p.id, e)
+			dp.routeEnvelope(p.ID, e)
 		}
 		usedCount = max(usedCount, count)
 	}

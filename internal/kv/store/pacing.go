@@ -31,7 +31,7 @@ type pacer struct {
 	*environment
 
 	period time.Duration
-	// deferral is the value for outboxSet.deferral.
+	// deferral is the value for peers.Outboxes.Deferral.
 	deferral  time.Duration
 	endsAt    hlc.Instant
 	hasSynced bool

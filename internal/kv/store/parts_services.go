@@ -3,6 +3,8 @@ package store
 import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
+	"github.com/tidemark-db/tidemark/internal/kv/nodelog"
+	"github.com/tidemark-db/tidemark/internal/kv/peers"
 	"github.com/tidemark-db/tidemark/internal/kv/restartcheck"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
 )
@@ -39,9 +41,13 @@ func (p *parts) connectServiceParts(env *environment) {
 	p.availability = availability{environment: env, health: &p.health, peers: &p.peers}
 	p.storage = storage{environment: env}
 	p.log = logWriter{environment: env, pacer: &p.pacer, health: &p.health, exclusions: &p.exclusions}
+	p.log.Writer = nodelog.NewWriter[pendingReady](nodelog.Dependencies{
+		Log: env.deps.Log, BootMarker: env.deps.BootMarker, Executor: env.deps.Executor, Time: env.deps.Time, HandleSync: p.log.handleSync,
+	})
 	p.watermarks = watermarkSaver{environment: env, replicas: &p.replicas, peers: &p.peers, log: &p.log}
 	p.views = viewPublisher{environment: env, replicas: &p.replicas, health: &p.health, peers: &p.peers, watermarks: &p.watermarks}
 	p.outboxes = outboxSet{environment: env, admission: &p.admission, health: &p.health, exclusions: &p.exclusions, peers: &p.peers}
+	p.outboxes.Outboxes = peers.Outboxes{Network: env.deps.Network, Executor: env.deps.Executor}
 	p.closing = closer{
 		environment: env, replicas: &p.replicas, scheduler: &p.scheduler, health: &p.health, exclusions: &p.exclusions,
 		peers: &p.peers, availability: &p.availability, views: &p.views,

@@ -2,18 +2,19 @@ package store
 
 import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/peers"
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 )
 
 // This file chooses among the peers of one replica.
 
 // findAnnouncer returns the live peer that announces the range, and the index that it announces.
-func (ps *peerSet) findAnnouncer(r *localReplica) (*peer, meta.LogIndex) {
-	var announcer *peer
+func (ps *peerSet) findAnnouncer(r *localReplica) (*peers.Peer, meta.LogIndex) {
+	var announcer *peers.Peer
 	var highest meta.LogIndex
 	for _, member := range r.state.Descriptor.Replicas {
-		if p := ps.getPeer(member.NodeID); p.IsServing() {
-			if index, _ := p.stream.GetIndex(r.getRangeID()); index > highest {
+		if p := ps.GetPeer(member.NodeID); p.IsServing() {
+			if index, _ := p.Stream.GetIndex(r.getRangeID()); index > highest {
 				announcer, highest = p, index
 			}
 		}
@@ -22,7 +23,7 @@ func (ps *peerSet) findAnnouncer(r *localReplica) (*peer, meta.LogIndex) {
 }
 
 // findNearFollower returns the follower with the shorter round trip, or nil unless this replica leads two besides the non-voters.
-func (ps *peerSet) findNearFollower(r *localReplica) (near *raftdriver.Follower, nearPeer *peer) {
+func (ps *peerSet) findNearFollower(r *localReplica) (near *raftdriver.Follower, nearPeer *peers.Peer) {
 	if r.leader == nil {
 		return nil, nil
 	}
@@ -30,7 +31,7 @@ func (ps *peerSet) findNearFollower(r *localReplica) (near *raftdriver.Follower,
 	for i := range r.leader.followers {
 		if follower := &r.leader.followers[i]; !follower.IsNonVoter() {
 			followerCount++
-			if p := ps.getPeer(follower.NodeID); near == nil || p.GetRoundTrip() < nearPeer.GetRoundTrip() {
+			if p := ps.GetPeer(follower.NodeID); near == nil || p.GetRoundTrip() < nearPeer.GetRoundTrip() {
 				near, nearPeer = follower, p
 			}
 		}
@@ -46,21 +47,21 @@ func (ps *peerSet) detectLateFollower(r *localReplica, applied meta.LogIndex) {
 	now := ps.now
 	near, p := ps.findNearFollower(r)
 	if near != nil && near.Applied != 0 && near.Applied < applied && now.Sub(near.WaitingSince) > p.GetRoundTrip()+lateMargin {
-		p.outbox.lateUntil = now.Add(lateDuration)
+		p.LateUntil = now.Add(lateDuration)
 	}
 }
 
 // isCaughtUp reports whether a follower is live and close enough to the log's end to vote or lead.
 func (ps *peerSet) isCaughtUp(r *localReplica, follower *raftdriver.Follower) bool {
 	isAdvancing := follower.Applied >= r.group.Log.GetCompactedIndex() && follower.Applied+maxCaughtUpEntries >= r.group.GetLastIndex()
-	return ps.isLive(follower.NodeID) && isAdvancing
+	return ps.IsLive(follower.NodeID) && isAdvancing
 }
 
 // findEligibleFollower returns the follower on a node if it is a caught-up voter that accepts leases, or nil.
 func (ps *peerSet) findEligibleFollower(r *localReplica, nodeID meta.NodeID) *raftdriver.Follower {
 	member, _ := r.state.Descriptor.FindNode(nodeID)
 	follower := r.findFollower(member.ID)
-	if follower == nil || !follower.IsVoter() || !ps.isAcceptingLeases(nodeID) || ps.now >= ps.getSuspicionTime(nodeID) {
+	if follower == nil || !follower.IsVoter() || !ps.isAcceptingLeases(nodeID) || ps.now >= ps.GetSuspicionTime(nodeID) {
 		return nil
 	}
 	// A new leader has a report from only one follower yet, so it assumes that the holder is caught up.
@@ -91,16 +92,16 @@ func (ps *peerSet) chooseSuccessor(r *localReplica, accept func(meta.NodeID) boo
 }
 
 // findShared returns the replica of a range that this node shares with p, or nil.
-func (ix *replicaIndex) findShared(p *peer, rangeID meta.RangeID) *localReplica {
-	if !p.sharedRanges.ContainsRange(rangeID) {
+func (ix *replicaIndex) findShared(p *peers.Peer, rangeID meta.RangeID) *localReplica {
+	if !p.SharedRanges.ContainsRange(rangeID) {
 		return nil
 	}
 	return ix.GetReplica(rangeID)
 }
 
 // listShared returns the replicas that this node shares with p, in ascending order of range ID.
-func (ix *replicaIndex) listShared(p *peer) []*localReplica {
-	rangeIDs := p.sharedRanges.ListRanges()
+func (ix *replicaIndex) listShared(p *peers.Peer) []*localReplica {
+	rangeIDs := p.SharedRanges.ListRanges()
 	replicas := make([]*localReplica, len(rangeIDs))
 	for i, rangeID := range rangeIDs {
 		replicas[i] = ix.GetReplica(rangeID)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/nodelog"
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
@@ -120,7 +121,7 @@ func (pl *pipeline) runStages() {
 func (pl *pipeline) processQueued(r *localReplica) {
 	if r.membership == membershipRemoved && !r.isPersisting() {
 		pl.applier.applyAllCommitted(r)
-		pl.log.appendRecord(r, &logRecord{kind: recordDestroy})
+		pl.log.appendReplicaRecord(r, &nodelog.Record{Kind: nodelog.KindDestroy})
 		pl.lifecycle.destroyReplica(r)
 	}
 	if r.isRemoved() || r.isAdopting() || !r.isInstalled() {
@@ -147,7 +148,7 @@ func (pl *pipeline) persistReady(r *localReplica, ready *raftdriver.Ready, sn *s
 	pending := pendingReady{replica: r, isFromRaft: true, snapshot: sn, outbox: ready.Outbox, commitIndex: ready.CommitIndex}
 	if len(ready.Entries) > 0 || !raft.IsEmptyHardState(ready.HardState) {
 		pl.recordFatalError(r.group.AppendReady(ready))
-		pl.log.appendRecord(r, &logRecord{kind: recordAppend, hardState: r.group.GetHardState(), entries: ready.Entries})
+		pl.log.appendReplicaRecord(r, &nodelog.Record{Kind: nodelog.KindAppend, HardState: r.group.GetHardState(), Entries: ready.Entries})
 		pl.appendedRanges[r.getRangeID()] = struct{}{}
 	}
 	if pending.snapshot == nil {
@@ -156,24 +157,24 @@ func (pl *pipeline) persistReady(r *localReplica, ready *raftdriver.Ready, sn *s
 	pl.health.recordCommit(r, ready.CommitIndex)
 	r.phase = max(r.phase, phasePersisting)
 	if ready.MustSync || pending.snapshot != nil {
-		pl.log.open.readies = append(pl.log.open.readies, pending)
+		pl.log.AwaitSync(pending)
 	} else {
-		pl.log.durable.readies = append(pl.log.durable.readies, pending)
+		pl.log.Durable.Items = append(pl.log.Durable.Items, pending)
 	}
 	*ready = raftdriver.Ready{}
 }
 
 // isPassFull reports whether stage 3 must continue in the next pass. Syncs start and messages leave between passes, so that
-// a backlog keeps the disk and the peers busy while it is applied. A callback of afterSync waits for no further pass.
+// a backlog keeps the disk and the peers busy while it is applied. A callback of AfterSync waits for no further pass.
 func (pl *pipeline) isPassFull() bool {
-	return pl.applier.appliedRowCount-pl.passStartCount >= pl.config.MaxWritesPerPass && len(pl.log.durable.callbacks) == 0
+	return pl.applier.appliedRowCount-pl.passStartCount >= pl.config.MaxWritesPerPass && len(pl.log.Durable.Callbacks) == 0
 }
 
 // finishDurable is stage 3.
 func (pl *pipeline) finishDurable() {
-	durable := &pl.log.durable
-	durable.readies = pl.applier.loader.releaseLoaded(durable.readies, pl.recordFatalError)
-	rest := durable.readies
+	durable := &pl.log.Durable
+	durable.Items = pl.applier.loader.releaseLoaded(durable.Items, pl.recordFatalError)
+	rest := durable.Items
 	for len(rest) > 0 && !pl.isPassFull() {
 		count := 0
 		for ready := range visitPrefetched(rest[:min(len(rest), maxReadiesPerBatch)], partsForApply, (*pendingReady).getReplica) {
@@ -194,11 +195,11 @@ func (pl *pipeline) finishDurable() {
 		return
 	}
 	if len(rest) > 0 {
-		durable.readies = slices.Delete(durable.readies, 0, len(durable.readies)-len(rest))
+		durable.Items = slices.Delete(durable.Items, 0, len(durable.Items)-len(rest))
 		return
 	}
-	callbacks := durable.callbacks
-	durable.clearGroup()
+	callbacks := durable.Callbacks
+	durable.Clear()
 	for _, callback := range callbacks {
 		callback()
 	}
@@ -280,7 +281,7 @@ func (pl *pipeline) hasDueApply() bool {
 func (pl *pipeline) releaseDelayedApplies() {
 	for pl.hasDueApply() {
 		if due := pl.delayed[0]; !due.replica.isDestroyed() {
-			pl.log.durable.readies = append(pl.log.durable.readies, pendingReady{
+			pl.log.Durable.Items = append(pl.log.Durable.Items, pendingReady{
 				replica: due.replica, commitIndex: due.index, inputs: due.inputs, isFromRaft: due.isFromRaft, outbox: due.outbox,
 			})
 		}
@@ -303,6 +304,6 @@ func (pl *pipeline) startInstallation(r *localReplica, sn *snapshot.Snapshot, re
 	if pl.log.persistSnapshot(r, sn); ready != nil {
 		pl.persistReady(r, ready, sn)
 	} else {
-		pl.log.open.readies = append(pl.log.open.readies, pendingReady{replica: r, snapshot: sn})
+		pl.log.AwaitSync(pendingReady{replica: r, snapshot: sn})
 	}
 }

@@ -4,12 +4,13 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/kv/peers"
 )
 
 // A slow predecessor's Raft connections are the busy ones, and so the first to stall. A copy of the request for its maximum
 // closed timestamp therefore uses ChannelClosedTimestamp, and so does the answer to that copy.
 
-// priorityEnvelopeTag starts such a message. The sender's health.startEpoch and one envelope follow. A peerUpdate starts with 0 or 1.
+// priorityEnvelopeTag starts such a message. The sender's health.startEpoch and one envelope follow. A peers.Update starts with 0 or 1.
 const priorityEnvelopeTag = 2
 
 func isPriorityEnvelope(payload []byte) bool {
@@ -22,7 +23,7 @@ func (ob *outboxSet) sendPriorityEnvelope(to meta.NodeID, e *envelope) {
 	}
 }
 
-func (dp *dispatcher) handlePriorityEnvelope(p *peer, payload []byte) error {
+func (dp *dispatcher) handlePriorityEnvelope(p *peers.Peer, payload []byte) error {
 	decoder := wire.NewDecoder(payload[1:])
 	if !dp.admitSender(p, decoder) {
 		return nil
@@ -32,6 +33,6 @@ func (dp *dispatcher) handlePriorityEnvelope(p *peer, payload []byte) error {
 		return err
 	}
 	e.hasPriority = true
-	dp.routeEnvelope(p.id, &e)
+	dp.routeEnvelope(p.ID, &e)
 	return nil
 }

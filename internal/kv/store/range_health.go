@@ -16,9 +16,9 @@ const stalledProposalAge = 5 * time.Second
 
 // buildHealthReport costs O(peers) and one takeCensus.
 func (dg *diagnostics) buildHealthReport() (report meta.HealthReport) {
-	for _, p := range dg.peers.all {
-		if p.sharedRanges.GetCount() > 0 && (!p.IsLive() || !dg.health.isVerified()) {
-			report.SilentPeers = append(report.SilentPeers, p.id)
+	for _, p := range dg.peers.All {
+		if p.SharedRanges.GetCount() > 0 && (!p.IsLive() || !dg.health.isVerified()) {
+			report.SilentPeers = append(report.SilentPeers, p.ID)
 		}
 	}
 	c := dg.takeCensus()
@@ -76,7 +76,7 @@ func (dg *diagnostics) findLeaderFault(r *localReplica, isLagging bool) meta.Ran
 	leader := r.leader
 	canAppend := func(member meta.Replica) bool {
 		follower := r.findFollower(member.ID)
-		return follower == nil || dg.peers.isReplicaLive(member.NodeID, r.getRangeID()) && follower.Applied >= max(r.group.Log.GetCompactedIndex(), 1)
+		return follower == nil || dg.peers.IsReplicaLive(member.NodeID, r.getRangeID()) && follower.Applied >= max(r.group.Log.GetCompactedIndex(), 1)
 	}
 	isBehind := func(follower raftdriver.Follower) bool {
 		return follower.IsVoter() && (!canAppend(follower.Replica) || follower.Applied < follower.WithheldIndex || !dg.peers.isCaughtUp(r, &follower))

@@ -3,13 +3,12 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"fmt"
 
 	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
-	"github.com/tidemark-db/tidemark/internal/base/eventloop"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/nodelog"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
 
@@ -49,7 +48,7 @@ func (s *Store) Rebuild(rebuild *Rebuild) error {
 	}
 	s.storage.commitBatch()
 	segment := s.deps.Log.Rotate()
-	if s.recordFatalError(SyncLog(s.deps.Log)); s.err != nil {
+	if s.recordFatalError(nodelog.SyncLog(s.deps.Log)); s.err != nil {
 		return s.err
 	}
 
@@ -66,12 +65,6 @@ func (s *Store) Rebuild(rebuild *Rebuild) error {
 		return err
 	}
 	return s.deps.Log.RemoveBefore(segment)
-}
-
-// SyncLog blocks until all records of log are durable.
-func SyncLog(log Log) error {
-	_, err := eventloop.Await(context.Background(), log.Sync)
-	return err
 }
 
 // clearOutside deletes the data of all keys that are not in one of ranges.

@@ -37,7 +37,7 @@ func (rc *reconciler) reconcileLeader(r *localReplica) {
 	}
 	if rc.health.isDiskStalled {
 		rc.proposer.abandonProposals(r, "the disk is stalled")
-	} else if !rc.peers.hasLiveQuorum(r.state.Descriptor) {
+	} else if !rc.peers.HasLiveQuorum(r.state.Descriptor) {
 		rc.proposer.abandonProposals(r, "a majority of the replicas became unreachable")
 	}
 	rc.replicator.superviseFollowers(r)
@@ -79,8 +79,8 @@ func (rc *reconciler) reconcileLeader(r *localReplica) {
 // isBlockingElection reports whether this leader has no quorum but reaches another voter, which takes more than
 // three voters. That voter ignores candidates while it hears the leader, and their quorum may need it.
 func (rc *reconciler) isBlockingElection(r *localReplica) bool {
-	return !rc.peers.hasLiveQuorum(r.state.Descriptor) && slices.ContainsFunc(r.leader.followers, func(follower raftdriver.Follower) bool {
-		return follower.IsVoter() && rc.peers.isReplicaLive(follower.NodeID, r.getRangeID())
+	return !rc.peers.HasLiveQuorum(r.state.Descriptor) && slices.ContainsFunc(r.leader.followers, func(follower raftdriver.Follower) bool {
+		return follower.IsVoter() && rc.peers.IsReplicaLive(follower.NodeID, r.getRangeID())
 	})
 }
 

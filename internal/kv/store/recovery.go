@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/nodelog"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 	"github.com/tidemark-db/tidemark/internal/kv/restartcheck"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
@@ -85,71 +86,71 @@ func (rv *recovery) addSavedReplica(id meta.ReplicaID, hardState raftpb.HardStat
 
 // replayRecord repeats one record. The checkpoint may include it already.
 func (rv *recovery) replayRecord(encoded []byte) error {
-	record, err := decodeLogRecord(encoded)
+	record, err := nodelog.DecodeRecord(encoded)
 	if err != nil {
 		return err
 	}
-	before := rv.log.sizeBytes
-	if rv.log.sizeBytes += int64(len(encoded)); before/replayBatchBytes != rv.log.sizeBytes/replayBatchBytes {
+	before := rv.log.SizeBytes
+	if rv.log.SizeBytes += int64(len(encoded)); before/replayBatchBytes != rv.log.SizeBytes/replayBatchBytes {
 		rv.storage.commitBatch()
 	}
-	if record.kind == recordExclusions {
-		rv.exclusions.Recover(record.exclusions, record.uncovered)
+	if record.Kind == nodelog.KindExclusions {
+		rv.exclusions.Recover(record.Exclusions, record.Uncovered)
 		return rv.err
 	}
-	if record.kind == recordAcknowledgedCounter {
-		rv.log.acknowledgedCounter = record.counter
+	if record.Kind == nodelog.KindAcknowledgedCounter {
+		rv.log.acknowledgedCounter = record.Counter
 		return rv.err
 	}
-	if record.kind == recordIncarnations {
-		rv.log.incarnations = record.incarnations
+	if record.Kind == nodelog.KindIncarnations {
+		rv.log.incarnations = record.Incarnations
 		return rv.err
 	}
-	if record.kind == recordUncovered {
-		rv.exclusions.AddUncovered(record.uncovered)
+	if record.Kind == nodelog.KindUncovered {
+		rv.exclusions.AddUncovered(record.Uncovered)
 		return rv.err
 	}
-	if record.kind == recordWatermarks {
-		rv.watermarks.replayWatermarks(&record.watermarks)
+	if record.Kind == nodelog.KindWatermarks {
+		rv.watermarks.replayWatermarks(&record.Watermarks)
 		rv.retention.releaseSplitHalves(rv.watermarks.getLoggedClosed)
 		return rv.err
 	}
-	r := rv.replicas.GetReplica(record.rangeID)
-	if r == nil || r.group.GetID() != record.replicaID {
-		if rv.storage.local.WasDestroyed(record.rangeID, record.replicaID) {
+	r := rv.replicas.GetReplica(record.RangeID)
+	if r == nil || r.group.GetID() != record.ReplicaID {
+		if rv.storage.local.WasDestroyed(record.RangeID, record.ReplicaID) {
 			return rv.err
 		}
-		if r != nil || record.kind != recordSnapshot {
-			return fmt.Errorf("the log names replica %d of range %d, which the engine lacks", record.replicaID, record.rangeID)
+		if r != nil || record.Kind != nodelog.KindSnapshot {
+			return fmt.Errorf("the log names replica %d of range %d, which the engine lacks", record.ReplicaID, record.RangeID)
 		}
 	}
-	switch record.kind {
-	case recordAppend:
-		if err := r.group.Append(record.hardState, record.entries); err != nil {
-			return fmt.Errorf("range %d: %w", record.rangeID, err)
+	switch record.Kind {
+	case nodelog.KindAppend:
+		if err := r.group.Append(record.HardState, record.Entries); err != nil {
+			return fmt.Errorf("range %d: %w", record.RangeID, err)
 		}
 		rv.log.markDirty(r)
-		rv.applier.applyThrough(r, meta.LogIndex(record.hardState.Commit))
+		rv.applier.applyThrough(r, meta.LogIndex(record.HardState.Commit))
 		r.group.Log.Compact(r.state.AppliedIndex)
-	case recordSnapshot:
+	case nodelog.KindSnapshot:
 		rv.recordFatalError(rv.replaySnapshot(r, &record))
-	case recordDestroy:
+	case nodelog.KindDestroy:
 		rv.lifecycle.destroyReplica(r)
-	case recordWatermarks, recordExclusions, recordUncovered, recordAcknowledgedCounter, recordIncarnations:
+	case nodelog.KindWatermarks, nodelog.KindExclusions, nodelog.KindUncovered, nodelog.KindAcknowledgedCounter, nodelog.KindIncarnations:
 	}
 	return rv.err
 }
 
-func (rv *recovery) replaySnapshot(r *localReplica, record *logRecord) error {
-	decoded, err := snapshot.Decode(record.snapshot)
+func (rv *recovery) replaySnapshot(r *localReplica, record *nodelog.Record) error {
+	decoded, err := snapshot.Decode(record.Snapshot)
 	if err != nil {
 		return err
 	}
-	if decoded.After, decoded.IsStaged = record.snapshotAfter, record.isStaged; decoded.IsStaged && !rv.storage.wasAdopted(decoded) {
+	if decoded.After, decoded.IsStaged = record.SnapshotAfter, record.IsStaged; decoded.IsStaged && !rv.storage.wasAdopted(decoded) {
 		return nil
 	}
 	if r == nil {
-		r = rv.lifecycle.addReplica(record.replicaID, &replica.Machine{State: decoded.State})
+		r = rv.lifecycle.addReplica(record.ReplicaID, &replica.Machine{State: decoded.State})
 		rv.lifecycle.installSnapshot(r, decoded)
 	} else if decoded.State.AppliedIndex > r.state.AppliedIndex {
 		rv.lifecycle.installSnapshot(r, decoded)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/nodelog"
 	"github.com/tidemark-db/tidemark/internal/storage/engine/memengine"
 	"github.com/tidemark-db/tidemark/internal/storage/raftlog"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
@@ -26,7 +27,7 @@ func TestReplayOfRemovalsLeavesNoFenceInTheCache(t *testing.T) {
 	for rangeID := meta.RangeID(1); rangeID <= rangeCount; rangeID++ {
 		span := meta.NewPrefixSpan(fmt.Appendf(nil, "%04d", rangeID))
 		ranges = append(ranges, meta.RangeInfo{Leaseholder: 1, Descriptor: &meta.Descriptor{RangeID: rangeID, Span: span, Replicas: []meta.Replica{{NodeID: 1, ID: 1}}}})
-		log.AppendEncoded(&logRecord{kind: recordDestroy, rangeID: rangeID, replicaID: 1})
+		log.AppendEncoded(&nodelog.Record{Kind: nodelog.KindDestroy, RangeID: rangeID, ReplicaID: 1})
 	}
 	log.Sync(func(meta.DiskCounter, error) {})
 	testkit.RequireNoError(t, log.Close())

@@ -71,7 +71,7 @@ func (lf *lifecycle) detachReplica(r *localReplica, successor meta.RangeInfo) {
 	r.followPeer(nil)
 	r.group.ResetLog(r.state.AppliedIndex, r.state.AppliedTerm)
 	lf.replicas.RemoveReplica(descriptor)
-	lf.peers.unlinkReplica(descriptor)
+	lf.peers.UnlinkReplica(descriptor)
 
 	// Readers check the view after reading, so it must go before the data does.
 	lf.views.replaceView(r, nil)

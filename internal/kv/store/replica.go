@@ -7,6 +7,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/closedts"
 	"github.com/tidemark-db/tidemark/internal/kv/election"
+	"github.com/tidemark-db/tidemark/internal/kv/peers"
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 	"github.com/tidemark-db/tidemark/internal/kv/reader/readview"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
@@ -61,7 +62,7 @@ type localReplica struct {
 	// announced is the descriptor to whose nodes this node has announced the range, or nil.
 	announced *meta.Descriptor
 	// followed is the peer whose stream history follows, or nil.
-	followed *peer
+	followed *peers.Peer
 	// compactableIndex is what the leader knows all replicas to have applied.
 	compactableIndex meta.LogIndex
 	heldUntil        hlc.Instant

@@ -101,7 +101,7 @@ func (mv *replicaMover) planVoterChange(r *localReplica, targets, nonVoters []me
 func (mv *replicaMover) planDemotion(next *meta.Descriptor, isSurplus func(meta.Replica) bool) (_ *meta.Descriptor, isBlocked bool) {
 	for i, member := range next.Replicas {
 		if member.IsVoter() && isSurplus(member) {
-			if next.Replicas[i].Role = meta.RoleLearner; mv.peers.hasLiveQuorum(next) {
+			if next.Replicas[i].Role = meta.RoleLearner; mv.peers.HasLiveQuorum(next) {
 				return next, false
 			}
 			next.Replicas[i].Role, isBlocked = meta.RoleVoter, true
@@ -168,7 +168,7 @@ func (mv *replicaMover) chooseOutgoing(members []meta.Replica, incoming meta.Rep
 		}
 		switch {
 		case !isSurplus(voter):
-		case !mv.peers.isLive(voter.NodeID):
+		case !mv.peers.IsLive(voter.NodeID):
 			return voter.ID
 		case isReplacement(incoming) || outgoing == 0 && !slices.ContainsFunc(members, isReplacement):
 			outgoing = voter.ID
@@ -182,7 +182,7 @@ func (mv *replicaMover) proposeDescriptor(r *localReplica, next *meta.Descriptor
 	previous := r.state.Descriptor
 	mv.proposer.proposeCommand(r, &replica.Command{Kind: replica.CommandChangeReplicas, Descriptor: next}, 0, proposal{done: func(requestErr *meta.Error) {
 		for _, member := range previous.Replicas {
-			if requestErr == nil && next.HasRemoved(member.ID) && mv.peers.isLive(member.NodeID) {
+			if requestErr == nil && next.HasRemoved(member.ID) && mv.peers.IsLive(member.NodeID) {
 				mv.outboxes.sendRemovalNotice(r, member)
 			}
 		}

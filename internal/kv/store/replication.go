@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/peers"
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 	"github.com/tidemark-db/tidemark/internal/kv/raftutil"
 )
@@ -41,7 +42,7 @@ func (rp *replicator) superviseFollowers(r *localReplica) {
 	needsHeartbeat, isAwaited := false, r.leader.isCounted && r.leader.proposals.GetLength() > 0 && r.leader.settlement == nil
 	for i := range r.leader.followers {
 		follower := &r.leader.followers[i]
-		if !rp.peers.isReachable(follower.NodeID) || rp.peers.isWaiting(follower.NodeID, r.getRangeID()) {
+		if !rp.peers.IsReachable(follower.NodeID) || rp.peers.IsWaiting(follower.NodeID, r.getRangeID()) {
 			r.group.PauseReplication(follower.ID)
 			follower.WaitingSince = 0
 			continue
@@ -68,13 +69,13 @@ func (rp *replicator) superviseFollowers(r *localReplica) {
 
 // recordStartEpoch forgets what a peer's followers have applied once it has restarted, so that they are asked until they answer.
 // On an old disk it may lack a replica, which then has no way of telling its leader.
-func (rp *replicator) recordStartEpoch(p *peer, startEpoch meta.Epoch) {
-	if startEpoch <= p.startEpoch {
+func (rp *replicator) recordStartEpoch(p *peers.Peer, startEpoch meta.Epoch) {
+	if startEpoch <= p.StartEpoch {
 		return
 	}
-	if p.startEpoch != 0 {
+	if p.StartEpoch != 0 {
 		for r := range visitReplicasPrefetched(rp.elector.replicas.listShared(p), partDescriptor|partLeadership) {
-			member, _ := r.state.Descriptor.FindNode(p.id)
+			member, _ := r.state.Descriptor.FindNode(p.ID)
 			if follower := r.findFollower(member.ID); follower != nil {
 				follower.Applied = 0
 				follower.WithheldIndex, follower.WaitingSince = 0, 0
@@ -82,7 +83,7 @@ func (rp *replicator) recordStartEpoch(p *peer, startEpoch meta.Epoch) {
 			}
 		}
 	}
-	p.startEpoch = startEpoch
+	p.StartEpoch = startEpoch
 	rp.resetWaits(p, 0)
 }
 
@@ -134,7 +135,7 @@ func (rp *replicator) prepareLeaderMessage(r *localReplica, message *raftpb.Mess
 		rp.sources.requestSnapshot(r, to)
 		return false
 	}
-	return rp.peers.isReachable(to.NodeID) && (message.Type == raftpb.MsgHeartbeat || r.group.PrepareAppend(message, follower))
+	return rp.peers.IsReachable(to.NodeID) && (message.Type == raftpb.MsgHeartbeat || r.group.PrepareAppend(message, follower))
 }
 
 // sendRaftMessage sends a message of a finished Ready, and reports whether it did.

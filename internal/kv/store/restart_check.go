@@ -196,7 +196,7 @@ func (wc *restartChecks) passCheck(r *localReplica) {
 		wc.outboxes.sendToReplica(r, r.search.Leader, &envelope{kind: envelopeApplied})
 	}
 	// A sender that shares no range with this node may have been forgotten meanwhile.
-	if sender := wc.peers.getPeer(c.deferredSender.NodeID); c.deferred != nil && sender != nil && !wc.exclusions.IsExcluded(sender.id) && sender.startEpoch == c.deferredStartEpoch {
+	if sender := wc.peers.GetPeer(c.deferredSender.NodeID); c.deferred != nil && sender != nil && !wc.exclusions.IsExcluded(sender.ID) && sender.StartEpoch == c.deferredStartEpoch {
 		wc.handleEnvelope(r, c.deferredSender, c.deferred)
 	}
 	c.deferred = nil
@@ -206,8 +206,8 @@ func (wc *restartChecks) passCheck(r *localReplica) {
 func (wc *restartChecks) requestReports(r *localReplica, verifiers []meta.Replica) {
 	var returnedAt hlc.Instant
 	for _, member := range verifiers {
-		if !r.check.HasReport(member.NodeID) && wc.peers.isLive(member.NodeID) {
-			returnedAt = max(returnedAt, wc.peers.getPeer(member.NodeID).LiveSince)
+		if !r.check.HasReport(member.NodeID) && wc.peers.IsLive(member.NodeID) {
+			returnedAt = max(returnedAt, wc.peers.GetPeer(member.NodeID).LiveSince)
 		}
 	}
 	if r.check.HasRequestedSince(returnedAt) && wc.scheduler.waitForBurst(r) {
@@ -290,7 +290,7 @@ func (wc *restartChecks) admitEnvelope(r *localReplica, sender meta.Replica, e *
 		wc.reportWait(r, sender)
 		deferred := *e
 		deferred.message.Entries = slices.Clone(e.message.Entries)
-		c.deferred, c.deferredSender, c.deferredStartEpoch = &deferred, sender, wc.peers.getPeer(sender.NodeID).startEpoch
+		c.deferred, c.deferredSender, c.deferredStartEpoch = &deferred, sender, wc.peers.GetPeer(sender.NodeID).StartEpoch
 	}
 	return e.kind == envelopeRemoved
 }

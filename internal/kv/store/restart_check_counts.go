@@ -63,7 +63,7 @@ func (wc *restartChecks) recordAwaited(r *localReplica, awaited []meta.NodeID) {
 
 // listAwaitedNodes returns the nodes without which some replica cannot vote or campaign, in ascending order.
 func (wc *restartChecks) listAwaitedNodes() []meta.NodeID {
-	nodeIDs := slices.DeleteFunc(slices.Collect(maps.Keys(wc.waits.ahead)), wc.peers.isLive)
+	nodeIDs := slices.DeleteFunc(slices.Collect(maps.Keys(wc.waits.ahead)), wc.peers.IsLive)
 	nodeIDs = slices.AppendSeq(nodeIDs, maps.Keys(wc.waits.awaited))
 	slices.Sort(nodeIDs)
 	return slices.Compact(nodeIDs)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/nodelog"
 	"github.com/tidemark-db/tidemark/internal/kv/restartcheck"
 )
 
@@ -31,8 +32,8 @@ func (wc *restartChecks) updateExclusions() {
 	if !wc.health.isVerified() {
 		return
 	}
-	for _, p := range wc.peers.all {
-		if record, isKnown := wc.deps.Cluster.GetNode(p.id); isKnown && p.sharedRanges.GetCount() > 0 && !p.IsLive() {
+	for _, p := range wc.peers.All {
+		if record, isKnown := wc.deps.Cluster.GetNode(p.ID); isKnown && p.SharedRanges.GetCount() > 0 && !p.IsLive() {
 			wc.exclusions.ExcludeIfAbsent(record)
 		}
 	}
@@ -73,5 +74,5 @@ func (wc *restartChecks) logUncoveredReplica(r *localReplica) {
 	c.loggedUncovered = nodeIDs
 	spans := []restartcheck.UncoveredSpan{{Span: r.state.Descriptor.Span, Nodes: nodeIDs}}
 	wc.exclusions.AddUncovered(spans)
-	wc.log.appendNodeRecord(&logRecord{kind: recordUncovered, uncovered: spans})
+	wc.log.AppendRecord(&nodelog.Record{Kind: nodelog.KindUncovered, Uncovered: spans})
 }

@@ -102,7 +102,7 @@ func (re *retainer) runMaintenance() {
 func (re *retainer) runMaintenanceVisit(r *localReplica) {
 	if r.isIdle() {
 		// A node that is down would need a snapshot of the whole range instead of the few entries of a takeover.
-		if re.peers.areAllLive(r.state.Descriptor) {
+		if re.peers.AreAllLive(r.state.Descriptor) {
 			r.compactEntries(r.state.AppliedIndex)
 		}
 		re.scheduler.requestReconcile(r)

@@ -6,6 +6,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/closedts"
+	"github.com/tidemark-db/tidemark/internal/kv/nodelog"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
@@ -29,7 +30,7 @@ func TestReplayReleasesRetryRecordsOfSplitHalves(t *testing.T) {
 		var history closedts.History
 		history.Raise(closed)
 		logged := closedts.ReplicaWatermark{RangeID: rightID, ReplicaID: right.group.GetID(), Watermark: history.Advance(0).Save()}
-		record := logRecord{kind: recordWatermarks, watermarks: closedts.Record{Replicas: []closedts.ReplicaWatermark{logged}}}
+		record := nodelog.Record{Kind: nodelog.KindWatermarks, Watermarks: closedts.Record{Replicas: []closedts.ReplicaWatermark{logged}}}
 		testkit.RequireNoError(t, s.recovery.replayRecord(record.AppendTo(nil)))
 		if isReleased, isExpected := right.machine.Retries.IsEmpty(), closed == expiration; isReleased != isExpected {
 			t.Errorf("at a logged watermark of %d, the record is released: %t, expected %t", closed, isReleased, isExpected)
@@ -47,7 +48,7 @@ func TestSplitHalvesReleaseRetryRecordsAtTheirExpiration(t *testing.T) {
 	update := closedts.Update{Epoch: 1, Indexes: []closedts.RangeIndex{{RangeID: 1, Index: left.state.AppliedIndex}, {RangeID: rightID, Index: right.state.AppliedIndex}}}
 	for _, closed := range []hlc.Timestamp{expiration - 1, expiration} {
 		update.Sequence, update.Closed = update.Sequence+1, closed
-		s.closing.receiveUpdate(s.peers.getPeer(2), &update)
+		s.closing.receiveUpdate(s.peers.GetPeer(2), &update)
 		s.retention.runMaintenance()
 		for _, r := range []*localReplica{left, right} {
 			if isReleased, isExpected := r.machine.Retries.IsEmpty(), closed == expiration; isReleased != isExpected || r.getClosed() != closed {

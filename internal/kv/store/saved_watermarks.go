@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/kv/closedts"
+	"github.com/tidemark-db/tidemark/internal/kv/nodelog"
 )
 
 // maxWatermarkRecordsPerCheckpoint bounds the log of an idle node to a few MiB, which it fills in four and a half hours.
@@ -48,9 +49,9 @@ func (ws *watermarkSaver) logWatermarks(mustAppend bool) {
 		return
 	}
 	var record closedts.Record
-	for _, p := range ws.peers.all {
-		if p.followerCount > 0 {
-			record.Streams = append(record.Streams, closedts.StreamTimestamp{ID: p.stream.GetID(), Closed: p.stream.GetClosed()})
+	for _, p := range ws.peers.All {
+		if p.FollowerCount > 0 {
+			record.Streams = append(record.Streams, closedts.StreamTimestamp{ID: p.Stream.GetID(), Closed: p.Stream.GetClosed()})
 		}
 	}
 	for r := range visitReplicasPrefetched(ws.changed, partView) {
@@ -68,14 +69,14 @@ func (ws *watermarkSaver) logWatermarks(mustAppend bool) {
 	clear(ws.changed)
 	ws.changed = ws.changed[:0]
 	if mustAppend || len(record.Replicas) > 0 || !slices.Equal(record.Streams, ws.streams) {
-		ws.log.appendNodeRecord(&logRecord{kind: recordWatermarks, watermarks: record})
+		ws.log.AppendRecord(&nodelog.Record{Kind: nodelog.KindWatermarks, Watermarks: record})
 		ws.setLoggedStreams(record.Streams)
 	}
 }
 
 func (ws *watermarkSaver) setLoggedStreams(streams []closedts.StreamTimestamp) {
 	ws.streams = streams
-	ws.log.sizeBytes += ws.config.CheckpointBytes / maxWatermarkRecordsPerCheckpoint
+	ws.log.SizeBytes += ws.config.CheckpointBytes / maxWatermarkRecordsPerCheckpoint
 }
 
 func (ws *watermarkSaver) setLoggedWatermark(r *localReplica, value closedts.SavedWatermark) {
@@ -103,7 +104,7 @@ func (ws *watermarkSaver) getLoggedClosed(r *localReplica) hlc.Timestamp {
 }
 
 func (ws *watermarkSaver) afterInstallation(done func()) {
-	ws.log.afterSync(func() {
+	ws.log.AfterSync(func() {
 		// A new replica may replace the old one before the next heartbeat. Any sync that promotes it includes this record.
 		ws.logWatermarks(false)
 		done()

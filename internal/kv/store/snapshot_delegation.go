@@ -65,14 +65,14 @@ func (sd *snapshotDestination) countDelegations(nodeID meta.NodeID) (count int) 
 func (sd *snapshotDestination) findNearerVoter(header *snapshot.Offer) (nearest meta.Replica, isFound bool) {
 	peers, region := sd.lifecycle.peers, sd.getRegion(sd.config.NodeID)
 	sender, _ := header.State.Descriptor.FindReplica(header.From)
-	if sd.getRegion(sender.NodeID) == region || peers.getPeer(sender.NodeID) == nil {
+	if sd.getRegion(sender.NodeID) == region || peers.GetPeer(sender.NodeID) == nil {
 		return nearest, false
 	}
-	maxRoundTrip := peers.getPeer(sender.NodeID).GetRoundTrip() / 2
+	maxRoundTrip := peers.GetPeer(sender.NodeID).GetRoundTrip() / 2
 	for _, member := range header.State.Descriptor.Replicas {
-		p := peers.getPeer(member.NodeID)
+		p := peers.GetPeer(member.NodeID)
 		switch {
-		case p == nil || !member.IsVoter() || !peers.isLive(member.NodeID):
+		case p == nil || !member.IsVoter() || !peers.IsLive(member.NodeID):
 		case sd.getRegion(member.NodeID) == region:
 			return member, true
 		case p.GetRoundTrip() > 0 && p.GetRoundTrip() < maxRoundTrip:

@@ -32,7 +32,7 @@ func TestFailedSenderLosesItsTransfersAtOnce(t *testing.T) {
 		s.incoming.HandleMessage(2, &snapshot.Message{})
 	}
 	sendOffers()
-	failed := s.peers.getPeer(sender)
+	failed := s.peers.GetPeer(sender)
 	failed.SetState(peerhealth.StateLive, s.now)
 	s.detector.refreshPeer(failed)
 	if sendOffers(); destination.offerCount != 3 {

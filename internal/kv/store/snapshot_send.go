@@ -47,7 +47,7 @@ func (ss *snapshotSource) requestSnapshot(r *localReplica, target meta.Replica) 
 // Under a rate limit below the range's write rate, each would be larger than the one before.
 func (ss *snapshotSource) hasOutpacedSnapshot(r *localReplica, target meta.Replica) bool {
 	follower := r.findFollower(target.ID)
-	return follower != nil && follower.Applied != 0 && follower.Applied < follower.CatchUpIndex && !ss.peers.isDiskFull(target.NodeID)
+	return follower != nil && follower.Applied != 0 && follower.Applied < follower.CatchUpIndex && !ss.peers.IsDiskFull(target.NodeID)
 }
 
 // snapshotSource implements snapshot.Source.
@@ -80,13 +80,13 @@ func (ss *snapshotSource) findReplica(request snapshot.Request) *localReplica {
 // OpenSnapshot fixes the snapshot's content: the applied state, and a view of storage that matches it.
 func (ss *snapshotSource) OpenSnapshot(request snapshot.Request) (snapshot.Offer, *snapshot.Exporter) {
 	r := ss.findReplica(request)
-	if r == nil || r.isRemoved() || r.isAdopting() || ss.err != nil || !ss.peers.isLive(request.Target.NodeID) {
+	if r == nil || r.isRemoved() || r.isAdopting() || ss.err != nil || !ss.peers.IsLive(request.Target.NodeID) {
 		return snapshot.Offer{}, nil
 	}
 	if _, isMember := r.state.Descriptor.FindReplica(request.Target.ID); !isMember {
 		return snapshot.Offer{}, nil
 	}
-	if ss.peers.isDiskFull(request.Target.NodeID) && !ss.prepareOfferToFullDisk(r, request.Target) {
+	if ss.peers.IsDiskFull(request.Target.NodeID) && !ss.prepareOfferToFullDisk(r, request.Target) {
 		return snapshot.Offer{}, nil
 	}
 	if ss.mustDeferThirdCopy(r, request.Target) || ss.IsSecondCopy(request) && ss.hasTargetWithMoreSpace(r, request.Target) {
@@ -145,7 +145,7 @@ func (ss *snapshotSource) RecordSpareBytes(nodeID meta.NodeID, spareBytes int64)
 }
 
 func (ss *snapshotSource) canTakeSecondCopy(r *localReplica, member meta.Replica) bool {
-	return member.IsLearner() && r.isEmptyFollower(member.ID) && ss.peers.isLive(member.NodeID) && !ss.peers.isDiskFull(member.NodeID)
+	return member.IsLearner() && r.isEmptyFollower(member.ID) && ss.peers.IsLive(member.NodeID) && !ss.peers.IsDiskFull(member.NodeID)
 }
 
 // hasTargetWithMoreSpace reports whether all targets of the second copy are below their reserve, and another one is less so.
@@ -181,7 +181,7 @@ func (ss *snapshotSource) mustDeferThirdCopy(r *localReplica, target meta.Replic
 	if r.lacksSecondCopy(ss.deps.Cluster) {
 		return ss.now < r.leader.promotionDeadline
 	}
-	return len(ss.secondCopies) > 0 && ss.peers.hasQuorumWithout(r.state.Descriptor, target.NodeID)
+	return len(ss.secondCopies) > 0 && ss.peers.HasQuorumWithout(r.state.Descriptor, target.NodeID)
 }
 
 // owesThirdCopy reports whether a voter's first copy is deferred or on its way. Another leaseholder would send it at once, or once more.
@@ -220,7 +220,7 @@ func (ss *snapshotSource) NewTransferID() snapshot.TransferID {
 	return snapshot.TransferID(ss.health.liveness.Epoch)<<32 | snapshot.TransferID(ss.transferCount)
 }
 
-func (ss *snapshotSource) IsLive(nodeID meta.NodeID) bool { return ss.peers.isLive(nodeID) }
+func (ss *snapshotSource) IsLive(nodeID meta.NodeID) bool { return ss.peers.IsLive(nodeID) }
 
 func (ss *snapshotSource) IsReadOnly(nodeID meta.NodeID) bool {
 	record, _ := ss.deps.Cluster.GetNode(nodeID)

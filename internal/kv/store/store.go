@@ -33,7 +33,7 @@ func Open(config Config, deps Dependencies) (*Store, error) {
 	s.connectParts()
 	s.readClock()
 	s.replicas.Init()
-	s.peers.initializeSet(config.NodeID)
+	s.peers.Initialize(config.NodeID, config.PeerTimeout, &s.now)
 	if err := s.storage.openStorage(s.replicas.findRange); err != nil {
 		return nil, err
 	}
@@ -107,11 +107,11 @@ func (s *Store) Process() (hlc.Instant, error) {
 	if isCloseDue {
 		s.closing.closeInterval()
 	}
-	nextFlushAt := s.outboxes.flushMessages(&s.deps, s.now, isCloseDue)
+	nextFlushAt := s.outboxes.FlushMessages(s.now, isCloseDue)
 	nextChunkAt := s.outgoing.AdvanceTransfers()
 	nextCommitAt := s.results.finishCommitWaits()
 	nextLoadAt := s.applier.loader.startWorkers(s.deps.Executor, s.now)
-	if s.scheduler.hasWork() || len(s.log.durable.readies) > 0 || s.pipeline.hasDueApply() {
+	if s.scheduler.hasWork() || len(s.log.Durable.Items) > 0 || s.pipeline.hasDueApply() {
 		s.postTask(func() {})
 	}
 	deadline := min(s.scheduler.getNext(s.closing.nextAt), nextLoadAt, nextSyncAt, s.pacer.getDeadline(s.now), nextFlushAt, nextChunkAt, nextCommitAt)
@@ -128,13 +128,13 @@ func (s *Store) HandleMessage(from meta.NodeID, channel meta.Channel, payload []
 	case from == s.config.NodeID && channel != meta.ChannelTransaction:
 		err = errors.New("the sender is this node")
 	case channel == meta.ChannelClosedTimestamp && isPriorityEnvelope(payload):
-		err = s.dispatcher.handlePriorityEnvelope(s.peers.getOrCreate(from), payload)
+		err = s.dispatcher.handlePriorityEnvelope(s.peers.GetOrCreate(from), payload)
 	case channel == meta.ChannelClosedTimestamp:
-		err = s.detector.handlePeerUpdate(s.peers.getOrCreate(from), payload)
+		err = s.detector.handlePeerUpdate(s.peers.GetOrCreate(from), payload)
 	case s.storage.versions.IsFull():
 		// The disk is too slow for what the peers commit. They send it again.
 	case channel == meta.ChannelRaft:
-		err = s.dispatcher.handleEnvelopes(s.peers.getOrCreate(from), payload)
+		err = s.dispatcher.handleEnvelopes(s.peers.GetOrCreate(from), payload)
 	case channel == meta.ChannelTransaction && s.health.isVerified() && !s.exclusions.IsExcluded(from):
 		err = s.inquirer.handleMessages(from, payload)
 	case channel == meta.ChannelSnapshot && s.health.isVerified() && !s.exclusions.IsExcluded(from):
@@ -171,7 +171,7 @@ func (s *Store) HandleNodeChange(nodeID meta.NodeID) {
 	if nodeID == s.config.NodeID {
 		s.detector.refreshLiveness()
 		s.detector.setHealthFlag(&s.health.isRetiring, record.Membership != meta.MembershipActive)
-	} else if p := s.peers.getPeer(nodeID); p != nil {
+	} else if p := s.peers.GetPeer(nodeID); p != nil {
 		s.detector.refreshPeer(p)
 	}
 }
@@ -196,14 +196,14 @@ func (s *Store) GetBootCounter() meta.DiskCounter { return s.health.bootCounter 
 
 // updatePacing runs once per closing interval.
 func (s *Store) updatePacing() {
-	s.pacer.updatePeriod(s.peers.findShortestRoundTrip(), s.config.CloseInterval)
-	s.outboxes.deferral = s.pacer.deferral
+	s.pacer.updatePeriod(s.peers.FindShortestRoundTrip(), s.config.CloseInterval)
+	s.outboxes.Deferral = s.pacer.deferral
 }
 
 // SyncDisk calls done, on the store's thread, after a synced write that begins after this call, and that saves the closed timestamps.
 func (s *Store) SyncDisk(done func(meta.DiskCounter)) {
 	s.deps.Executor.PostPriorityTask(func() {
 		s.watermarks.logWatermarks(false)
-		s.log.afterSync(func() { done(s.health.diskCounter) })
+		s.log.AfterSync(func() { done(s.health.diskCounter) })
 	})
 }

@@ -62,7 +62,7 @@ func TestPromiseCountsOnlyFromTheAppliedLeaseholder(t *testing.T) {
 		{lease.Holder{NodeID: 3, Epoch: 1}, 0},
 	} {
 		s := openFollowerStore(t)
-		s.closing.receiveUpdate(s.peers.getPeer(test.sender.NodeID), &closedts.Update{
+		s.closing.receiveUpdate(s.peers.GetPeer(test.sender.NodeID), &closedts.Update{
 			Epoch: test.sender.Epoch, Sequence: 1, Closed: 100, Indexes: []closedts.RangeIndex{{RangeID: 1, Index: replica.InitialIndex}},
 		})
 		if closed := s.replicas.GetReplica(1).getClosed(); closed != test.expected {
@@ -86,7 +86,7 @@ func TestRemovedReplicaRefusesRequestsBeforeItsSyncEnds(t *testing.T) {
 
 func TestPeerFailureWakesOnlyItsRanges(t *testing.T) {
 	s := openFollowerStore(t)
-	failed := s.peers.getPeer(4)
+	failed := s.peers.GetPeer(4)
 	failed.SetState(peerhealth.StateLive, s.now)
 	s.detector.refreshPeer(failed)
 	s.scheduler.admitBacklog()
@@ -124,10 +124,10 @@ func TestSnapshotOfARightHalfCommitsOnlyItsOwnSplit(t *testing.T) {
 // stoppedExecutor never runs a task, like a thread that is overloaded.
 type stoppedExecutor struct{}
 
-func (stoppedExecutor) Post(func())             {}
-func (stoppedExecutor) Dispatch(func())         {}
-func (stoppedExecutor) PostPriorityTask(func()) {}
-func (stoppedExecutor) Go(func())               {}
+func (stoppedExecutor) Post(func())                  {}
+func (stoppedExecutor) Dispatch(func())              {}
+func (stoppedExecutor) PostPriorityTask(task func()) { task() }
+func (stoppedExecutor) Go(func())                    {}
 
 func TestPendingReadsAreBounded(t *testing.T) {
 	const admittedCount, readCount = 10, 25

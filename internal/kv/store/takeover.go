@@ -7,6 +7,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/lease"
+	"github.com/tidemark-db/tidemark/internal/kv/peers"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
 
@@ -66,7 +67,7 @@ type maxClosedReport struct {
 // end: it may then close timestamps, which keeps follower reads going, and writes once it has settled.
 func (ls *leaseManager) acquireLease(r *localReplica) {
 	current := r.state.Lease
-	if holder := ls.peers.findEligibleFollower(r, current.Holder.NodeID); holder != nil && ls.canResumeLease(r, ls.peers.getPeer(holder.NodeID)) {
+	if holder := ls.peers.findEligibleFollower(r, current.Holder.NodeID); holder != nil && ls.canResumeLease(r, ls.peers.GetPeer(holder.NodeID)) {
 		r.leader.handover = &handover{target: holder.Replica, deadline: ls.now.Add(handoverTimeout)}
 		ls.continueHandover(r)
 		return
@@ -87,16 +88,16 @@ func (ls *leaseManager) canAcquireEarly(r *localReplica) bool {
 		return false
 	}
 	holder := r.state.Lease.Holder
-	p := ls.peers.getPeer(holder.NodeID)
-	isHolderServing := holder == ls.health.getHolder() || p != nil && p.IsServing() && p.stream.GetEpoch() == holder.Epoch
+	p := ls.peers.GetPeer(holder.NodeID)
+	isHolderServing := holder == ls.health.getHolder() || p != nil && p.IsServing() && p.Stream.GetEpoch() == holder.Epoch
 	return !isHolderServing && ls.health.canLead()
 }
 
 // canResumeLease reports whether holder could soon serve under the applied lease. One that has just returned from a pause
 // first reads all the messages that it has missed, and nothing would be closed meanwhile.
-func (ls *leaseManager) canResumeLease(r *localReplica, holder *peer) bool {
+func (ls *leaseManager) canResumeLease(r *localReplica, holder *peers.Peer) bool {
 	current := r.state.Lease
-	return !holder.Status.IsSuspect && holder.stream.GetEpoch() == current.Holder.Epoch && r.failedHandover != current.Sequence && !holder.HasFailedRecently(ls.now)
+	return !holder.Status.IsSuspect && holder.Stream.GetEpoch() == current.Holder.Epoch && r.failedHandover != current.Sequence && !holder.HasFailedRecently(ls.now)
 }
 
 func (ls *leaseManager) proposeLease(r *localReplica, next lease.Lease, done func(*meta.Error)) {
@@ -139,14 +140,14 @@ func (ls *leaseManager) settleLease(r *localReplica) {
 		settlement.requestAt = ls.now.Add(retransmitTimeout)
 		for _, predecessor := range next.Predecessors {
 			timeout := predecessorTimeout
-			if ls.peers.isLive(predecessor.NodeID) {
+			if ls.peers.IsLive(predecessor.NodeID) {
 				timeout = livePredecessorTimeout
 			}
 			ls.requestMaxClosed(r, predecessor)
-			if p := ls.peers.getPeer(predecessor.NodeID); p != nil && p.IsUnresponsive() {
+			if p := ls.peers.GetPeer(predecessor.NodeID); p != nil && p.IsUnresponsive() {
 				ls.deps.Cluster.ReportAwaitedEpoch(predecessor.NodeID, predecessor.Epoch)
 			}
-			if ls.now.Sub(settlement.startedAt) > timeout && ls.peers.hasLiveQuorum(r.state.Descriptor) {
+			if ls.now.Sub(settlement.startedAt) > timeout && ls.peers.HasLiveQuorum(r.state.Descriptor) {
 				ls.deps.Cluster.RequestEpochEnd(predecessor.NodeID, predecessor.Epoch)
 			}
 		}

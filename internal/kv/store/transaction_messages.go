@@ -7,6 +7,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/kv/peers"
 )
 
 // inquiryKind says what an inquiryMessage asks or answers.
@@ -99,7 +100,7 @@ func (o *inquiryOutbox) sendMessage(to meta.NodeID, message *inquiryMessage) {
 		o.messages = map[meta.NodeID][]byte{}
 	}
 	payload := message.appendTo(o.messages[to])
-	if o.messages[to] = payload; len(payload) >= maxDeferredBytes {
+	if o.messages[to] = payload; len(payload) >= peers.MaxDeferredBytes {
 		o.flushMessages()
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/lease"
 	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
+	"github.com/tidemark-db/tidemark/internal/kv/peers"
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 )
 
@@ -59,8 +60,8 @@ func (ls *leaseManager) tryTransfer(r *localReplica, key []byte, target meta.Nod
 		done(nil)
 	case ls.peers.isDiskLow(target):
 		done(meta.NewError(meta.CodeOverloaded, "node %d cannot take the lease of range %d: its disk is nearly full", target, r.getRangeID()))
-	case follower == nil || ls.peers.getPeer(target).Status.IsDegraded:
-		done(meta.NewError(meta.CodeUnavailable, "node %d cannot take the lease of range %d: it is %s", target, r.getRangeID(), describeIneligibility(ls.peers.getPeer(target))))
+	case follower == nil || ls.peers.GetPeer(target).Status.IsDegraded:
+		done(meta.NewError(meta.CodeUnavailable, "node %d cannot take the lease of range %d: it is %s", target, r.getRangeID(), describeIneligibility(ls.peers.GetPeer(target))))
 	default:
 		ls.startTransfer(r, follower.Replica, done)
 	}
@@ -68,7 +69,7 @@ func (ls *leaseManager) tryTransfer(r *localReplica, key []byte, target meta.Nod
 }
 
 // describeIneligibility takes a peer that cannot take a lease.
-func describeIneligibility(p *peer) string {
+func describeIneligibility(p *peers.Peer) string {
 	switch {
 	case !p.IsLive():
 		return "unreachable"
@@ -92,7 +93,7 @@ func (ls *leaseManager) startTransfer(r *localReplica, target meta.Replica, done
 	// The target's campaign ends this term, and would leave the outcome of unanswered proposals unknown.
 	isEager := done == nil && (isSlow || r.leader.proposals.GetLength() == 0)
 	r.leader.handover = &handover{target: target, deadline: ls.now.Add(timeout), isTransfer: true, isEager: isEager}
-	successor := lease.Holder{NodeID: target.NodeID, Epoch: ls.peers.getPeer(target.NodeID).stream.GetEpoch()}
+	successor := lease.Holder{NodeID: target.NodeID, Epoch: ls.peers.GetPeer(target.NodeID).Stream.GetEpoch()}
 	ls.counts.TransferCount++
 	ls.proposeLease(r, r.state.Lease.Transfer(successor, ls.clock.GetHighWater()), done)
 	ls.scheduler.requestReconcile(r)
@@ -121,7 +122,7 @@ func (ls *leaseManager) continueHandover(r *localReplica) {
 	if r.leader.proposals.GetLength() > 0 || r.state.Lease.Holder.NodeID != handover.target.NodeID {
 		return
 	}
-	if suspectedAt := ls.peers.getSuspicionTime(handover.target.NodeID); ls.now < suspectedAt {
+	if suspectedAt := ls.peers.GetSuspicionTime(handover.target.NodeID); ls.now < suspectedAt {
 		ls.scheduler.scheduleWake(r, suspectedAt)
 	} else if handover.isTransfer && ls.health.canLead() {
 		ls.reclaimLease(r)
@@ -166,13 +167,13 @@ func (ls *leaseManager) shedLease(r *localReplica) {
 	if !ls.health.isDraining() && !ls.health.isInCrashLoop() && !ls.health.detector.IsDegraded() || !ls.availability.canProposeControl(r) {
 		return
 	}
-	successor := ls.peers.chooseSuccessor(r, ls.peers.isFit)
+	successor := ls.peers.chooseSuccessor(r, ls.peers.IsFit)
 	if successor == nil && ls.awaitsFitFollower(r) || ls.awaitsLargeWrite(r) {
 		ls.scheduler.wakeAfter(r, tickInterval)
 		return
 	}
 	if successor == nil && (ls.health.isDraining() || ls.health.detector.IsImpaired()) {
-		successor = ls.peers.chooseSuccessor(r, ls.peers.isFitOrOnProbation)
+		successor = ls.peers.chooseSuccessor(r, ls.peers.IsFitOrOnProbation)
 	}
 	if successor == nil && ls.health.isDraining() {
 		successor = ls.peers.chooseSuccessor(r, func(meta.NodeID) bool { return true })
@@ -199,7 +200,7 @@ func (ls *leaseManager) awaitsLargeWrite(r *localReplica) bool {
 // awaitsFitFollower reports whether the term is so new that a fit voter has yet to report its applied index.
 func (ls *leaseManager) awaitsFitFollower(r *localReplica) bool {
 	return ls.now.Sub(r.leader.startedAt) < retransmitTimeout && slices.ContainsFunc(r.leader.followers, func(follower raftdriver.Follower) bool {
-		return follower.Applied == 0 && follower.IsVoter() && ls.peers.isAcceptingLeases(follower.NodeID) && ls.peers.isFit(follower.NodeID)
+		return follower.Applied == 0 && follower.IsVoter() && ls.peers.isAcceptingLeases(follower.NodeID) && ls.peers.IsFit(follower.NodeID)
 	})
 }
 
@@ -208,7 +209,7 @@ func (ls *leaseManager) shedLeadership(r *localReplica) {
 	if !ls.health.detector.IsImpaired() || r.state.AppliedTerm == r.leader.term {
 		return
 	}
-	if successor := ls.peers.chooseSuccessor(r, ls.peers.isFitOrOnProbation); successor != nil {
+	if successor := ls.peers.chooseSuccessor(r, ls.peers.IsFitOrOnProbation); successor != nil {
 		ls.outboxes.sendCampaignRequest(r, successor.Replica)
 	}
 }

@@ -86,8 +86,8 @@ func (vp *viewPublisher) publishToDirectory(r *localReplica, ranges ...meta.Rang
 // applied lease names. Promises from any other sender wait on their stream until their lease applies.
 func (vp *viewPublisher) followLeaseholder(r *localReplica) {
 	holder := r.state.Lease.Holder
-	p := vp.peers.getPeer(holder.NodeID)
-	if p == nil || p.stream == nil || p.stream.GetEpoch() != holder.Epoch {
+	p := vp.peers.GetPeer(holder.NodeID)
+	if p == nil || p.Stream == nil || p.Stream.GetEpoch() != holder.Epoch {
 		p = nil
 	}
 	r.followPeer(p)

@@ -4,18 +4,18 @@ import (
 	"sync/atomic"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/kv/store"
+	"github.com/tidemark-db/tidemark/internal/kv/nodelog"
 )
 
 // intakeLog bounds the Raft messages that the store takes in between two syncs of its log. A follower whose disk
 // is slower than the others' would otherwise hold all that they commit meanwhile, and then apply it in one batch.
 type intakeLog struct {
-	store.Log
+	nodelog.Log
 	limitBytes    atomic.Int64
 	receivedBytes atomic.Int64
 }
 
-// Sync implements store.Log.
+// Sync implements nodelog.Log.
 func (l *intakeLog) Sync(done func(meta.DiskCounter, error)) {
 	l.Log.Sync(func(counter meta.DiskCounter, err error) {
 		l.receivedBytes.Store(0)

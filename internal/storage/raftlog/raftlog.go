@@ -23,7 +23,7 @@ const minBufferBytes, maxBufferBytes = 256 << 10, 8 << 20
 
 var errNotWritable = errors.New("the Raft log is closed or has not been replayed")
 
-// Log implements store.Log in one directory, which the caller has locked. It is safe for concurrent use.
+// Log implements nodelog.Log in one directory, which the caller has locked. It is safe for concurrent use.
 type Log struct {
 	fs             vfs.FS
 	directory      string

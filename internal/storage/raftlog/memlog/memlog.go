@@ -11,7 +11,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 )
 
-// Log implements store.Log. It is not safe for concurrent use.
+// Log implements nodelog.Log. It is not safe for concurrent use.
 type Log struct {
 	// OnSync, if not nil, is called at the end of each Sync, so that its user can schedule CompleteSync.
 	OnSync func()
@@ -43,7 +43,7 @@ func New() *Log { return &Log{} }
 // GetOldestSegment returns the lowest segment that has not been removed.
 func (l *Log) GetOldestSegment() uint64 { return l.oldestSegment }
 
-// Replay implements store.Log. To restart on the same log, call Crash first.
+// Replay implements nodelog.Log. To restart on the same log, call Crash first.
 func (l *Log) Replay(firstSegment uint64, visit func(record []byte) error) error {
 	if firstSegment < l.oldestSegment || firstSegment > l.getSyncedSegment() {
 		return fmt.Errorf("segment %d is missing: the log holds %d to %d", firstSegment, l.oldestSegment, l.getSyncedSegment())
@@ -69,29 +69,29 @@ func (l *Log) getSyncedSegment() uint64 {
 	return l.entries[l.syncedCount-1].segment
 }
 
-// GetCounter implements store.Log.
+// GetCounter implements nodelog.Log.
 func (l *Log) GetCounter() meta.DiskCounter { return l.counter }
 
-// Append implements store.Log.
+// Append implements nodelog.Log.
 func (l *Log) Append(record []byte) {
 	l.entries = append(l.entries, entry{segment: l.appendSegment, record: bytes.Clone(record)})
 }
 
-// AppendEncoded implements store.Log.
+// AppendEncoded implements nodelog.Log.
 func (l *Log) AppendEncoded(record wire.Appender) int {
 	encoded := record.AppendTo(nil)
 	l.Append(encoded)
 	return len(encoded)
 }
 
-// Rotate implements store.Log.
+// Rotate implements nodelog.Log.
 func (l *Log) Rotate() uint64 {
 	l.appendSegment++
 	l.entries = append(l.entries, entry{segment: l.appendSegment, isRotation: true})
 	return l.appendSegment
 }
 
-// Sync implements store.Log. It stays pending until CompleteSync.
+// Sync implements nodelog.Log. It stays pending until CompleteSync.
 func (l *Log) Sync(done func(counter meta.DiskCounter, err error)) {
 	l.pendingSyncs = append(l.pendingSyncs, pendingSync{len(l.entries), done})
 	if l.OnSync != nil {
@@ -99,7 +99,7 @@ func (l *Log) Sync(done func(counter meta.DiskCounter, err error)) {
 	}
 }
 
-// RemoveBefore implements store.Log. A Sync that followed segment's Rotate must have completed.
+// RemoveBefore implements nodelog.Log. A Sync that followed segment's Rotate must have completed.
 func (l *Log) RemoveBefore(segment uint64) error {
 	if segment > l.getSyncedSegment() {
 		return fmt.Errorf("cannot remove the log below segment %d, which has not been synced", segment)

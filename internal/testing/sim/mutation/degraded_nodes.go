@@ -22,5 +22,5 @@ var degradedNodeMutations = []Mutation{
 	newMutation("Stalls on the links to one region degrade a node", inPackage("kv/peerhealth", "TestOnlyAnOutlierIsDegraded"),
 		newEdit("kv/peerhealth/degradation_detector.go", "previous.Region != p.Region", "true")),
 	newMutation("One low disk refuses the puts of its ranges", inPackage("testing/sim", "TestPutsNeedOnlyAMajorityWithSpace"),
-		newEdit("kv/store/low_disk.go", "ps.isLive(member.NodeID) && !ps.isDiskLow(member.NodeID)", "false")),
+		newEdit("kv/store/low_disk.go", "ps.IsLive(member.NodeID) && !ps.isDiskLow(member.NodeID)", "false")),
 }

@@ -26,7 +26,7 @@ var placementMutations = []Mutation{
 	newMutation("An absent non-voter takes the whole log budget", inPackage("testing/sim", "TestAbsentNonVoterLeavesTheLogBudgetToVoters"),
 		newEdit("kv/store/log_compaction.go", "follower.IsNonVoter() &&", "false &&")),
 	newMutation("An absent non-voter keeps leases on a degraded node", inPackage("testing/sim", "TestSlowLeaseholderLeavesWhileANonVoterIsDown"),
-		newEdit("kv/store/degradation.go", " && !p.isReadOnly", "")),
+		newEdit("kv/store/degradation.go", " && !p.IsReadOnly", "")),
 	newMutation("Stalled non-voters take the assignments that voters need", inPackage("cluster/placement", "TestVotersMoveWhileNonVotersAreStalled"),
 		newEdit("cluster/placement/non_voters.go", "nonVoterBoundDivisor = 4", "nonVoterBoundDivisor = 1")),
 	newMutation("A voter waits for a swap with a future non-voter", inPackage("testing/sim", "TestVoterLeavesTheRegionOfANewNonVoter"),

@@ -75,7 +75,7 @@ var regressionMutations = []Mutation{
 	newMutation("A snapshot takes a round trip per chunk", inPackage("testing/sim", "TestSnapshotSendsSeveralChunksPerRoundTrip"),
 		newEdit("kv/snapshot/sender.go", "maxInflightChunks = 4", "maxInflightChunks = 1")),
 	newMutation("A failed sender's snapshot blocks the others", inPackage("kv/store", "TestFailedSenderLosesItsTransfersAtOnce"),
-		newEdit("kv/store/failure_detection.go", "fd.incoming.AbandonTransfers(p.id)", "")),
+		newEdit("kv/store/failure_detection.go", "fd.incoming.AbandonTransfers(p.ID)", "")),
 	newMutation("A removed replica holds requests while its disk is stalled", inPackage("kv/store", "TestRemovedReplicaRefusesRequestsBeforeItsSyncEnds"),
 		newEdit("kv/store/pipeline.go", "false\n\t\tpl.writer.serveWaiting(r)", "false")),
 	newMutation("Both followers campaign at once when a silent holder fails", inPackage("testing/sim", "TestOneFollowerCampaignsAfterAHolderStallsInATransfer"),

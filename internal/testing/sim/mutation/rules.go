@@ -45,7 +45,7 @@ var ruleMutations = []Mutation{
 	newMutation("A full update does not replace the receiver's state", inPackage("kv/closedts", "TestFullUpdateRemovesWhatItOmits"),
 		newEdit("kv/closedts/stream.go", "removed = s.listOmitted(update.Indexes)", "")),
 	newMutation("A promise counts although the applied lease names another epoch", inPackage("kv/store", "TestPromiseCountsOnlyFromTheAppliedLeaseholder"),
-		newEdit("kv/store/view.go", "p.stream == nil || p.stream.GetEpoch() != holder.Epoch", "p.stream == nil")),
+		newEdit("kv/store/view.go", "p.Stream == nil || p.Stream.GetEpoch() != holder.Epoch", "p.Stream == nil")),
 
 	// Reading, and closing on demand.
 	newMutation("A replica serves a timestamp that it has not closed", randomSeeds,

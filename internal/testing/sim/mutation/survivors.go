@@ -29,7 +29,7 @@ var survivorMutations = []Mutation{
 	newMutation("A replica that a snapshot has created votes before it has saved its closed timestamp", movedReplica,
 		newEdit("kv/store/saved_watermarks.go", "ws.logWatermarks(false)", "")),
 	newMutation("A range without a majority collects the survivors' last common snapshot", inPackage("testing/sim", "TestRangeWithoutAMajorityCollectsNothing"),
-		newEdit("kv/store/history_compaction.go", "!mg.peers.hasLiveQuorum(r.state.Descriptor)", "false")),
+		newEdit("kv/store/history_compaction.go", "!mg.peers.HasLiveQuorum(r.state.Descriptor)", "false")),
 	newMutation("An export omits the keys that have no reachable replica", inPackage("tools/bulk", "TestExportRefusesAnIncompleteOrOldSnapshot"),
 		newEdit("tools/bulk/reachable.go", "len(covered.Gaps) > 0", "false")),
 	newMutation("An export of the reachable replicas ignores its staleness bound", inPackage("tools/bulk", "TestExportRefusesAnIncompleteOrOldSnapshot"),

@@ -1,4 +1,4 @@
-package store
+package nodelog
 
 import (
 	"maps"
@@ -8,8 +8,8 @@ import (
 )
 
 func TestExclusionRecordOfFormat2IsDecoded(t *testing.T) {
-	record, err := decodeLogRecord([]byte{4, 0, 0, 1, 3, 7})
-	if err != nil || record.kind != recordExclusions || !maps.Equal(record.exclusions, restartcheck.Absences{3: 7}) || len(record.uncovered) > 0 {
+	record, err := DecodeRecord([]byte{4, 0, 0, 1, 3, 7})
+	if err != nil || record.Kind != KindExclusions || !maps.Equal(record.Exclusions, restartcheck.Absences{3: 7}) || len(record.Uncovered) > 0 {
 		t.Errorf("the record is %+v with error %v, expected the exclusion of node 3 in epoch 7 for all spans", record, err)
 	}
 }
