@@ -18,6 +18,7 @@ func (p *parts) connectLockParts(env *environment) {
 // transactionParts decide transactions without their coordinator, delete their votes, and keep early parts.
 type transactionParts struct {
 	inquiryOutbox inquiryOutbox
+	responder     inquiryResponder
 	inquirer      inquirer
 	sweeper       voteSweeper
 	resolver      transactionResolver
@@ -27,8 +28,11 @@ type transactionParts struct {
 func (p *parts) connectTransactionParts(env *environment) {
 	p.partSchedule = partSchedule{environment: env, writer: &p.writer}
 	p.inquiryOutbox = inquiryOutbox{environment: env}
+	p.responder = inquiryResponder{
+		environment: env, replicas: &p.replicas, writer: &p.writer, outbox: &p.inquiryOutbox, queries: map[queryKey][]answerAddress{},
+	}
 	p.inquirer = inquirer{
-		environment: env, replicas: &p.replicas, locks: &p.locks, writer: &p.writer, outbox: &p.inquiryOutbox, exclusions: &p.exclusions,
+		environment: env, locks: &p.locks, outbox: &p.inquiryOutbox, responder: &p.responder, exclusions: &p.exclusions,
 		handleVote: p.resolver.handleVote, handleProgress: p.sweeper.handleProgress,
 	}
 	p.sweeper = voteSweeper{environment: env, availability: &p.availability, writer: &p.writer, inquirer: &p.inquirer}

@@ -55,7 +55,7 @@ type Status struct {
 	MergeCount, AbortedMergeCount uint64
 	// ExpiryCount and JoinCount count the merges that have finished, and NoSpaceCount those that have found no disk space.
 	ExpiryCount, JoinCount, NoSpaceCount uint64
-	// TransactionRecoveryCount counts the prepared parts that the node has begun to decide without their coordinator.
+	// TransactionRecoveryCount counts the attempts that the node has begun to decide without their coordinator.
 	TransactionRecoveryCount uint64
 }
 

@@ -29,13 +29,13 @@ const (
 	inquiryRelayHeader
 )
 
-// inquiryID is unique among the inquiries of one process.
-type inquiryID uint64
+// inquiryTag is chosen by the sender of a question, and repeated in the answer. This release sends the question's kind.
+type inquiryTag uint64
 
 // inquiryMessage passes between the leaseholders of an attempt. A message on meta.ChannelTransaction is a sequence of them.
 type inquiryMessage struct {
 	kind    inquiryKind
-	inquiry inquiryID
+	inquiry inquiryTag
 	// part is the one that is asked about.
 	part meta.PartID
 
@@ -74,7 +74,7 @@ func decodeInquiryMessage(decoder *wire.Decoder) inquiryMessage {
 	if m.kind == inquiryRelayHeader {
 		m.origin, m.destination, m.kind = wire.ReadInt[meta.NodeID](decoder), wire.ReadInt[meta.NodeID](decoder), wire.ReadInt[inquiryKind](decoder)
 	}
-	m.inquiry, m.part = wire.ReadInt[inquiryID](decoder), meta.DecodePartID(decoder)
+	m.inquiry, m.part = wire.ReadInt[inquiryTag](decoder), meta.DecodePartID(decoder)
 	switch m.kind {
 	case inquiryQuery, inquiryProgress:
 		m.anchor, m.rangeID, m.commitTimestamp = decoder.ReadBytes(), wire.ReadInt[meta.RangeID](decoder), wire.ReadInt[hlc.Timestamp](decoder)

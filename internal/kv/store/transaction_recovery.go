@@ -31,7 +31,8 @@ type StuckTransaction struct {
 }
 
 // transactionResolver decides the prepared parts whose coordinator is late, by the votes of the other participants.
-// Each leaseholder decides only its own part. Any number of recoveries and the coordinator may run at once.
+// A node runs one recovery per attempt, and decides only the parts that it leads.
+// The recoveries of any number of nodes and the coordinator may run at once.
 type transactionResolver struct {
 	*environment
 	scheduler *scheduler
@@ -108,62 +109,76 @@ func (tr *transactionResolver) abortQueuedParts(r *localReplica, lock *rangeLock
 	}
 }
 
-// startRecovery does nothing for a part that is not applied yet, or is being recovered or decided.
+// startRecovery does nothing for a part that is not applied yet or is being decided, or if its attempt is being recovered.
 func (tr *transactionResolver) startRecovery(r *localReplica, lock *rangeLock) {
 	owner := &lock.Owner
-	if owner.isRecovered || owner.decisionLease != 0 {
+	key := inquiryKey{owner.id.Attempt, inquiryQuery}
+	if owner.isRecovered || owner.decisionLease != 0 || tr.inquirer.hasInquiry(key) {
 		return
 	}
 	part := r.machine.Transactions.FindPrepared(owner.id)
 	if part == nil {
 		return
 	}
-	owner.isRecovered = true
 	tr.counts.TransactionRecoveryCount++
-	partCount := len(part.Step.Participants)
-	q := &inquiry{
-		kind: inquiryQuery, replica: r, part: owner.id, participants: slices.Clone(part.Step.Participants),
-		hasAnswered: make([]bool, partCount), lock: lock, tally: transaction.NewTally(partCount),
-	}
-	q.hasAnswered[owner.id.Index] = true
-	tr.inquirer.startInquiry(q)
-	own := meta.Vote{Kind: meta.VotePrepared, Timestamp: part.Timestamp, ValidUntil: part.Step.ValidUntil, Generation: tr.config.Generation}
-	tr.handleVote(q, &inquiryMessage{part: owner.id, vote: own})
+	tr.inquirer.addInquiry(&inquiry{
+		inquiryKey: key, waiter: localPart{r, owner.id}, participants: slices.Clone(part.Step.Participants),
+		heldSince: owner.heldSince, tally: transaction.NewTally(len(part.Step.Participants)),
+	})
 }
 
-func (tr *transactionResolver) handleVote(q *inquiry, answer *inquiryMessage) {
-	q.hasAnswered[answer.part.Index] = true
-	if q.tally.AddVote(answer.part.Index, &answer.vote); q.tally.Decision == transaction.DecisionPending {
+func (tr *transactionResolver) handleVote(q *inquiry, index int, vote meta.Vote) {
+	q.hasAnswered[index] = true
+	if q.tally.AddVote(index, &vote); q.tally.Decision == transaction.DecisionPending {
 		return
 	}
 	tr.inquirer.endInquiry(q)
-	decision := &meta.StepRequest{
-		Header: meta.Write{Key: q.participants[q.part.Index].Anchor},
-		Step:   meta.Step{Kind: meta.StepDecide, ID: q.part, CommitTimestamp: q.tally.GetCommitTimestamp()},
+	for part := range tr.inquirer.visitWaiters(q) {
+		tr.submitDecision(part, q.participants[part.id.Index].Anchor, q.tally.GetCommitTimestamp())
 	}
-	tr.writer.submitStep(q.replica.getRangeID(), decision, func(_ meta.Vote, requestErr *meta.Error) {
+}
+
+// submitDecision skips a part whose leader has no lock for it yet. That leader starts a recovery once it serves.
+func (tr *transactionResolver) submitDecision(part localPart, anchor []byte, commitTimestamp hlc.Timestamp) {
+	locks := part.replica.leader.locks
+	if locks == nil {
+		return
+	}
+	lock := locks.parts[part.id]
+	if lock == nil || lock.Owner.isRecovered || lock.Owner.decisionLease != 0 {
+		return
+	}
+	lock.Owner.isRecovered = true
+	decision := &meta.StepRequest{
+		Header: meta.Write{Key: anchor},
+		Step:   meta.Step{Kind: meta.StepDecide, ID: part.id, CommitTimestamp: commitTimestamp},
+	}
+	tr.writer.submitStep(part.replica.getRangeID(), decision, func(_ meta.Vote, requestErr *meta.Error) {
 		if requestErr != nil {
-			tr.postTask(func() { q.lock.Owner.isRecovered = false })
+			tr.postTask(func() { lock.Owner.isRecovered = false })
 		}
 	})
 }
 
-// listStuckTransactions returns the oldest of the recoveries that wait for an answer, and the number of all.
+// listStuckTransactions returns the oldest of the parts whose recovery waits for an answer, and the number of all.
 func (tr *transactionResolver) listStuckTransactions() (stuck []StuckTransaction, count int) {
 	for _, q := range tr.inquirer.active {
-		if q.kind != inquiryQuery || q.tally.Decision != transaction.DecisionPending || q.isObsolete() || tr.now.Sub(q.lock.Owner.heldSince) <= healthyLag {
+		age := tr.now.Sub(q.heldSince)
+		if q.kind != inquiryQuery || q.hasEnded || age <= healthyLag {
 			continue
 		}
-		if count++; count > maxStuckTransactions {
-			continue
-		}
-		described := StuckTransaction{Attempt: q.part.Attempt, RangeID: q.replica.getRangeID(), Age: tr.now.Sub(q.lock.Owner.heldSince)}
-		for index, participant := range q.participants {
-			if !q.hasAnswered[index] {
-				described.AwaitedRanges = append(described.AwaitedRanges, participant.RangeID)
+		for part := range tr.inquirer.visitWaiters(q) {
+			if count++; count > maxStuckTransactions {
+				continue
 			}
+			described := StuckTransaction{Attempt: q.attempt, RangeID: part.replica.getRangeID(), Age: age}
+			for index, participant := range q.participants {
+				if !q.hasAnswered[index] {
+					described.AwaitedRanges = append(described.AwaitedRanges, participant.RangeID)
+				}
+			}
+			stuck = append(stuck, described)
 		}
-		stuck = append(stuck, described)
 	}
 	return stuck, count
 }

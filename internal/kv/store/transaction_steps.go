@@ -159,7 +159,7 @@ func (wt *writer) takeVoteExpiry(r *localReplica) *replica.VoteExpiry {
 	expiry := sweep.due
 	expiry.Timestamp, sweep.due, sweep.proposedIndex = timestamp, replica.VoteExpiry{}, r.group.GetLastIndex()+1
 	for _, id := range expiry.IDs {
-		delete(sweep.isStarted, id)
+		delete(sweep.isDue, id)
 	}
 	return &expiry
 }

@@ -37,8 +37,8 @@ type voteSweep struct {
 	replica *localReplica
 	leader  *leadership
 	nextAt  hlc.Instant
-	// isStarted holds the votes that have an inquiry or are in due.
-	isStarted map[meta.PartID]bool
+	// isDue holds the votes in due.
+	isDue map[meta.PartID]bool
 	// due has been waiting for an entry since dueSince.
 	due      replica.VoteExpiry
 	dueSince hlc.Instant
@@ -49,7 +49,7 @@ type voteSweep struct {
 // scheduleSweep starts the sweeps of the leader r if it has votes.
 func (vs *voteSweeper) scheduleSweep(r *localReplica) {
 	if r.leader != nil && r.leader.voteSweep == nil && len(r.machine.Transactions.ListVotes()) > 0 {
-		r.leader.voteSweep = &voteSweep{replica: r, leader: r.leader, nextAt: vs.now.Add(voteSweepInterval), isStarted: map[meta.PartID]bool{}}
+		r.leader.voteSweep = &voteSweep{replica: r, leader: r.leader, nextAt: vs.now.Add(voteSweepInterval), isDue: map[meta.PartID]bool{}}
 		vs.sweeps = append(vs.sweeps, r.leader.voteSweep)
 	}
 }
@@ -72,19 +72,16 @@ func (vs *voteSweeper) runSweeps() {
 func (vs *voteSweeper) sweepVotes(sweep *voteSweep) {
 	r, present := sweep.replica, hlc.ReadTime(vs.deps.Time)
 	for _, vote := range r.machine.Transactions.ListVotes() {
-		if max(vote.ID.Attempt.Expiration, vote.CommitTimestamp.Add(meta.MaxAttemptLifetime)) > present || sweep.isStarted[vote.ID] {
+		if max(vote.ID.Attempt.Expiration, vote.CommitTimestamp.Add(meta.MaxAttemptLifetime)) > present || sweep.isDue[vote.ID] {
 			continue
 		}
-		if sweep.isStarted[vote.ID] = true; vote.CommitTimestamp == 0 {
+		if key := (inquiryKey{vote.ID.Attempt, inquiryProgress}); vote.CommitTimestamp == 0 {
 			sweep.addDueVote(vote.ID, vs.now)
-			continue
+		} else if !vs.inquirer.hasInquiry(key) {
+			vs.inquirer.addInquiry(&inquiry{
+				inquiryKey: key, waiter: localPart{r, vote.ID}, participants: vote.ListParticipants(), commitTimestamp: vote.CommitTimestamp,
+			})
 		}
-		participants := vote.ListParticipants()
-		participants[vote.ID.Index].Voters = []meta.NodeID{vs.config.NodeID}
-		vs.inquirer.startInquiry(&inquiry{
-			kind: inquiryProgress, replica: r, part: vote.ID, commitTimestamp: vote.CommitTimestamp,
-			participants: participants, hasAnswered: make([]bool, len(participants)),
-		})
 	}
 	if len(sweep.due.IDs) > 0 && vs.now.Sub(sweep.dueSince) >= voteExpiryDelay && !r.isRemoved() {
 		vs.writer.proposeResolutions(r, nil)
@@ -92,29 +89,36 @@ func (vs *voteSweeper) sweepVotes(sweep *voteSweep) {
 }
 
 func (s *voteSweep) addDueVote(id meta.PartID, now hlc.Instant) {
+	s.isDue[id] = true
 	if s.due.IDs = append(s.due.IDs, id); len(s.due.IDs) == 1 {
 		s.dueSince = now
 	}
 }
 
-func (vs *voteSweeper) handleProgress(q *inquiry, answer *inquiryMessage) {
-	if answer.kind == inquiryDecided {
-		if vs.now.Sub(q.startedAt) < replicationTimeout {
+func (vs *voteSweeper) handleProgress(q *inquiry, index int, answer inquiryKind) {
+	if answer == inquiryDecided {
+		if q.getAge(vs.now) < replicationTimeout {
 			if q.lacksReplica == nil {
 				q.lacksReplica = make([]bool, len(q.participants))
 			}
-			q.lacksReplica[answer.part.Index] = true
+			q.lacksReplica[index] = true
 			return
 		}
 		q.isUnconfirmed = true
 	}
-	if q.hasAnswered[answer.part.Index] = true; slices.Contains(q.hasAnswered, false) {
+	q.hasAnswered[index] = true
+	if q.answerCount++; q.answerCount < len(q.participants) {
 		return
 	}
 	vs.inquirer.endInquiry(q)
-	sweep := q.leader.voteSweep
-	if sweep.addDueVote(q.part, vs.now); q.isUnconfirmed {
-		sweep.due.UnconfirmedCommit = max(sweep.due.UnconfirmedCommit, q.commitTimestamp)
+	for part := range vs.inquirer.visitWaiters(q) {
+		sweep := part.replica.leader.voteSweep
+		if sweep == nil || sweep.isDue[part.id] {
+			continue
+		}
+		if sweep.addDueVote(part.id, vs.now); q.isUnconfirmed {
+			sweep.due.UnconfirmedCommit = max(sweep.due.UnconfirmedCommit, q.commitTimestamp)
+		}
 	}
 }
 

@@ -45,6 +45,7 @@ func (p *process) Send(to meta.NodeID, channel meta.Channel, payload []byte) {
 	}
 	if channel == meta.ChannelTransaction {
 		s.inquiryMessageCount++
+		s.inquiryBytes += len(payload)
 	}
 	if channel == meta.ChannelSystemReply {
 		p.observeReply(payload)
