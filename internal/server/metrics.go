@@ -49,6 +49,8 @@ func (c *nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 	output.addStoreStatus(status)
 	metrics <- c.monitor.lags.getMetric()
 	output.addFlag("tidemark_ready", "1 if /readyz succeeds.", c.monitor.checkReady() == nil)
+	output.addGauge("tidemark_store_delay_milliseconds", "How long writes and replication wait for the store's thread. From 2 s, /readyz fails.",
+		c.monitor.storeDelay.getDelay(time.Now()).Milliseconds())
 	output.addFlag("tidemark_live", "1 if the system group acknowledges this node's heartbeats.", running.node.IsLive())
 	self, _ := running.node.GetView().GetNode(running.id)
 	output.addGauge("tidemark_node_id", "This node's ID.", int64(running.id))
@@ -112,7 +114,7 @@ func (o metricOutput) addStoreStatus(status *store.Status) {
 	o.addCounter("tidemark_lease_takeovers_total", "Leases taken over.", status.TakeoverCount)
 	o.addCounter("tidemark_lease_transfers_total", "Leases handed to another node.", status.TransferCount)
 	o.addGauge("tidemark_stuck_transactions", "Prepared parts of transactions whose decision is overdue.", int64(status.StuckTransactionCount))
-	o.addCounter("tidemark_transaction_recoveries_total", "Prepared parts that this node has begun to decide without their coordinator.", status.TransactionRecoveryCount)
+	o.addCounter("tidemark_transaction_recoveries_total", "Transaction attempts that this node has begun to decide without their coordinator.", status.TransactionRecoveryCount)
 	o.addCounter("tidemark_splits_total", "Ranges split.", status.SplitCount)
 	o.addCounter("tidemark_range_merges_total", "Ranges merged into their left neighbor.", status.MergeCount)
 	o.addCounter("tidemark_aborted_range_merges_total", "Attempts to merge two ranges that have failed.", status.AbortedMergeCount)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"runtime/debug"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -61,6 +62,11 @@ type monitor struct {
 	// hasStarted is set once the node has no startup work left.
 	hasStarted atomic.Bool
 	isStopping atomic.Bool
+	storeDelay delayProbe
+
+	// readinessMutex guards the fields below, which describe the last call of publishReadiness.
+	readinessMutex                sync.Mutex
+	wasReady, isUnreadinessLogged bool
 }
 
 func newMonitor(p *process, running *runningNode, logger *slog.Logger, setServing func(bool)) *monitor {
@@ -103,7 +109,7 @@ func (m *monitor) runChecks(ctx context.Context) {
 		readLatency := m.traffic.measureReadLatency()
 		m.running.storeLoop.Post(func() { m.running.node.Store.RecordReadLatency(readLatency) })
 		m.limiter.startSecond()
-		status := m.sampleStatus(ctx)
+		status := m.probeStore(ctx)
 		m.catchUp.Store(m.catchUp.Load().addSample(status, m.maxLag, time.Now()))
 		interval = min(max(time.Duration(status.ActiveCount)*startupPausePerReplica, minStartupSampleInterval), sampleInterval)
 		switch {
@@ -122,8 +128,33 @@ func (m *monitor) runChecks(ctx context.Context) {
 		if m.hasStarted.Load() {
 			m.copies.updateReason(ctx)
 		}
-		m.setServing(m.checkReady() == nil)
+		m.publishReadiness()
 	}
+}
+
+// probeStore is sampleStatus, and measures how long the store's thread takes to get to it.
+func (m *monitor) probeStore(ctx context.Context) *store.Status {
+	m.storeDelay.startProbe(time.Now())
+	defer time.AfterFunc(maxStoreDelay, m.publishReadiness).Stop()
+	status := m.sampleStatus(ctx)
+	m.storeDelay.finishProbe(time.Now())
+	return status
+}
+
+// publishReadiness updates gRPC's health service, and logs when a node that has been ready stops or resumes being so.
+func (m *monitor) publishReadiness() {
+	m.readinessMutex.Lock()
+	defer m.readinessMutex.Unlock()
+	reason := m.checkReady()
+	m.setServing(reason == nil)
+	switch {
+	case reason == nil && m.isUnreadinessLogged:
+		m.logger.Info("this node is ready again")
+	case reason != nil && m.wasReady && !m.isStopping.Load():
+		m.logger.Warn("this node is not ready", "reason", reason.Message)
+		m.isUnreadinessLogged = true
+	}
+	m.wasReady, m.isUnreadinessLogged = reason == nil, m.isUnreadinessLogged && reason != nil
 }
 
 func (m *monitor) getCondition() *nodeCondition {
@@ -139,6 +170,7 @@ func (m *monitor) getCondition() *nodeCondition {
 		liveDuration:     time.Since(catchUp.liveSince),
 		stallDuration:    time.Since(catchUp.progressTime),
 		maxLag:           m.maxLag,
+		storeDelay:       m.storeDelay.getDelay(time.Now()),
 		missingCopies:    *m.copies.reason.Load(),
 		versionMismatch:  m.describeVersionMismatch(),
 	}
@@ -154,6 +186,14 @@ func (m *monitor) sampleStatus(ctx context.Context) *store.Status {
 		m.lastStatus.Store(&status)
 	}
 	return m.lastStatus.Load()
+}
+
+// fetchStoreStatus returns the last sample while the store is too far behind to answer in time.
+func (m *monitor) fetchStoreStatus(ctx context.Context) (store.Status, error) {
+	if m.storeDelay.getDelay(time.Now()) >= maxStoreDelay {
+		return *m.lastStatus.Load(), nil
+	}
+	return eventloop.Query(ctx, m.running.storeLoop, m.running.node.Store.GetStatus)
 }
 
 // isCold is false without liveness: the node may then be in a cut-off region, whose clients have no other replica.
@@ -175,5 +215,8 @@ func (m *monitor) describeProcess(status *tidemarkv1.NodeStatus) {
 	status.Uptime = durationpb.New(time.Since(m.startTime))
 	status.IsReady = m.checkReady() == nil
 	status.DiskAvailableBytes, status.DiskTotalBytes = space.AvailableBytes, space.TotalBytes
+	if delay := m.storeDelay.getDelay(time.Now()); delay >= maxStoreDelay {
+		status.Warnings = append(status.Warnings, "The node "+describeStoreDelay(delay)+". Its other figures are at least that old.")
+	}
 	status.Warnings = append(status.Warnings, m.listSetAsideWarnings()...)
 }

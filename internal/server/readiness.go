@@ -18,6 +18,9 @@ const (
 	startupTimeout = 20 * time.Second
 	// cacheLoadTimeout is how long it waits for its read cache. After a restart of all nodes, slow reads are better than none.
 	cacheLoadTimeout = time.Minute
+	// maxStoreDelay is the wait for the store's thread from which a node is not ready. Writes, strong reads and
+	// replication all wait that long, so the node can neither serve them in time nor keep its replicas current.
+	maxStoreDelay = 2 * time.Second
 
 	redundancyReason = "is waiting for the system group and all ranges to have three voters, which takes three running nodes, and for its copies"
 )
@@ -74,6 +77,8 @@ type nodeCondition struct {
 	stallDuration time.Duration
 	// maxLag is the highest closed timestamp lag of a replica that has caught up.
 	maxLag time.Duration
+	// storeDelay is how long a task waits for the store's thread.
+	storeDelay time.Duration
 }
 
 // findStartupWork returns what a starting node has yet to do, or "".
@@ -103,6 +108,8 @@ func (c *nodeCondition) explainUnreadiness(hasStarted bool) string {
 		return "is waiting for the other nodes to record its new address; if a majority has new addresses, run 'tidemark recover'"
 	case len(c.awaitedNodes) > 0:
 		return fmt.Sprintf("is waiting for nodes %v to confirm that its disk is current; start them, or run 'tidemark decommission ID' for one whose disk is lost", c.awaitedNodes)
+	case c.storeDelay >= maxStoreDelay:
+		return describeStoreDelay(c.storeDelay)
 	case !c.isLive:
 		return "has no acknowledged heartbeat"
 	case !hasStarted:
@@ -116,4 +123,8 @@ func (c *nodeCondition) explainUnreadiness(hasStarted bool) string {
 		return "has a degraded network: " + c.status.Degradation.String()
 	}
 	return ""
+}
+
+func describeStoreDelay(delay time.Duration) string {
+	return fmt.Sprintf("is overloaded or stalled: writes and replication wait %v for its store", delay.Round(100*time.Millisecond))
 }

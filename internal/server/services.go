@@ -47,8 +47,8 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 			r.monitor.describeProcess(status)
 			status.Warnings = front.names.appendWarning(status.GetWarnings())
 		},
-
 		DescribeVersionMismatch: r.monitor.describeVersionMismatch,
+		FetchStoreStatus:        r.monitor.fetchStoreStatus,
 	})
 	p.limiter.setCacheLoan(p.memory.newCacheLoan(r.node.Store.GetData().GetCache()))
 	getRestarts := func() hlc.Restarts { return r.node.GetView().Restarts }

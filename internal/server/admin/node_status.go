@@ -26,7 +26,7 @@ const statusTimeout = 2 * time.Second
 func (s *Service) GetNodeStatus(ctx context.Context, request *tidemarkv1.GetNodeStatusRequest) (*tidemarkv1.GetNodeStatusResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	status, err := eventloop.Query(ctx, s.config.StoreExecutor, s.config.Node.Store.GetStatus)
+	status, err := s.config.FetchStoreStatus(ctx)
 	if err != nil {
 		return nil, meta.NewError(meta.CodeUnavailable, "the store of node %d does not answer: %v", s.config.NodeID, err)
 	}

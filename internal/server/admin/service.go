@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/eventloop"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/store"
 	"github.com/tidemark-db/tidemark/internal/net/commandticket"
 	"github.com/tidemark-db/tidemark/internal/net/socket"
 	"github.com/tidemark-db/tidemark/internal/server/forward"
@@ -36,6 +37,8 @@ type Config struct {
 	FindAddress func(meta.NodeID) string
 	// DescribeVersionMismatch returns the result of VersionMismatches.Describe.
 	DescribeVersionMismatch func() string
+	// FetchStoreStatus may return an old status, of which DescribeProcess then warns.
+	FetchStoreStatus func(context.Context) (store.Status, error)
 	// DescribeProcess fills in the fields of a status that the store does not know.
 	DescribeProcess func(status *tidemarkv1.NodeStatus)
 }
