@@ -102,11 +102,13 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 - [The clients that people write](real-clients.md)
 - [Beside etcd](etcd.md)
 - [Early benchmarks](early-benchmarks.md)
+- [Benchmarks up to commit 9720c0a7](benchmarks-of-release-0.6.md)
 - [Runs on separate machines](separate-machines.md)
 - [Interim benchmarks](interim-benchmarks.md)
 - [Huge pages](huge-pages.md)
 - [A third of the CPU](main-job.md)
 - [Where the time goes](time-breakdown.md)
+- [Where the time goes on 30 machines: the baseline](thirty-machines.md)
 - [Untuned inputs](wide-inputs.md)
 
 ## Correctness

@@ -1,18 +1,16 @@
 package main
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"log"
-	"os"
-	"path/filepath"
-	"slices"
+	"net/http"
 	"sync"
 	"time"
 
+	"github.com/tidemark-db/tidemark/benchmarks/internal/harness"
+	"github.com/tidemark-db/tidemark/benchmarks/internal/timeline"
 	"github.com/tidemark-db/tidemark/internal/tools/localcluster"
 )
 
@@ -22,16 +20,16 @@ type phase struct {
 	// metric grows on each node as it does its part.
 	metric    string
 	processes []*localcluster.Process
-	// isRestart means that the processes are stopped, so metric begins at zero.
-	isRestart bool
 	run       func() error
 }
 
 // measureBreakdown runs the phases of the main job, and reports when the nodes finished each and how they spent the time.
 func (s *session) measureBreakdown(ctx context.Context) error {
-	if err := s.measureDiskRate(); err != nil {
+	diskRate, err := harness.MeasureDiskRate(s.Directory)
+	if err != nil {
 		return err
 	}
+	s.Table.AddCells("Disk", fmt.Sprintf("%.0f MB/s", diskRate/1e6))
 	if _, err := s.startCluster(ctx); err != nil {
 		return err
 	}
@@ -59,7 +57,7 @@ func (s *session) measureBreakdown(ctx context.Context) error {
 			return err
 		}
 	}
-	err := s.measurePhase(ctx, phase{name: "Restart", metric: "tidemark_ready", processes: processes, isRestart: true, run: func() (err error) {
+	err = s.measurePhase(ctx, phase{name: "Restart", metric: "tidemark_ready", processes: processes, run: func() (err error) {
 		ctx, cancel := context.WithTimeout(ctx, startTimeout)
 		defer cancel()
 		for _, process := range processes {
@@ -71,24 +69,6 @@ func (s *session) measureBreakdown(ctx context.Context) error {
 		return err
 	}
 	return s.measureLoadedPhase(ctx, burst, 2*s.ReadsPerSecond, s.Duration/4)
-}
-
-// measureDiskRate times the sequential write and sync of a gibibyte.
-func (s *session) measureDiskRate() error {
-	const blockCount = 1024
-	file, err := os.Create(filepath.Join(s.Directory, "disk-rate"))
-	if err != nil {
-		return err
-	}
-	block := make([]byte, mebibyte)
-	rand.Read(block)
-	start := time.Now()
-	for index := 0; index < blockCount && err == nil; index++ {
-		_, err = file.Write(block)
-	}
-	err = errors.Join(err, file.Sync())
-	s.Table.AddCells("Disk", fmt.Sprintf("%.0f MB/s", blockCount*mebibyte/1e6/time.Since(start).Seconds()))
-	return errors.Join(err, file.Close(), os.Remove(file.Name()))
 }
 
 // measureLoadedPhase starts p with the measured period of a checked load. Without a function, p lasts for that period.
@@ -108,63 +88,74 @@ func (s *session) measureLoadedPhase(ctx context.Context, p phase, readsPerSecon
 	return nil
 }
 
+// nodeTimeline is the record of one process.
+type nodeTimeline struct {
+	*timeline.Timeline
+	process *localcluster.Process
+}
+
 // measurePhase runs p while it samples each node, and profiles the first.
-func (s *session) measurePhase(ctx context.Context, p phase) (err error) {
-	timelines := make([]*timeline, len(p.processes))
+func (s *session) measurePhase(ctx context.Context, p phase) error {
+	// The intervals grow with the cluster, so that sampling takes a bounded share of the machine.
+	interval := time.Duration(len(p.processes)) * 4 * time.Millisecond
+	start := time.Now()
+	stopRecorders := make([]func() *timeline.Timeline, len(p.processes))
 	for index, process := range p.processes {
-		timelines[index] = &timeline{process: process, progress: make([]timedValue[float64], 1)}
-		if !p.isRestart {
-			if timelines[index].progress[0].value, err = readMetricSum(ctx, process, p.metric); err != nil {
-				return err
-			}
+		recorder := timeline.Recorder{
+			GetPID:         func() int { return process.GetNode().PID },
+			ReadMetrics:    func(ctx context.Context) (string, error) { return readMetrics(ctx, process) },
+			MetricInterval: max(interval, scrapeInterval), UsageInterval: interval,
+		}
+		stopRecorders[index] = recorder.Start(ctx, start)
+	}
+	profilingContext, stopProfiling := context.WithCancel(ctx)
+	var profiler sync.WaitGroup
+	var profiles []timeline.Sample[string]
+	profiler.Go(func() { profiles = recordCPUProfiles(profilingContext, p.processes[0], s.Directory, start) })
+	err := p.run()
+	elapsed := time.Since(start)
+	stopProfiling()
+	profiler.Wait()
+	var nodes []nodeTimeline
+	for index, stop := range stopRecorders {
+		if node := (nodeTimeline{stop(), p.processes[index]}); node.GetGrowth(p.metric, 0) > 0 {
+			nodes = append(nodes, node)
 		}
 	}
-	// The intervals grow with the cluster, so that sampling takes a bounded share of the machine.
-	interval := time.Duration(len(timelines)) * 4 * time.Millisecond
-	samplingContext, stopSampling := context.WithCancel(ctx)
-	start := time.Now()
-	var samplers sync.WaitGroup
-	for _, t := range timelines {
-		samplers.Go(func() { t.recordProgress(samplingContext, p.metric, start, max(interval, scrapeInterval)) })
-		samplers.Go(func() { t.recordUsage(samplingContext, start, interval) })
+	if err == nil && len(nodes) == 0 {
+		err = errors.New("no node made progress")
 	}
-	var profiles []timedValue[string]
-	samplers.Go(func() { profiles = recordCPUProfiles(samplingContext, p.processes[0], s.Directory, start) })
-	err = p.run()
-	elapsed := time.Since(start)
-	stopSampling()
-	samplers.Wait()
 	if err != nil {
 		return fmt.Errorf("%s: %w", p.name, err)
 	}
-	return s.addPhase(ctx, p.name, elapsed, timelines, profiles)
+	return s.addPhase(ctx, p, elapsed, nodes, profiles)
+}
+
+func readMetrics(ctx context.Context, process *localcluster.Process) (string, error) {
+	text, err := process.CallHTTP(ctx, http.MethodGet, "/metrics", nil)
+	return string(text), err
 }
 
 // addPhase reports the finish times, the usage until 90% of the nodes had finished, and the last node beside the median one.
-func (s *session) addPhase(ctx context.Context, name string, elapsed time.Duration, timelines []*timeline, profiles []timedValue[string]) error {
-	timelines = slices.DeleteFunc(timelines, func(t *timeline) bool { return t.getWork() == 0 })
-	if len(timelines) == 0 {
-		return fmt.Errorf("%s: no node made progress", name)
-	}
-	slices.SortFunc(timelines, func(a, b *timeline) int { return cmp.Compare(a.getFinishTime(), b.getFinishTime()) })
-	median, last := timelines[(len(timelines)-1)/2], timelines[len(timelines)-1]
-	end := timelines[(len(timelines)-1)*9/10].getFinishTime()
-	var total threadUsage
-	for _, t := range timelines {
-		total.add(t.sumUsage(end))
+func (s *session) addPhase(ctx context.Context, p phase, elapsed time.Duration, nodes []nodeTimeline, profiles []timeline.Sample[string]) error {
+	getFinishTime := func(node nodeTimeline) time.Duration { return node.FindFinishTime(p.metric, 0) }
+	median, most, last := timeline.SelectQuantiles(nodes, getFinishTime)
+	end := getFinishTime(most)
+	var total timeline.Usage
+	for _, node := range nodes {
+		total.Add(node.SumUsage(0, end))
 	}
 	socketShare, socketError := getCPUShare(ctx, profiles, end, socketFunctions)
 	fileShare, fileError := getCPUShare(ctx, profiles, end, fileFunctions)
-	percent := 100 / (total.runnableCount + total.blockedCount + total.idleCount)
-	describeNode := func(t *timeline) string {
-		usage := t.sumUsage(last.getFinishTime())
-		return fmt.Sprintf("n%d %.3g/%.1f/%.1f", t.process.GetNode().ID, t.getWork(), usage.cpuSeconds, usage.runQueueSeconds)
+	describeNode := func(node nodeTimeline) string {
+		usage := node.SumUsage(0, getFinishTime(last))
+		return fmt.Sprintf("n%d %.3g/%.1f/%.1f", node.process.GetNode().ID, node.GetGrowth(p.metric, 0), usage.CPUSeconds, usage.RunQueueSeconds)
 	}
-	result := fmt.Sprintf("%.1f s; %d nodes, 50/90/100%%: %.1f/%.1f/%.1f s; runnable/blocked/idle %.0f/%.0f/%.0f%%; cores %.1f, queued %.1f; %.0f MB/s; sockets %s%%, files %s%%; work/CPU/queued s: median %s, last %s",
-		elapsed.Seconds(), len(timelines), median.getFinishTime().Seconds(), end.Seconds(), last.getFinishTime().Seconds(),
-		total.runnableCount*percent, total.blockedCount*percent, total.idleCount*percent, total.cpuSeconds/end.Seconds(), total.runQueueSeconds/end.Seconds(),
-		total.writtenBytes/1e6/end.Seconds(), socketShare, fileShare, describeNode(median), describeNode(last))
-	log.Print(name, ": ", result)
-	s.Table.AddCells(name, result)
+	result := fmt.Sprintf("%.1f s; %d nodes, 50/90/100%%: %.1f/%.1f/%.1f s; runnable, blocked, idle %s; cores %.1f, queued %.1f; %.0f MB/s; sockets %s%%, files %s%%; work/CPU/queued s: median %s, last %s",
+		elapsed.Seconds(), len(nodes), getFinishTime(median).Seconds(), end.Seconds(), getFinishTime(last).Seconds(),
+		total.FormatStates(), total.CPUSeconds/end.Seconds(), total.RunQueueSeconds/end.Seconds(),
+		total.WrittenBytes/1e6/end.Seconds(), socketShare, fileShare, describeNode(median), describeNode(last))
+	log.Print(p.name, ": ", result)
+	s.Table.AddCells(p.name, result)
 	return errors.Join(socketError, fileError)
 }

@@ -7,6 +7,7 @@ import (
 	"log"
 	"time"
 
+	"github.com/tidemark-db/tidemark/benchmarks/internal/timeline"
 	"github.com/tidemark-db/tidemark/internal/base/retry"
 	"github.com/tidemark-db/tidemark/internal/tools/localcluster"
 	"github.com/tidemark-db/tidemark/internal/tools/workload"
@@ -108,7 +109,8 @@ func waitForWritableLeases(ctx context.Context, expectedCount int, processes ...
 	for retry.SleepFor(ctx, scrapeInterval) == nil {
 		totalCount := 0.0
 		for _, process := range processes {
-			count, _ := readMetricSum(ctx, process, "tidemark_writable_leases") // A node that does not answer counts as zero.
+			text, _ := readMetrics(ctx, process) // A node that does not answer counts as zero.
+			count := timeline.ParseMetrics(text).SumSeries("tidemark_writable_leases")
 			totalCount += count
 		}
 		if totalCount >= float64(expectedCount) {
