@@ -54,6 +54,11 @@ type store struct{ *Node }
 func (s store) ReadPoints(reads []meta.PointRead, output meta.PointWriter) {
 	for i := range reads {
 		point, row := &reads[i], versionWriter{}
+		if point.ChecksRange {
+			if info, _ := s.FindRange(point.Key); info.Descriptor.Version != point.DescriptorVersion || info.LeaseSequence > point.LeaseSequence {
+				continue // Its reply must carry the newer range.
+			}
+		}
 		result, requestErr := s.Read(&meta.Read{RangeID: point.RangeID, Mode: point.Mode, Timestamp: point.Timestamp, Keys: [][]byte{point.Key}, IsCacheOnly: true}, &row)
 		point.IsAnswered = requestErr == nil && output.WritePoint(point, result, row.value, row.timestamp, row.expiresAt)
 	}
