@@ -37,8 +37,8 @@ type Congestion struct {
 	remoteRoundTrip atomic.Int64
 	// localRoundTrip is that to the nearest node of the client's region, or zero if another region is nearer still.
 	localRoundTrip atomic.Int64
-	// overloadedUntil is sampleLifetime after the last RecordLocalOverload.
-	overloadedUntil atomic.Int64
+	// overloadedAt is the time of the last RecordLocalOverload, or zero.
+	overloadedAt atomic.Int64
 	// minHedgeDelay is zero except in tests.
 	minHedgeDelay atomic.Int64
 

@@ -27,20 +27,18 @@ type observation struct {
 	// replyCount also includes the replies to attempts that were counted as late before.
 	replyCount int
 	// The latencies cover the answered attempts, and are zero if there is none.
-	bestLatency, worstLatency time.Duration
-}
-
-func (o *observation) addLatencies(best, worst time.Duration) {
-	if o.bestLatency == 0 || best != 0 && best < o.bestLatency {
-		o.bestLatency = best
-	}
-	o.worstLatency = max(o.worstLatency, worst)
+	totalLatency, worstLatency time.Duration
 }
 
 func (o *observation) addObservation(other observation) {
 	o.onTimeCount, o.lateCount = o.onTimeCount+other.onTimeCount, o.lateCount+other.lateCount
-	o.replyCount += other.replyCount
-	o.addLatencies(other.bestLatency, other.worstLatency)
+	o.replyCount, o.totalLatency = o.replyCount+other.replyCount, o.totalLatency+other.totalLatency
+	o.worstLatency = max(o.worstLatency, other.worstLatency)
+}
+
+// isSlow is also true if all replies were to attempts that had been counted as late before.
+func (o *observation) isSlow() bool {
+	return o.onTimeCount == 0 || o.lateCount*lateRatio > o.onTimeCount
 }
 
 // Meter times the attempts on one connection. Its owner serializes the calls, and calls Report first.
@@ -65,8 +63,9 @@ func (m *Meter) GetAge(attempt Attempt, now hlc.Instant) time.Duration {
 // RecordReply counts an answered attempt.
 func (m *Meter) RecordReply(attempt Attempt, now hlc.Instant) {
 	latency := max(m.GetAge(attempt, now), 1)
-	m.observed.addLatencies(latency, latency)
 	m.observed.replyCount++
+	m.observed.totalLatency += latency
+	m.observed.worstLatency = max(m.observed.worstLatency, latency)
 	if latency <= m.lateAge && !attempt.isLate {
 		m.observed.onTimeCount++
 	} else if !attempt.isLate {

@@ -7,7 +7,6 @@ package routepolicy
 
 import (
 	"cmp"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,14 +18,16 @@ const (
 	// MinHedgeDelay is how much longer than its node's round trip a read takes before it is hedged.
 	// A healthy node exceeds it for fewer than 0.1% of its reads.
 	MinHedgeDelay = 20 * time.Millisecond
-	// controlInterval is the time in which a window doubles or halves, and over which estimates are smoothed.
+	// controlInterval is the time over which a window is measured and estimates are smoothed.
 	controlInterval = 100 * time.Millisecond
 	// sampleLifetime is how long a node's measurements count after the last one.
 	sampleLifetime = 3 * time.Second
 	// A node is slow while more than one of lateRatio attempts is late. Hedges cover a smaller share.
 	lateRatio = 20
-	// A window that reaches maxWindow is lifted.
-	maxWindow = 16 << 10
+	// minWindowLifetime keeps the window of a node that stalls again and again, as after each lost packet.
+	minWindowLifetime = 5 * controlInterval
+	// maxWindow keeps a window within an int32.
+	maxWindow = 1 << 20
 	// initialWindow is that of a node that has restarted or is flapping. If it is slow, that many reads need their hedges.
 	initialWindow = 16
 	// A node that recovers twice within flappingInterval may be a slow one.
@@ -37,33 +38,32 @@ const (
 
 // Node is a client's estimate of one node. The zero value is a healthy node. It is safe for concurrent use.
 //
-// A node that is slower than the detour to another region, or that is cold, gets a window: it is the first choice only
-// while it has fewer reads in flight. The window halves while reads need their hedges, and doubles while they find no queue.
-// It is at least one, so real reads keep probing the node, and their hedges hide the cost of that from their callers.
+// A read is late once it has taken longer than the detour to another region. Its hedge bounds its latency, so a brief
+// stall is no reason to avoid a node. Only one that stays slow for a second detour gets a window: it is then the first
+// choice for as many reads at a time as it answers within the detour (Little's law), and at least for one. So real reads
+// keep probing the node, and their hedges hide the cost of that from their callers.
 type Node struct {
 	// window is zero while there is no limit.
 	window    atomic.Int32
 	coldUntil atomic.Int64
-	// slowUntil is sampleLifetime after the window was last halved.
-	slowUntil atomic.Int64
+	// slowAt is the last Update that has found the node slow, or zero.
+	slowAt atomic.Int64
 	// latency is what a read should expect, in nanoseconds. It is valid until sampleLifetime after updatedAt.
 	latency, updatedAt atomic.Int64
 
 	mutex sync.Mutex
-	// mean and deviation follow the worst latency of each Update, as in RFC 6298.
-	mean, deviation time.Duration
-	// unloadedLatency is the best latency while the window was last one. roundTrip is that of the last report.
-	unloadedLatency, roundTrip time.Duration
-	// sinceUpdate and sinceAdjustment cover the attempts since the last Update, and since adjustedAt.
-	sinceUpdate, sinceAdjustment observation
-	adjustedAt                   hlc.Instant
-	pings                        pingHistory
+	// allLatencies follows the worst latency of each Update, and timelyLatencies that of each without a late read.
+	allLatencies, timelyLatencies latencyEstimate
+	// lateAge and detour are those of the last report.
+	lateAge, detour time.Duration
+	// sinceUpdate and sinceMeasurement cover the attempts since the last Update, and since measuredAt.
+	sinceUpdate, sinceMeasurement observation
+	measuredAt                    hlc.Instant
+	// slowSince is the first of the consecutive Updates that have found the node slow, or zero.
+	slowSince hlc.Instant
+	pings     pingHistory
 	// recoveredAt is the time of the last RecordRecovery, or zero.
 	recoveredAt hlc.Instant
-	// isInSlowStart is true from a node's return until it is first slow. As in TCP, each timely answer then adds one to the window.
-	isInSlowStart bool
-	// peakReplyCount is the most replies in one Update since the window was last halved.
-	peakReplyCount int
 }
 
 // Distance is what a node's position says about its latency.
@@ -79,7 +79,7 @@ type Distance struct {
 // Among full nodes the nearest wins: their latencies describe queues of the past, and would send all reads to and fro.
 func (n *Node) GetCost(distance Distance, countReads func() int, shared *Congestion, now hlc.Instant) time.Duration {
 	switch window := int(n.window.Load()); {
-	case n.IsCold(now), distance.Bias == 0 && n.IsSaturated(shared, now),
+	case n.IsCold(now), distance.Bias == 0 && n.isSaturated(shared, now),
 		window != 0 && countReads() >= window && (distance.Bias == 0 || !shared.isDelayEverywhere()):
 		return fullCost + cmp.Or(distance.Bias, distance.RoundTrip)
 	case distance.Bias != 0:
@@ -103,23 +103,21 @@ func (n *Node) exchangeReport(observed observation, distance Distance, shared *C
 		// The node may have been slow since before the first measurement.
 		roundTrip = min(roundTrip, time.Duration(shared.localRoundTrip.Load()))
 	}
-	n.roundTrip = roundTrip
 	margin := shared.getMinHedgeDelay()
-	lateAge = roundTrip + max(margin, shared.getRemoteRoundTrip()) + shared.GetTimeoutExtension()
-	switch hedgeAge = roundTrip + margin; {
+	n.detour = max(margin, shared.getRemoteRoundTrip())
+	n.lateAge = roundTrip + n.detour + shared.GetTimeoutExtension()
+	switch {
 	case shared.isDelayEverywhere():
-		return sampleLifetime, lateAge
-	case n.window.Load() == 0:
-		return max(hedgeAge, n.mean+4*n.deviation), lateAge
-	case n.unloadedLatency < lateAge:
-		// The node has not proved itself, so only the latency that it has without load postpones a hedge, and only if that beats the detour.
-		hedgeAge = max(hedgeAge, n.unloadedLatency+margin)
+		return sampleLifetime, n.lateAge
+	case n.slowSince != 0:
+		return roundTrip + margin, n.lateAge
 	}
-	return hedgeAge, min(hedgeAge, lateAge)
+	// A hedge is due once the node has exceeded its usual latency. Late replies do not postpone it: it would have beaten them.
+	usualLatency := min(n.timelyLatencies.mean+4*n.timelyLatencies.deviation, roundTrip+n.detour+shared.GetOwnDelay())
+	return max(roundTrip+margin, usualLatency), n.lateAge
 }
 
-// RecordRecovery follows a pause or a partition. It opens the window again, unless the node is cold or flapping.
-// The window is not lifted, because the latencies of the outage would then postpone hedges.
+// RecordRecovery follows a pause or a partition. It lifts the window, unless the node is cold or flapping.
 func (n *Node) RecordRecovery(now hlc.Instant) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -129,9 +127,9 @@ func (n *Node) RecordRecovery(now hlc.Instant) {
 	case n.recoveredAt != 0 && now.Sub(n.recoveredAt) < flappingInterval:
 		n.setWindowLocked(initialWindow, now)
 	default:
-		n.setWindowLocked(maxWindow/2, now)
+		n.setWindowLocked(0, now)
 	}
-	n.recoveredAt, n.sinceUpdate, n.isInSlowStart = now, observation{}, true
+	n.recoveredAt, n.sinceUpdate, n.slowSince = now, observation{}, 0
 }
 
 // RecordReturn makes the reads return to a node whose caches may be cold as fast as it answers them.
@@ -139,7 +137,7 @@ func (n *Node) RecordReturn(now hlc.Instant) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.setWindowLocked(initialWindow, now)
-	n.sinceUpdate, n.isInSlowStart = observation{}, true
+	n.sinceUpdate = observation{}
 }
 
 // RecordCold takes the node's report that it is still starting. Its window then counts as full,
@@ -162,8 +160,8 @@ func (n *Node) RecordOverload() {
 	n.sinceUpdate.lateCount++
 }
 
-// Update applies what the node's meters have reported. readCount is the number of reads in flight.
-func (n *Node) Update(readCount int, now hlc.Instant) {
+// Update applies what the node's meters have reported.
+func (n *Node) Update(distance Distance, shared *Congestion, now hlc.Instant) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	observed := n.sinceUpdate
@@ -171,70 +169,75 @@ func (n *Node) Update(readCount int, now hlc.Instant) {
 		return
 	}
 	n.sinceUpdate = observation{}
-	n.sinceAdjustment.addObservation(observed)
-	if n.window.Load() == 1 && observed.bestLatency != 0 {
-		n.unloadedLatency = observed.bestLatency
-	}
-	n.peakReplyCount = max(n.peakReplyCount, observed.replyCount)
-	n.adjustWindowLocked(readCount, observed, now)
-	if observed.worstLatency != 0 {
-		n.smoothLatencyLocked(observed.worstLatency, now)
-		n.latency.Store(int64(n.mean + n.deviation))
+	if n.allLatencies.addSample(observed.worstLatency, now); observed.worstLatency != 0 {
+		n.latency.Store(int64(n.allLatencies.mean + n.allLatencies.deviation))
 		n.updatedAt.Store(int64(now))
 	}
-}
-
-func (n *Node) smoothLatencyLocked(sample time.Duration, now hlc.Instant) {
-	const maxGain, smoothingTime = 0.25, 4 * controlInterval
-	elapsed := now.Sub(hlc.Instant(n.updatedAt.Load()))
-	if n.mean == 0 || elapsed >= sampleLifetime {
-		n.mean, n.deviation = sample, 0
-		return
+	if observed.lateCount == 0 && observed.replyCount == observed.onTimeCount {
+		n.timelyLatencies.addSample(observed.worstLatency, now)
 	}
-	gain, difference := min(float64(elapsed)/float64(smoothingTime), maxGain), sample-n.mean
-	n.mean += time.Duration(gain * float64(difference))
-	n.deviation += time.Duration(gain * float64(difference.Abs()-n.deviation))
+	if !observed.isSlow() {
+		n.slowSince = 0
+	} else {
+		n.slowSince = cmp.Or(n.slowSince, now)
+		n.slowAt.Store(int64(now))
+	}
+	if n.window.Load() != 0 {
+		n.sinceMeasurement.addObservation(observed)
+		n.resizeWindowLocked(now)
+	} else if n.slowSince != 0 && now.Sub(n.slowSince) >= n.detour {
+		n.setWindowLocked(n.computeWindowLocked(observed, MinHedgeDelay), now)
+	}
+	n.checkSaturationLocked(observed, distance, shared, now)
 }
 
-func (n *Node) adjustWindowLocked(readCount int, recent observation, now hlc.Instant) {
-	window, observed, elapsed := float64(n.window.Load()), n.sinceAdjustment, now.Sub(n.adjustedAt)
-	isSlow := observed.lateCount*lateRatio > observed.onTimeCount
-	// Even the best recent read has waited, so twice as many would wait long enough for a hedge.
-	hasQueue := recent.bestLatency > max(n.unloadedLatency, n.roundTrip)+MinHedgeDelay/3
-	n.isInSlowStart = n.isInSlowStart && !isSlow && window != 0
-	// Updates are at most MinHedgeDelay apart, so the node has served this many reads in half of that time.
-	provenWindow := float64(n.peakReplyCount / 2)
-	switch {
-	case window != 0 && (window < provenWindow || isSlow && provenWindow > 0) && recent.onTimeCount > 0 && recent.lateCount == 0:
-		// A stall has ended. Unlike a saturated node, this one has answered its backlog at once.
-		n.setWindowLocked(provenWindow, now)
-	case n.isInSlowStart && !hasQueue:
-		n.setWindowLocked(max(window+float64(observed.onTimeCount), getDoubledWindow(window, elapsed-observed.worstLatency)), now)
-	case isSlow && (window == 0 || elapsed >= controlInterval):
-		n.slowUntil.Store(int64(now.Add(sampleLifetime)))
-		n.peakReplyCount = recent.replyCount
-		n.setWindowLocked(max(min(float64(readCount), cmp.Or(window, maxWindow))/2, 1), now)
+// resizeWindowLocked raises the window at once, and lowers or lifts it only after a whole controlInterval.
+func (n *Node) resizeWindowLocked(now hlc.Instant) {
+	observed, elapsed, window := n.sinceMeasurement, now.Sub(n.measuredAt), n.window.Load()
+	switch measuredWindow := n.computeWindowLocked(observed, max(elapsed, MinHedgeDelay)); {
 	case elapsed < controlInterval:
-	case window == 0 || observed.onTimeCount == 0:
-		n.setWindowLocked(window, now)
-	case hasQueue:
-		// The node may also have become slower without load, so the window must not stand still.
-		n.setWindowLocked(window*9/8+1, now)
+		n.window.Store(max(window, measuredWindow))
+	case observed.totalLatency < time.Duration(window)*elapsed/2 && now.Sub(hlc.Instant(n.slowAt.Load())) >= minWindowLifetime:
+		// On average the window was less than half full, so the node can serve all reads.
+		n.setWindowLocked(0, now)
 	default:
-		// Growth follows the time in which no read was waiting, so that a client with few reads also trusts the node again.
-		n.setWindowLocked(getDoubledWindow(window, max(elapsed-observed.worstLatency, controlInterval)), now)
+		n.setWindowLocked(measuredWindow, now)
 	}
 }
 
-// getDoubledWindow doubles window once for each controlInterval of elapsed.
-func getDoubledWindow(window float64, elapsed time.Duration) float64 {
-	return window * math.Exp2(min(float64(elapsed)/float64(controlInterval), 32))
+// computeWindowLocked returns how many reads the node answers before they are late, with 30% of the detour to spare,
+// or a third of that if some were late.
+func (n *Node) computeWindowLocked(observed observation, elapsed time.Duration) int32 {
+	window := time.Duration(observed.replyCount) * (n.lateAge - n.detour*3/10) / elapsed
+	if observed.isSlow() {
+		window /= 3
+	}
+	return int32(min(max(window, 1), maxWindow))
 }
 
-func (n *Node) setWindowLocked(window float64, now hlc.Instant) {
-	if window >= maxWindow {
-		window, n.unloadedLatency = 0, 0
+func (n *Node) setWindowLocked(window int32, now hlc.Instant) {
+	n.window.Store(window)
+	n.sinceMeasurement, n.measuredAt = observation{}, now
+}
+
+// latencyEstimate smooths samples as in RFC 6298, by time instead of by count.
+type latencyEstimate struct {
+	mean, deviation time.Duration
+	sampledAt       hlc.Instant
+}
+
+// addSample ignores a sample of zero.
+func (e *latencyEstimate) addSample(sample time.Duration, now hlc.Instant) {
+	const maxGain, smoothingTime = 0.25, 4 * controlInterval
+	switch elapsed := now.Sub(e.sampledAt); {
+	case sample == 0:
+		return
+	case e.mean == 0 || elapsed >= sampleLifetime:
+		e.mean, e.deviation = sample, 0
+	default:
+		gain, difference := min(float64(elapsed)/float64(smoothingTime), maxGain), sample-e.mean
+		e.mean += time.Duration(gain * float64(difference))
+		e.deviation += time.Duration(gain * float64(difference.Abs()-e.deviation))
 	}
-	n.window.Store(int32(window))
-	n.sinceAdjustment, n.adjustedAt = observation{}, now
+	e.sampledAt = now
 }

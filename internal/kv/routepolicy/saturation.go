@@ -4,22 +4,31 @@ import "github.com/tidemark-db/tidemark/internal/base/hlc"
 
 // RecordLocalOverload follows a read that a node of the client's region had no capacity for.
 func (c *Congestion) RecordLocalOverload(now hlc.Instant) {
-	c.overloadedUntil.Store(int64(now.Add(sampleLifetime)))
+	c.overloadedAt.Store(int64(now))
 }
 
-// IsSaturated reports whether a node of another region has recently been slow while the client's region is overloaded.
+// isSaturated reports whether a node of another region has recently been slow while the client's region is overloaded.
 // The excess would fill any window, and each read that the node served would displace one of its own region.
-func (n *Node) IsSaturated(shared *Congestion, now hlc.Instant) bool {
-	return now < hlc.Instant(min(n.slowUntil.Load(), shared.overloadedUntil.Load()))
+func (n *Node) isSaturated(shared *Congestion, now hlc.Instant) bool {
+	return now < n.getSaturationEnd(shared)
 }
 
-// LimitIfSaturated lets only a few reads probe a node of another region once it no longer counts as saturated.
-// The whole excess would otherwise double its queue each time.
-func (n *Node) LimitIfSaturated(shared *Congestion, now hlc.Instant) {
-	if n.IsSaturated(shared, now) {
-		n.mutex.Lock()
-		defer n.mutex.Unlock()
+func (n *Node) getSaturationEnd(shared *Congestion) hlc.Instant {
+	if startedAt := hlc.Instant(min(n.slowAt.Load(), shared.overloadedAt.Load())); startedAt != 0 {
+		return startedAt.Add(sampleLifetime)
+	}
+	return 0
+}
+
+// checkSaturationLocked finds an overload of the client's region, or limits a saturated node of another.
+func (n *Node) checkSaturationLocked(observed observation, distance Distance, shared *Congestion, now hlc.Instant) {
+	switch isLocal := distance.Bias != 0; {
+	case isLocal && n.window.Load() != 0 && observed.replyCount-observed.onTimeCount >= initialWindow:
+		// Many late replies come from a queue. A node that is frozen, or behind a slow link, sends few.
+		shared.RecordLocalOverload(now)
+	case !isLocal && n.isSaturated(shared, now):
+		// Only a few reads probe the node afterwards, since the whole excess would double its queue each time.
 		// The window does not grow with the time in which the node is avoided.
-		n.setWindowLocked(initialWindow, hlc.Instant(min(n.slowUntil.Load(), shared.overloadedUntil.Load())))
+		n.setWindowLocked(initialWindow, n.getSaturationEnd(shared))
 	}
 }

@@ -15,7 +15,7 @@ func TestOverloadedRegionAvoidsOnlySlowRemoteNodes(t *testing.T) {
 		return HasCapacity(node.GetCost(Distance{RoundTrip: AssumedRoundTrip}, func() int { return 0 }, &shared, now))
 	}
 	slow.RecordOverload()
-	slow.Update(100, now)
+	slow.Update(Distance{RoundTrip: AssumedRoundTrip}, &shared, now)
 	if !hasCapacity(&slow) {
 		t.Error("a slow node has no capacity within its window, although the client's region is not overloaded")
 	}

@@ -81,10 +81,7 @@ func (m *monitor) checkConnections(watched []*connection, current *check) []*con
 	m.shedding.finishCheck(current.now)
 	m.bulkShedding.finishCheck(current.now)
 	watched = slices.DeleteFunc(watched, func(conn *connection) bool {
-		conn.node.policy.Update(conn.node.countFollowerReads(), current.now)
-		if isRemote(conn.node) {
-			conn.node.policy.LimitIfSaturated(&m.client.congestion, current.now)
-		}
+		conn.node.policy.Update(conn.node.getDistance(), &m.client.congestion, current.now)
 		return conn.stopMonitoringIfIdle()
 	})
 	client := m.client

@@ -218,7 +218,7 @@ func (m *routingModel) checkConnections() {
 		roundTrip, region := node.getDistance().RoundTrip, &regions[node.region]
 		node.isDown = len(node.pending) > 0 && m.now-node.heardAt >= modelDownTimeout+2*roundTrip+m.congestion.GetTimeoutExtension()
 		node.meter.Report(&node.policy, node.getDistance(), &m.congestion)
-		node.policy.Update(node.readCount, now)
+		node.policy.Update(node.getDistance(), &m.congestion, now)
 		region.Nodes, region.IsLocal = append(region.Nodes, &node.policy), node.region == 0
 		region.RoundTrip = min(cmp.Or(region.RoundTrip, roundTrip), roundTrip)
 	}

@@ -78,14 +78,14 @@ func TestOneDegradedNodeCostsAReaderOneRoundTrip(t *testing.T) {
 	}
 }
 
-func TestReadsLeaveAnUnresponsiveNodeWithinTheDetour(t *testing.T) {
+func TestReadsLeaveAnUnresponsiveNodeWithinTwoDetours(t *testing.T) {
 	t.Parallel()
 	const readsPerSecond = 2000
 	m := newRoutingModel(1, 1, fastServiceTime)
 	m.scheduleEvent(time.Second, func() { m.regions[0][0].busyUntil = 3 * time.Second })
 	m.runLoad(readsPerSecond, 2)
-	if hedgeCount := m.seconds[1].hedgeCount; hedgeCount > readsPerSecond/10 {
-		t.Errorf("%d reads were hedged, expected only those of the first 100 ms", hedgeCount)
+	if hedgeCount := m.seconds[1].hedgeCount; hedgeCount > readsPerSecond*150/1000 {
+		t.Errorf("%d reads were hedged, expected only those of the first 150 ms", hedgeCount)
 	}
 }
 
@@ -145,9 +145,8 @@ func TestWindowGrowsAlthoughItsNodeHasBecomeSlower(t *testing.T) {
 	for _, delay := range []time.Duration{12 * time.Millisecond, 40 * time.Millisecond} {
 		m := newRoutingModel(1, 1, fastServiceTime)
 		node := m.regions[0][0]
-		// The window starts at one, without a slow start.
-		node.policy.RecordOverload()
-		node.policy.Update(0, m.getInstant())
+		// The pause leaves a window of one.
+		node.busyUntil = 300 * time.Millisecond
 		m.scheduleEvent(250*time.Millisecond, func() { node.delay = delay })
 		m.runLoad(5000, 5)
 		if last := m.seconds[4]; last.localCount != last.readCount {
