@@ -137,13 +137,15 @@ func (e *etcdCluster) stopMembers() {
 	}
 }
 
-func (e *etcdCluster) putRows(ctx context.Context, rows []sample.Row) error {
+func (e *etcdCluster) putRows(ctx context.Context, rows []sample.Row) ([]sample.Row, error) {
 	var puts []clientv3.Op
 	for _, row := range rows {
 		puts = append(puts, clientv3.OpPut(string(row.Key), string(row.Value)))
 	}
-	_, err := e.leader.Txn(ctx).Then(puts...).Commit()
-	return err
+	if _, err := e.leader.Txn(ctx).Then(puts...).Commit(); err != nil {
+		return rows, err
+	}
+	return nil, nil
 }
 
 // buildTarget uses Tidemark's range boundaries, so that both stores get the same key popularity.

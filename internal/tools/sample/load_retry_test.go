@@ -1,6 +1,7 @@
 package sample
 
 import (
+	"context"
 	"errors"
 	"sync/atomic"
 	"testing"
@@ -28,4 +29,22 @@ func TestRefusedBatchIsRetriedWhileOthersAreStored(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLoadRepeatsOnlyTheRowsThatWereRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const keyCount, admittedCount = 1000, 30
+		writeCount, reportedCount := 0, 0
+		load := Load{Shape: Shipments, KeyCount: keyCount, ValueBytes: 64, Concurrency: 1}
+		load.ReportProgress = func(rowCount int) { reportedCount = rowCount }
+		err := load.Run(t.Context(), func(_ context.Context, rows []Row) ([]Row, error) {
+			if writeCount += min(len(rows), admittedCount); len(rows) <= admittedCount {
+				return nil, nil
+			}
+			return rows[admittedCount:], meta.NewError(meta.CodeOverloaded, "the node has no capacity")
+		})
+		if err != nil || writeCount != keyCount || reportedCount != keyCount {
+			t.Errorf("wrote %d rows and reported %d, with error %v; expected %d", writeCount, reportedCount, err, keyCount)
+		}
+	})
 }

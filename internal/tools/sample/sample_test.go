@@ -64,12 +64,12 @@ func TestLoadStoresEachRowDespiteAFailure(t *testing.T) {
 	var mutex sync.Mutex
 	hasFailed, storedCounts := false, map[KeyIndex]int{}
 	load := Load{Shape: Shipments, FirstKey: 100, KeyCount: 2345, ValueBytes: 64, Concurrency: 3}
-	err := load.Run(t.Context(), func(_ context.Context, rows []Row) error {
+	err := load.Run(t.Context(), func(_ context.Context, rows []Row) ([]Row, error) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		if !hasFailed {
 			hasFailed = true
-			return errors.New("overloaded")
+			return rows, errors.New("overloaded")
 		}
 		for _, row := range rows {
 			index, _ := Shipments.ParseKey(row.Key)
@@ -77,7 +77,7 @@ func TestLoadStoresEachRowDespiteAFailure(t *testing.T) {
 				storedCounts[index]++
 			}
 		}
-		return nil
+		return nil, nil
 	})
 	if err != nil || len(storedCounts) != 2345 || storedCounts[100] != 1 || storedCounts[2444] != 1 {
 		t.Errorf("stored %d keys with error %v, expected keys 100 to 2444", len(storedCounts), err)
