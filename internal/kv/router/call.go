@@ -87,6 +87,8 @@ type call struct {
 	// largeReplyBytes is reserved for a reply whose size a replica has reported, or zero.
 	largeReplyBytes int
 	isHedged        bool
+	// detached is nil unless an attempt of a write has been left to an unresponsive node.
+	detached *detachedAttempt
 }
 
 // hasCutOffTimeout reports whether cutOffTimeout replaces the longer timeouts of callers.
@@ -127,7 +129,9 @@ func (c *call) dispatchAttempt(now hlc.Instant) {
 		c.operation.failCall(err)
 		return
 	}
-	c.countAttempt()
+	if c.countAttempt(); c.tryRejoinAttempt() {
+		return
+	}
 	if c.target.isInProcess {
 		if frame, isAnswered := c.operation.runInline(c.client.gateway.Local); isAnswered {
 			c.handleReply(dataprotocol.ParseFrame(frame))

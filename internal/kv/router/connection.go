@@ -114,6 +114,8 @@ type connection struct {
 	health     health
 	// throttles has one for small writes and one for large ones.
 	throttles [2]writeThrottle
+	// detachedAttempts holds those that are still in flight.
+	detachedAttempts map[dataprotocol.CallID]*detachedAttempt
 }
 
 func newConnection(target *node) *connection {

@@ -301,6 +301,8 @@ func (c *connection) matchReplies(reader *dataprotocol.FrameReader, replies []re
 			if pending := c.freeSlotLocked(frame.CallID); pending != nil {
 				pending.prefetchState()
 				replies = append(replies, reply{frame, pending})
+			} else {
+				c.keepDetachedReplyLocked(frame)
 			}
 		}
 	}

@@ -188,6 +188,7 @@ func (c *connection) checkHealth(current *check) {
 			// The replacement has probeTimeout to open before the outage makes calls fail early.
 			c.node.markDown(cause, now.Add(-min(state.idleDuration, quorumTimeout-probeTimeout)))
 		}
+		c.detachWritesLocked()
 		abandoned = c.abandonCallsLocked(func(waiting *slot) bool { return waiting.encodedBytes == 0 || waiting.call.canRepeat() })
 	case !c.isEstablished.Load() && down != nil:
 		// Another connection has marked the node as down, so these calls need not wait for the dial to time out.
