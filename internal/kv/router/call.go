@@ -23,8 +23,6 @@ const (
 	callOverheadBytes = 768
 )
 
-var errReplicasOverloaded = meta.NewError(meta.CodeOverloaded, "no replica on the route has capacity for the read")
-
 // operation is what differs between reading and writing a range.
 type operation interface {
 	// prepareAttempt adapts the request to call.entry and call.target. An error ends the call.
@@ -304,7 +302,7 @@ func (c *call) tryShed(requestErr *Error) bool {
 // endRound ends the call if retries cannot succeed, and otherwise pauses.
 func (c *call) endRound(now hlc.Instant) {
 	if c.retry.Round.IsShedding && !c.retry.IsAwaitingFollower() {
-		c.operation.failCall(errReplicasOverloaded)
+		c.pauseOrRefuseRead(now)
 		return
 	}
 	c.client.directory.refreshRange(c.key, now)
@@ -322,7 +320,7 @@ func (c *call) pauseCall(now hlc.Instant) {
 	// The call's turn at the directory may not have come in time.
 	c.hasReloadedRange = c.hasReloadedRange && !c.retry.IsEntryRejected
 	if backoff := min(max(now.Sub(c.startedAt), 0)/4, maxBackoff); c.beginWait() {
-		c.client.waiting.pauseCall(c, min(now.Add(backoff/2+rand.N(backoff/2+1)), c.getPauseDeadline()))
+		c.client.waiting.pauseCall(c, min(now.Add(backoff/2+rand.N(backoff/2+1)), c.getPauseDeadline()), c.getPauseDeadline())
 	}
 }
 

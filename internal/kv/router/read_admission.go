@@ -10,7 +10,9 @@ const (
 	// maxQueueDelay is how long a burst of reads may wait at a node before further reads are refused.
 	// A fixed bound on the count would let a slow node's queue grow until every read in it times out.
 	maxQueueDelay = 200 * time.Millisecond
-	// maxStandingQueueDelay replaces it for overloadDuration after a refusal.
+	// maxBurstDuration is how long a queue may cause refusals before it counts as an overload. That of a stall is gone sooner.
+	maxBurstDuration = 500 * time.Millisecond
+	// maxStandingQueueDelay then replaces maxQueueDelay, until overloadDuration after the last refusal.
 	maxStandingQueueDelay, overloadDuration = 40 * time.Millisecond, time.Second
 	// minDelayedReadCount distinguishes a queue from a few reads that wait for the disk.
 	minDelayedReadCount = spillReadCount / 8
@@ -30,6 +32,8 @@ type readLimiter struct {
 	// hasRefusedRead covers the time since the last check. Until overloadedUntil, maxStandingQueueDelay applies.
 	hasRefusedRead  bool
 	overloadedUntil hlc.Instant
+	// unlimitedAt is the last check that has found no limit in effect.
+	unlimitedAt hlc.Instant
 }
 
 func (l *readLimiter) sampleRate(now hlc.Instant) {
@@ -42,7 +46,9 @@ func (l *readLimiter) sampleRate(now hlc.Instant) {
 // limitReadsLocked sets the limit only for a node that has a queue, because the rate of any other says nothing about its capacity.
 func (c *connection) limitReadsLocked(now hlc.Instant) {
 	limiter, congestion := &c.health.reads, &c.node.client.congestion
-	if limiter.sampleRate(now); limiter.limit != 0 && limiter.hasRefusedRead {
+	if limiter.sampleRate(now); limiter.limit == 0 {
+		limiter.unlimitedAt = now
+	} else if limiter.hasRefusedRead && now.Sub(limiter.unlimitedAt) >= maxBurstDuration {
 		limiter.overloadedUntil = now.Add(overloadDuration)
 	}
 	limiter.limit, limiter.hasRefusedRead = 0, false

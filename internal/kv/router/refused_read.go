@@ -1,14 +1,33 @@
 package router
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
-// maxFollowerWait is how long a read that the leaseholder refuses as overloaded waits for a follower to close its timestamp.
-const maxFollowerWait = time.Second
+const (
+	// maxFollowerWait is how long a read that the leaseholder refuses as overloaded waits for a follower to close its timestamp.
+	maxFollowerWait = time.Second
+	// maxCapacityWait is the age up to which a small read that all replicas have refused pauses and asks them again.
+	maxCapacityWait = 600 * time.Millisecond
+)
+
+var errReplicasOverloaded = meta.NewError(meta.CodeOverloaded, "no replica on the route has capacity for the read")
+
+// pauseOrRefuseRead follows a round in which no replica had capacity. A stall of a node or of its disk leaves a queue
+// that is gone soon after, so the read asks again. In a lasting overload the budget is spent, and reads fail at once.
+func (c *call) pauseOrRefuseRead(now hlc.Instant) {
+	isSmallRead := c.read != nil && !c.read.request.IsLarge() && !isMemoryExhausted(c.retry.LastError)
+	hasTime := now.Sub(c.startedAt) < min(maxCapacityWait, c.deadline.Sub(c.startedAt)/4)
+	if !isSmallRead || !hasTime || c.hedge != nil || !c.client.budget.TryHedge(now) {
+		c.operation.failCall(errReplicasOverloaded)
+	} else if resumeAt := now.Add(min(maxBackoff/2+rand.N(maxBackoff/2), c.deadline.Sub(now)/2)); c.beginWait() {
+		c.client.waiting.pauseCall(c, resumeAt, resumeAt) // It has its token.
+	}
+}
 
 // recordRefusedRound follows each round. The wait starts again after one in which the leaseholder has not refused the read.
 func (c *call) recordRefusedRound(now hlc.Instant) {

@@ -64,13 +64,13 @@ type waitingCalls struct {
 
 func getTick(instant hlc.Instant) int { return int(instant.Sub(0) / minCheckInterval) }
 
-// pauseCall retries c from resumeAt on, once the budget permits it.
-func (w *waitingCalls) pauseCall(c *call, resumeAt hlc.Instant) {
+// pauseCall retries c from resumeAt on, once the budget permits it, or at expiresAt.
+func (w *waitingCalls) pauseCall(c *call, resumeAt, expiresAt hlc.Instant) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.startWheelLocked()
 	bucket := &w.paused[min(max(getTick(resumeAt), w.tick)+1, w.tick+len(w.paused))%len(w.paused)]
-	*bucket = append(*bucket, waitingCall{c, c.getPauseDeadline()})
+	*bucket = append(*bucket, waitingCall{c, expiresAt})
 	w.pausedCount++
 }
 

@@ -23,7 +23,8 @@ func TestGetRepeatsOnlyThePartsThatLackedMemory(t *testing.T) {
 		"some parts of a follower read": {nearestOnly, budget.ErrExhausted, 10, rangeCount + 10, false},
 		"all parts of a strong read":    {strong, budget.ErrExhausted, rangeCount, 2 * rangeCount, false},
 		"lasting shortage":              {nearestOnly, budget.ErrExhausted, math.MaxInt64, rangeCount + rangeCount/4 + 1, true},
-		"other overload":                {nearestOnly, errNodeBusy, 1, rangeCount, true},
+		"other overload":                {strong, errNodeBusy, 1, rangeCount, true},
+		"brief overload of a follower":  {nearestOnly, errNodeBusy, 1, rangeCount + 1, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, fakecluster.Config{SplitKeys: formatKeys(keyCount/rangeCount, keyCount)}, func(t *testing.T, cluster *fakecluster.Cluster) {
