@@ -28,7 +28,7 @@ type directProgress struct {
 //
 //   - All entries after the commit index have the leader's term, so a quorum's match commits them.
 //   - The configuration is not joint, no change of it is pending, and the leadership is not being transferred.
-//   - No follower is being probed or sent a snapshot, and none has a full window.
+//   - Every follower that is being probed or sent a snapshot is paused, and no other has a full window.
 type directLeader struct {
 	// electedAfter is the last entry before the term, which was committed then. It is zero if a Raft node has led in the term.
 	electedAfter  replica.EntryID
@@ -161,7 +161,7 @@ func (g *Group) loadDirectLeader(status *raft.BasicStatus) bool {
 	g.leader = directLeader{}
 	g.node.WithProgress(func(nodeID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if id := meta.ReplicaID(nodeID); id != g.id {
-			isPaused := progress.State == tracker.StateProbe && id == g.unreachableID
+			isPaused := progress.State != tracker.StateReplicate && id == g.unreachableID
 			isStable = isStable && (isPaused || progress.State == tracker.StateReplicate && meta.LogIndex(progress.Next) == g.lastIndex+1)
 			g.leader.followers[g.leader.followerCount] = directProgress{
 				match: meta.LogIndex(progress.Match), id: id, isLearner: progress.IsLearner, isPaused: isPaused,

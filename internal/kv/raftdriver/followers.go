@@ -23,6 +23,8 @@ type Follower struct {
 	WithheldIndex meta.LogIndex
 	// ConfirmedRound is the last round in which the follower had seen no term above the leader's.
 	ConfirmedRound ConfirmationRound
+	// IsCatchingUp is true while the follower's compacted entries, or a snapshot in their place, are queued or being sent.
+	IsCatchingUp bool
 	// sentCommit is the highest commit index that the appends sent so far let the follower reach.
 	sentCommit meta.LogIndex
 }

@@ -11,7 +11,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/raftutil"
@@ -318,17 +317,6 @@ func (g *Group) SendHeartbeats() {
 	}
 }
 
-// PauseReplication stops appends to a follower until it answers a heartbeat.
-func (g *Group) PauseReplication(follower meta.ReplicaID) {
-	g.unreachableID = follower
-	if g.mode != modeDirectLeader {
-		g.node.ReportUnreachable(uint64(follower))
-		g.releaseNode()
-	} else if progress, _ := g.leader.findFollower(follower); progress != nil {
-		progress.isPaused = true
-	}
-}
-
 // AcknowledgeApplied tells the leader that a follower holds what both have applied. If the follower's own
 // acknowledgement was lost and the entries are compacted, Raft would insist on a snapshot that the follower does not need.
 //
@@ -336,21 +324,11 @@ func (g *Group) PauseReplication(follower meta.ReplicaID) {
 // once for every rejection that one lost append causes (journal/bugs/rejections-repeat-the-window.md).
 func (g *Group) AcknowledgeApplied(follower meta.ReplicaID, applied meta.LogIndex) {
 	index := min(applied, g.state.AppliedIndex)
-	if g.node != nil && follower != g.unreachableID && index <= g.getMatchIndex(follower) {
+	if g.node != nil && follower != g.unreachableID && index <= meta.LogIndex(g.GetProgress(follower).Match) {
 		return
 	}
 	term, _ := g.GetRole()
 	g.Step(&raftpb.Message{Type: raftpb.MsgAppResp, From: uint64(follower), Term: uint64(term), Index: uint64(index)})
-}
-
-// getMatchIndex returns the last index that follower has acknowledged to g.node, which must not be nil.
-func (g *Group) getMatchIndex(follower meta.ReplicaID) (index meta.LogIndex) {
-	g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if meta.ReplicaID(id) == follower {
-			index = meta.LogIndex(progress.Match)
-		}
-	})
-	return index
 }
 
 // FinishSnapshot lets the leader probe a follower again, after a snapshot has succeeded or failed.

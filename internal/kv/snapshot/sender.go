@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -35,6 +36,16 @@ type Request struct {
 	Target  meta.Replica
 }
 
+// Priority orders the waiting requests of one target.
+type Priority uint8
+
+// PriorityAwaited is for a snapshot that a client's request waits for.
+const (
+	PriorityNormal Priority = iota
+	PriorityHigh
+	PriorityAwaited
+)
+
 // Source is a sender's view of the local replicas.
 type Source interface {
 	// OpenSnapshot returns a nil exporter if the request has become pointless.
@@ -66,7 +77,7 @@ type Sender struct {
 	// active is in the order in which the transfers get their next turn.
 	active []*outgoing
 	// requested holds what is waiting or active.
-	requested map[Request]struct{}
+	requested map[Request]*sizedRequest
 	// urgent is the part of requested that is exempt from the rate limit.
 	urgent    map[Request]struct{}
 	readCount int
@@ -78,7 +89,9 @@ type Sender struct {
 type link struct {
 	window
 	target  meta.NodeID
-	waiting []sizedRequest
+	waiting []*sizedRequest
+	// isUnsorted means that a priority in waiting has risen.
+	isUnsorted bool
 	// extraOfferCount is how many offers may be unanswered beside one, whatever the window. Each refusal adds one, and an acceptance halves it.
 	// A refused offer does not widen the window, so a target that prefers a nearer sender would otherwise get one range per round trip.
 	extraOfferCount int
@@ -94,13 +107,14 @@ func (l *link) recordOfferReply(kind messageKind) {
 
 type sizedRequest struct {
 	Request
+	link *link
 	// unsentBytes is an estimate.
 	unsentBytes int64
+	priority    Priority
 }
 
 type outgoing struct {
 	sizedRequest
-	link      *link
 	id        TransferID
 	after     hlc.Timestamp
 	offeredAt hlc.Instant
@@ -132,14 +146,14 @@ func (s *Sender) AddRequest(request Request, sizeBytes int64) {
 		return
 	}
 	if s.requested == nil {
-		s.requested, s.urgent = map[Request]struct{}{}, map[Request]struct{}{}
+		s.requested, s.urgent = map[Request]*sizedRequest{}, map[Request]struct{}{}
 	}
-	s.requested[request] = struct{}{}
 	index := slices.IndexFunc(s.links, func(l *link) bool { return l.target == request.Target.NodeID })
 	if index < 0 {
 		index, s.links = len(s.links), append(s.links, &link{window: window{limitBytes: minWindowBytes}, target: request.Target.NodeID})
 	}
-	s.links[index].waiting = append(s.links[index].waiting, sizedRequest{request, sizeBytes})
+	added := &sizedRequest{Request: request, link: s.links[index], unsentBytes: sizeBytes}
+	s.requested[request], added.link.waiting = added, append(added.link.waiting, added)
 }
 
 // AddUrgentRequest is AddRequest for a snapshot that writes wait for, or that must outpace them. Until it has finished, only the windows limit
@@ -149,14 +163,10 @@ func (s *Sender) AddUrgentRequest(request Request, sizeBytes int64) {
 	s.urgent[s.findOriginalRequest(request)] = struct{}{}
 }
 
-// PrioritizeRequest moves a waiting request to the head of its queue.
-func (s *Sender) PrioritizeRequest(request Request) {
-	for _, l := range s.links {
-		if index := slices.IndexFunc(l.waiting, func(other sizedRequest) bool { return other.Request == request }); index > 0 {
-			moved := l.waiting[index]
-			copy(l.waiting[1:], l.waiting[:index])
-			l.waiting[0] = moved
-		}
+// RaisePriority moves a waiting request ahead of those with a lower priority.
+func (s *Sender) RaisePriority(request Request, priority Priority) {
+	if queued := s.requested[s.findOriginalRequest(request)]; queued != nil && priority > queued.priority {
+		queued.priority, queued.link.isUnsorted = priority, true
 	}
 }
 
@@ -243,7 +253,7 @@ func (s *Sender) startTransfers() {
 			}
 			if next := l.waiting[0]; s.canStart(l, next.unsentBytes) {
 				l.waiting, hasStarted = l.waiting[1:], true
-				s.sendOffer(l, next)
+				s.sendOffer(*next)
 			} else if next.unsentBytes > s.getLongBytes() {
 				l.waiting = append(l.waiting[1:], next)
 			}
@@ -257,6 +267,10 @@ func (s *Sender) startTransfers() {
 // selectNextRequest moves the request to start next to the head of l.waiting, and reports whether there is one.
 // A second copy that is on its way to another target comes last, and only after hedgeDelay: that target may be slow.
 func (s *Sender) selectNextRequest(l *link) bool {
+	if l.isUnsorted {
+		l.isUnsorted = false
+		slices.SortStableFunc(l.waiting, func(a, b *sizedRequest) int { return cmp.Compare(b.priority, a.priority) })
+	}
 	nextIndex := -1
 	for index, request := range l.waiting {
 		activeIndex := slices.IndexFunc(s.active, func(t *outgoing) bool { return t.RangeID == request.RangeID })
@@ -302,13 +316,13 @@ func (s *Sender) canStart(l *link, sizeBytes int64) bool {
 	return acceptedBytes+offeredBytes < 2*l.limitBytes && len(s.active) < maxOutgoingCount/divisor && (sizeBytes <= s.getLongBytes() || longCount < maxLongCount/divisor)
 }
 
-func (s *Sender) sendOffer(l *link, request sizedRequest) {
+func (s *Sender) sendOffer(request sizedRequest) {
 	offer, exporter := s.Source.OpenSnapshot(request.Request)
 	if exporter == nil {
 		s.finishRequest(request.Request, false, nil)
 		return
 	}
-	t := &outgoing{sizedRequest: request, link: l, id: s.Source.NewTransferID(), exporter: exporter, offeredAt: s.GetTime()}
+	t := &outgoing{sizedRequest: request, id: s.Source.NewTransferID(), exporter: exporter, offeredAt: s.GetTime()}
 	s.active = append(s.active, t)
 	s.sendMessage(t, &Message{kind: kindOffer, offer: offer})
 }

@@ -222,7 +222,7 @@ func TestPrioritizedRequestIsSentFirst(t *testing.T) {
 	for rangeID := range meta.RangeID(3) {
 		p.addRange(rangeID + 1)
 	}
-	p.sender.PrioritizeRequest(Request{RangeID: 3, Target: meta.Replica{NodeID: receiverID}})
+	p.sender.RaisePriority(Request{RangeID: 3, Target: meta.Replica{NodeID: receiverID}}, PriorityHigh)
 	p.runTransfers()
 	var actual []meta.RangeID
 	for _, received := range p.received {

@@ -10,6 +10,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
 
+// silencePerProbeDelay relates the time since a leader's last message to the delay between the probes of a follower that is behind.
+const silencePerProbeDelay = 8
+
 // elector runs the election.Search of each follower whose range is unserved.
 type elector struct {
 	*environment
@@ -35,10 +38,14 @@ func (el *elector) reconcileFollower(r *localReplica) {
 	}
 	// An announcer that stays behind its follower has been deposed, and learns that from the answer to its heartbeat.
 	if index != r.state.AppliedIndex && !el.scheduler.waitForBurst(r) {
-		if el.now.Sub(r.search.LeaderContactAt) >= retransmitTimeout {
+		silence, delay := el.now.Sub(r.search.LeaderContactAt), retransmitTimeout
+		if silence >= retransmitTimeout {
 			el.outboxes.sendToNode(r, announcer.ID, &envelope{kind: envelopeProbe})
 		}
-		el.scheduler.wakeAfter(r, retransmitTimeout)
+		if index > r.state.AppliedIndex {
+			delay = min(max(silence/silencePerProbeDelay, delay), election.MaxBackoff) // A leader sends nothing while the range waits for its catch-up.
+		}
+		el.scheduler.wakeAfter(r, delay)
 	}
 }
 

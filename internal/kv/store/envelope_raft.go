@@ -54,7 +54,9 @@ func (dp *dispatcher) handleRaftMessage(r *localReplica, sender meta.Replica, e 
 			return
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		dp.replicator.handleAppliedReport(r, sender, e.applied)
+		if dp.replicator.handleAppliedReport(r, sender, e.applied); dp.replicator.divertToCatchUp(r, sender, e) {
+			return
+		}
 		if follower := r.findFollower(sender.ID); follower != nil && (e.message.Reject || e.message.Type == raftpb.MsgHeartbeatResp) {
 			follower.ResendCommit()
 			r.group.AcknowledgeApplied(sender.ID, e.applied)

@@ -37,7 +37,7 @@ func (r *localReplica) findFollower(id meta.ReplicaID) *raftdriver.Follower {
 	return r.leader.followers.Find(id)
 }
 
-// superviseFollowers keeps a timer while a live follower is behind, and none for a dead or waiting one.
+// superviseFollowers keeps a timer while a live follower is behind, and none for one that is dead, waiting or catching up.
 func (rp *replicator) superviseFollowers(r *localReplica) {
 	needsHeartbeat, isAwaited := false, r.leader.isCounted && r.leader.proposals.GetLength() > 0 && r.leader.settlement == nil
 	for i := range r.leader.followers {
@@ -48,6 +48,10 @@ func (rp *replicator) superviseFollowers(r *localReplica) {
 			continue
 		}
 		if rp.superviseFullFollower(r, follower) {
+			continue
+		}
+		if follower.IsCatchingUp && follower.Applied != 0 && r.group.LacksCompactedEntries(follower.ID, follower.Applied) {
+			rp.startCatchUp(r, follower)
 			continue
 		}
 		// With early commit a follower applies first, and its acknowledgement may be lost.
@@ -113,6 +117,29 @@ func (rp *replicator) handleAppliedReport(r *localReplica, sender meta.Replica, 
 	rp.compactor.compactLog(r)
 }
 
+// divertToCatchUp reports whether the reply in e shows a follower that the log cannot bring up to date. Raft must then not get the reply.
+func (rp *replicator) divertToCatchUp(r *localReplica, sender meta.Replica, e *envelope) bool {
+	reply, index := &e.message, e.applied
+	if !reply.Reject {
+		index = max(index, meta.LogIndex(reply.Index))
+	}
+	if r.leader == nil || meta.Term(reply.Term) != r.leader.term || !r.group.LacksCompactedEntries(sender.ID, index) {
+		return false
+	}
+	follower := r.findFollower(sender.ID)
+	if follower == nil || !reply.Reject && !r.group.IsPaused(sender.ID) {
+		return false
+	}
+	rp.startCatchUp(r, follower)
+	return true
+}
+
+// startCatchUp may be repeated, which updates the priority of the catch-up.
+func (rp *replicator) startCatchUp(r *localReplica, follower *raftdriver.Follower) {
+	r.group.PauseReplication(follower.ID)
+	rp.sources.requestSnapshot(r, follower.Replica)
+}
+
 // resumeReplication tells Raft of a snapshot that has created a replica, which Raft never saw. Otherwise the replica
 // would count as caught up and yet get no entry until a heartbeat, and might need another snapshot by then.
 func (rp *replicator) resumeReplication(r *localReplica, sender meta.Replica, applied meta.LogIndex) {
@@ -132,7 +159,7 @@ func (rp *replicator) prepareLeaderMessage(r *localReplica, message *raftpb.Mess
 		return false
 	}
 	if message.Type == raftpb.MsgSnap {
-		rp.sources.requestSnapshot(r, to)
+		rp.startCatchUp(r, follower)
 		return false
 	}
 	return rp.peers.IsReachable(to.NodeID) && (message.Type == raftpb.MsgHeartbeat || r.group.PrepareAppend(message, follower))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
 )
 
@@ -37,10 +38,26 @@ func (ss *snapshotSource) requestSnapshot(r *localReplica, target meta.Replica) 
 	} else {
 		ss.outgoing.AddRequest(request, sizeBytes)
 	}
-	// Behind the first snapshots of other ranges, the learner's state could pass the retention period, and it would need all versions again.
-	if follower := r.findFollower(target.ID); target.IsLearner() && follower != nil && follower.Applied != 0 {
-		ss.outgoing.PrioritizeRequest(request)
+	if follower := r.findFollower(target.ID); follower != nil {
+		follower.IsCatchingUp = true
+		ss.outgoing.RaisePriority(request, ss.getCatchUpPriority(r, follower))
 	}
+}
+
+// getCatchUpPriority ranks the catch-up of a follower among those of other ranges. A first copy has the lowest priority.
+func (ss *snapshotSource) getCatchUpPriority(r *localReplica, follower *raftdriver.Follower) snapshot.Priority {
+	switch {
+	case follower.Applied == 0:
+		return snapshot.PriorityNormal
+	case follower.IsLearner():
+		// Behind the first snapshots of other ranges, its state could pass the retention period, and it would need all versions again.
+		return snapshot.PriorityHigh
+	case !ss.isNeededForQuorum(r, follower.Replica):
+		return snapshot.PriorityNormal
+	case r.isUrgent() || r.leader.proposals.GetLength() > 0 && r.leader.isCountedWritable:
+		return snapshot.PriorityAwaited
+	}
+	return snapshot.PriorityHigh
 }
 
 // hasOutpacedSnapshot reports whether target has a replica, and needs another snapshot for the writes during the last one.
@@ -204,8 +221,11 @@ func (ss *snapshotSource) FinishRequest(request snapshot.Request, isDelivered bo
 	ss.recordFatalError(err)
 	delete(ss.secondCopies, request)
 	if r := ss.findReplica(request); r != nil && r.leader != nil {
-		if follower := r.findFollower(request.Target.ID); follower != nil && isDelivered {
-			follower.CatchUpIndex = r.state.AppliedIndex
+		if follower := r.findFollower(request.Target.ID); follower != nil {
+			if follower.IsCatchingUp = false; isDelivered {
+				follower.CatchUpIndex = r.state.AppliedIndex
+				follower.WaitingSince = ss.now // A heartbeat that overtook the installation would call for another snapshot.
+			}
 		}
 		if isDelivered {
 			r.leader.promotionDeadline = ss.now.Add(ss.config.PeerTimeout)

@@ -43,6 +43,7 @@ func (p *process) Send(to meta.NodeID, channel meta.Channel, payload []byte) {
 	if channel == meta.ChannelRaft || channel == meta.ChannelSnapshot || channel == meta.ChannelTransaction {
 		s.rangeMessageCount++
 	}
+	s.sentBytes[channel] += len(payload)
 	if channel == meta.ChannelTransaction {
 		s.inquiryMessageCount++
 		s.inquiryBytes += len(payload)

@@ -41,6 +41,7 @@ func ListGroups() []Group {
 		{"Protocol rules", ruleMutations},
 		{"Replication without a Raft node", directReplicationMutations},
 		{"Elections without a Raft node", directElectionMutations},
+		{"Catch-up", catchUpMutations},
 		{"Common defects: wrong answers", wrongAnswerMutations},
 		{"Common defects: stalls", stallMutations},
 		{"Bugs that the simulation found", regressionMutations},
