@@ -18,6 +18,9 @@ type Exporter struct {
 
 	// keepsRequests is that of the Snapshot.
 	keepsRequests bool
+	// lastWrite is at or above all versions, and hasNoVersions means that the receiver has all of them.
+	lastWrite     hlc.Timestamp
+	hasNoVersions bool
 	head          []byte
 	versions      *mvcc.Exporter
 	requests      *requeststore.Cursor
@@ -37,13 +40,14 @@ func NewExporter(machine *replica.Machine, versions *mvcc.Store, requests reques
 		return nil, errors.Join(err, exporter.Close())
 	}
 	head := wire.AppendBytes(machine.State.AppendTo(nil), machine.AppendAllRecords(nil, activeVersion))
-	return &Exporter{RequestsDeletedAt: hlc.MaxTimestamp, head: head, versions: exporter, requests: cursor}, nil
+	return &Exporter{RequestsDeletedAt: hlc.MaxTimestamp, lastWrite: machine.State.LastWrite, head: head, versions: exporter, requests: cursor}, nil
 }
 
 // skipThrough omits what a replica has whose last write is at after. If that has followed
 // the last deletion of request records, the replica lacks only the later ones.
 func (e *Exporter) skipThrough(after hlc.Timestamp) {
 	e.versions.SkipThrough(after)
+	e.hasNoVersions = after != 0 && after >= e.lastWrite
 	if e.keepsRequests = after > e.RequestsDeletedAt; e.keepsRequests {
 		e.requests.OmitThrough(after)
 	}
@@ -53,7 +57,9 @@ func (e *Exporter) skipThrough(after hlc.Timestamp) {
 func (e *Exporter) readBlocks(maxBytes int) (buffer []byte, isLast bool, err error) {
 	var block []byte
 	if buffer, e.head = e.head, nil; !e.hasReadVersions {
-		if block, e.hasReadVersions, err = e.versions.ReadBlock(maxBytes); len(block) > 0 {
+		if e.hasNoVersions {
+			e.hasReadVersions = true
+		} else if block, e.hasReadVersions, err = e.versions.ReadBlock(maxBytes); len(block) > 0 {
 			buffer = wire.AppendBytes(buffer, block)
 		}
 		if err != nil || !e.hasReadVersions {

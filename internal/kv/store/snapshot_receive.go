@@ -74,10 +74,13 @@ func (sd *snapshotDestination) admitReplacement(header *snapshot.Offer) bool {
 }
 
 // getIncrementStart returns the last write of r, which may be nil, if the versions above it lead to state. Otherwise it returns zero.
-// Timestamps follow the log, so r has all others. But a sender that has collected above it may have forgotten a deletion.
-// And a prepared part may have committed below it.
+// Timestamps follow the log, so r has all others, unless a prepared part has committed below it.
 func (r *localReplica) getIncrementStart(state *replica.State) hlc.Timestamp {
-	if r == nil || state.CollectionThreshold > r.state.LastWrite || !state.Descriptor.Span.ContainsSpan(r.state.Descriptor.Span) {
+	if r == nil || !state.Descriptor.Span.ContainsSpan(r.state.Descriptor.Span) {
+		return 0
+	}
+	// Each write that r lacks is above complete. The sender may have forgotten a deletion if it has collected such a write.
+	if complete := max(r.state.LastWrite, r.getClosed()); min(state.CollectionThreshold, state.LastWrite) > complete {
 		return 0
 	}
 	if !r.state.Descriptor.Span.ContainsSpan(state.Descriptor.Span) {

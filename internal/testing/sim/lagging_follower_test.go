@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 )
@@ -73,5 +74,87 @@ func TestRangeWithAWaitingWriteCatchesUpFirst(t *testing.T) {
 		s.requireEvent(progressTimeout, "the catch-up", func() bool { return s.holder.getReplicaStatus(key).AppliedIndex >= expectedIndex })
 		finishedCount := rangeCount - s.countLaggingRanges(s.holder, leaseholder)
 		oracle.Require(finishedCount < rangeCount/3, "the write waited for %d ranges, expected under %d", finishedCount, rangeCount/3)
+	})
+}
+
+// missEntries cuts the follower off during action, and returns the bytes of the snapshots with which it then catches up.
+func (s *scenario) missEntries(duration time.Duration, action func()) (snapshotBytes int) {
+	healedAt, initialBytes := s.now+duration, s.sentBytes[meta.ChannelSnapshot]
+	s.isolateMachine(s.follower, storeChannels, duration)
+	action()
+	s.runFor(healedAt - s.now)
+	oracle.Require(!s.hasFollowerCaughtUp(), "%v has missed no entry", s.follower)
+	s.requireEvent(progressTimeout, "the catch-up", s.hasFollowerCaughtUp)
+	return s.sentBytes[meta.ChannelSnapshot] - initialBytes
+}
+
+// collectLastWrite writes valueBytes to key 1, and waits until the other follower has collected the history above that write.
+func (s *scenario) collectLastWrite(valueBytes int) {
+	s.requireWriteOfSize(1, valueBytes)
+	s.collectHistoryThrough(s.model.GetVersionTimestamp(1))
+}
+
+// collectHistoryThrough writes to the last range until the other follower has collected the first one above timestamp.
+func (s *scenario) collectHistoryThrough(timestamp hlc.Timestamp) {
+	for s.otherFollower.getReplicaStatus(0).CollectionThreshold <= timestamp || s.holder.getReplicaStatus(0).CollectionThreshold <= timestamp {
+		s.requireWriteOfSize(thirdKey, 1)
+		s.runFor(time.Second)
+	}
+}
+
+func newCollectingParameters() parameters {
+	p := newTransactionParameters(3)
+	p.node.Store.RetainedLogBytes, p.node.Store.Retention, p.node.System.MinRetention = 0, 5*time.Second, 5*time.Second
+	return p
+}
+
+func TestIdleReplicasExchangeNoRows(t *testing.T) {
+	t.Parallel()
+	const valueBytes = 100 << 10
+	runScenario(t, newCollectingParameters(), func(s *scenario) {
+		s.collectLastWrite(valueBytes)
+		snapshotBytes := s.missEntries(40*time.Second, func() {
+			s.requireLease(0, s.otherFollower)
+			s.collectHistoryThrough(s.readClusterTime())
+		})
+		oracle.Require(snapshotBytes < valueBytes/4, "the snapshots of an idle range have %d bytes, expected no value of %d", snapshotBytes, valueBytes)
+	})
+}
+
+func TestSeldomWrittenRangeSendsOnlyTheMissedVersions(t *testing.T) {
+	t.Parallel()
+	const valueBytes = 100 << 10
+	runScenario(t, newCollectingParameters(), func(s *scenario) {
+		s.collectLastWrite(valueBytes)
+		snapshotBytes := s.missEntries(3*time.Second, func() { s.requirePut(s.holder) })
+		oracle.Require(snapshotBytes < valueBytes/4, "the snapshots for one put have %d bytes, expected no value of %d", snapshotBytes, valueBytes)
+	})
+}
+
+func TestFollowerLearnsOfACollectedDeletion(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newCollectingParameters(), func(s *scenario) {
+		s.collectLastWrite(100)
+		s.missEntries(time.Minute, func() {
+			s.requireWriteOfSize(1, 0)
+			s.collectHistoryThrough(s.readClusterTime())
+		})
+		s.requireProgress()
+	})
+}
+
+// The decision writes a version below the put, and leaves the last write of both replicas equal.
+func TestSnapshotHasACommitBelowAnEqualLastWrite(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newCollectingParameters(), func(s *scenario) {
+		s.newPutTransactor(firstKey, secondKey).sendOnlyPrepares(2)
+		s.requirePreparedCount(time.Second, 6)
+		s.requireWriteOfSize(firstKey+1, 1)
+		s.requireEvent(time.Second, "the put on the follower", s.hasFollowerCaughtUp)
+		s.requirePreparedCount(0, 6)
+		s.missEntries(5*time.Second, func() { s.requirePreparedCount(4*time.Second, 2) })
+		commit, put := s.model.GetVersionTimestamp(firstKey), s.model.GetVersionTimestamp(firstKey+1)
+		oracle.Require(commit != 0 && commit < put, "the commit is at %d, expected one below the put at %d", commit, put)
+		s.requireProgress()
 	})
 }
