@@ -34,6 +34,9 @@ type Log struct {
 // GetCompactedIndex returns the index of the last entry that has been dropped.
 func (l *Log) GetCompactedIndex() meta.LogIndex { return l.compactedIndex }
 
+// GetSizeBytes returns the memory of the entries.
+func (l *Log) GetSizeBytes() int64 { return l.sizeBytes }
+
 // GetLastIndex returns the index of the last entry.
 func (l *Log) GetLastIndex() meta.LogIndex {
 	return l.compactedIndex + meta.LogIndex(l.entries.GetLength()-l.stagedCount)

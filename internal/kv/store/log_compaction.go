@@ -1,12 +1,16 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
 )
+
+// maxDroppedLogBytes bounds how far below their budget the logs are cut, and so the work of one pass.
+const maxDroppedLogBytes = 16 << 20
 
 // logCompactor bounds the log entries that replicas keep in memory.
 type logCompactor struct {
@@ -16,11 +20,16 @@ type logCompactor struct {
 
 	// logBytes is the size of all entries in memory.
 	logBytes int64
-	// retaining lists the replicas that keep applied entries, by the time at which they began to.
+	// retaining lists the replicas that keep applied entries.
 	retaining []*localReplica
 	// splits lists the last splits that have copied retry records, oldest first, and copiedBytes is their sum.
 	splits      []retainedSplit
 	copiedBytes int64
+}
+
+type retainedLog struct {
+	replica   *localReplica
+	sizeBytes int64
 }
 
 type retainedSplit struct {
@@ -89,23 +98,37 @@ func (lc *logCompactor) findCompactableIndex(r *localReplica) meta.LogIndex {
 	return index
 }
 
-// limitRetainedLog drops applied entries while they exceed their budget. A follower that lacks them gets a snapshot.
+// limitRetainedLog drops applied entries once they exceed their budget. A follower that lacks them gets a snapshot.
+// The largest logs go first, so that a few busy ranges do not cost all idle ones the entries of a takeover.
 func (lc *logCompactor) limitRetainedLog() {
 	lc.limitRetainedSplits()
-	for count := len(lc.retaining); count > 0 && lc.logBytes > lc.config.RetainedLogBytes; count-- {
-		r := lc.retaining[0]
-		lc.retaining[0], lc.retaining = nil, lc.retaining[1:]
-		// Dropping the entries after a snapshot would only call for another, which costs the range's data and its
-		// retry records. In a small range that is written often, the records are most of it.
-		snapshotBytes := min(r.state.SizeBytes, lc.config.SplitBytes) + int64(r.machine.Retries.GetSizeBytes())
-		maxLogBytes := 2*lc.config.RetainedLogBytes + snapshotBytes
-		if lc.logBytes < maxLogBytes && lc.hasFollowerRestoringSnapshot(r) {
-			lc.retaining = append(lc.retaining, r)
-			continue
-		}
-		r.isRetaining = false
-		r.compactEntries(r.state.AppliedIndex)
+	if lc.logBytes <= lc.config.RetainedLogBytes {
+		return
 	}
+	logs := make([]retainedLog, len(lc.retaining))
+	for i, r := range lc.retaining {
+		logs[i] = retainedLog{replica: r, sizeBytes: r.group.Log.GetSizeBytes()}
+	}
+	slices.SortFunc(logs, func(a, b retainedLog) int { return cmp.Compare(b.sizeBytes, a.sizeBytes) })
+	targetBytes := lc.config.RetainedLogBytes - min(lc.config.RetainedLogBytes/4, maxDroppedLogBytes)
+	clear(lc.retaining)
+	lc.retaining = lc.retaining[:0]
+	for _, log := range logs {
+		if r := log.replica; log.sizeBytes > 0 && (lc.logBytes <= targetBytes || lc.mustKeepLog(r)) {
+			lc.retaining = append(lc.retaining, r)
+		} else {
+			r.isRetaining = false
+			r.compactEntries(r.state.AppliedIndex)
+		}
+	}
+}
+
+// mustKeepLog reports whether r may exceed the budget. Dropping the entries after a snapshot would only call for another,
+// which costs the range's data and its retry records. In a small range that is written often, the records are most of it.
+func (lc *logCompactor) mustKeepLog(r *localReplica) bool {
+	snapshotBytes := min(r.state.SizeBytes, lc.config.SplitBytes) + int64(r.machine.Retries.GetSizeBytes())
+	maxLogBytes := 2*lc.config.RetainedLogBytes + snapshotBytes
+	return lc.logBytes < maxLogBytes && lc.hasFollowerRestoringSnapshot(r)
 }
 
 // hasFollowerRestoringSnapshot reports whether a live follower is receiving a snapshot,

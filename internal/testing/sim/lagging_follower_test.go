@@ -158,3 +158,19 @@ func TestSnapshotHasACommitBelowAnEqualLastWrite(t *testing.T) {
 		s.requireProgress()
 	})
 }
+
+func TestBusyRangeLeavesIdleRangesTheirLogs(t *testing.T) {
+	t.Parallel()
+	p := newManyLaggingRangesParameters(20)
+	p.node.Store.RetainedLogBytes = 100 << 10
+	runScenario(t, p, func(s *scenario) {
+		s.missWriteInEachRange(1)
+		for range 20 {
+			s.requireWriteOfSize(0, 10<<10)
+		}
+		s.holder.startProcess()
+		s.requireEvent(progressTimeout, "the catch-up", func() bool { return s.countLaggingRanges(s.holder, s.follower) == 0 })
+		snapshotCount := s.holder.getStore().GetStatus().SnapshotCount
+		oracle.Require(snapshotCount == 1, "%v has installed %d snapshots, expected that of the busy range", s.holder, snapshotCount)
+	})
+}

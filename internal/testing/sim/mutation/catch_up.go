@@ -14,4 +14,6 @@ var catchUpMutations = []Mutation{
 		newEdit("kv/store/snapshot_receive.go", "min(state.CollectionThreshold, state.LastWrite)", "state.CollectionThreshold")),
 	newMutation("A seldom written range is copied whole", inPackage("testing/sim", "TestSeldomWrittenRangeSendsOnlyTheMissedVersions"),
 		newEdit("kv/store/snapshot_receive.go", "max(r.state.LastWrite, r.getClosed())", "r.state.LastWrite")),
+	newMutation("The log budget drops the smallest logs first", inPackage("testing/sim", "TestBusyRangeLeavesIdleRangesTheirLogs"),
+		newEdit("kv/store/log_compaction.go", "cmp.Compare(b.sizeBytes, a.sizeBytes)", "cmp.Compare(a.sizeBytes, b.sizeBytes)")),
 }
