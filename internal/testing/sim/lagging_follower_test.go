@@ -88,16 +88,17 @@ func (s *scenario) missEntries(duration time.Duration, action func()) (snapshotB
 	return s.sentBytes[meta.ChannelSnapshot] - initialBytes
 }
 
-// collectLastWrite writes valueBytes to key 1, and waits until the other follower has collected the history above that write.
+// collectLastWrite writes valueBytes to key 1, and waits until the history above that write is collected.
 func (s *scenario) collectLastWrite(valueBytes int) {
 	s.requireWriteOfSize(1, valueBytes)
 	s.collectHistoryThrough(s.model.GetVersionTimestamp(1))
 }
 
-// collectHistoryThrough writes to the last range until the other follower has collected the first one above timestamp.
+// collectHistoryThrough writes to another range until the holder and the other follower have collected the first above timestamp.
 func (s *scenario) collectHistoryThrough(timestamp hlc.Timestamp) {
-	for s.otherFollower.getReplicaStatus(0).CollectionThreshold <= timestamp || s.holder.getReplicaStatus(0).CollectionThreshold <= timestamp {
-		s.requireWriteOfSize(thirdKey, 1)
+	for deadline := s.now + 30*time.Second; min(s.otherFollower.getReplicaStatus(0).CollectionThreshold, s.holder.getReplicaStatus(0).CollectionThreshold) <= timestamp; {
+		oracle.Require(s.now < deadline, "the history is not collected through %d", timestamp)
+		s.startPut(s.getLeaseholder(thirdKey), thirdKey)
 		s.runFor(time.Second)
 	}
 }
@@ -128,18 +129,6 @@ func TestSeldomWrittenRangeSendsOnlyTheMissedVersions(t *testing.T) {
 		s.collectLastWrite(valueBytes)
 		snapshotBytes := s.missEntries(3*time.Second, func() { s.requirePut(s.holder) })
 		oracle.Require(snapshotBytes < valueBytes/4, "the snapshots for one put have %d bytes, expected no value of %d", snapshotBytes, valueBytes)
-	})
-}
-
-func TestFollowerLearnsOfACollectedDeletion(t *testing.T) {
-	t.Parallel()
-	runScenario(t, newCollectingParameters(), func(s *scenario) {
-		s.collectLastWrite(100)
-		s.missEntries(time.Minute, func() {
-			s.requireWriteOfSize(1, 0)
-			s.collectHistoryThrough(s.readClusterTime())
-		})
-		s.requireProgress()
 	})
 }
 

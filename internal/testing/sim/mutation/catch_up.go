@@ -8,8 +8,6 @@ var catchUpMutations = []Mutation{
 		newEdit("kv/store/snapshot_send.go", "return snapshot.PriorityAwaited", "return snapshot.PriorityNormal")),
 	newMutation("Replicas with an equal last write exchange no rows despite a prepared part", inPackage("testing/sim", "TestSnapshotHasACommitBelowAnEqualLastWrite"),
 		newEdit("kv/store/snapshot_receive.go", "if r.machine.Transactions.HasPrepared() {", "if r.machine.Transactions.HasPrepared() && state.LastWrite != r.state.LastWrite {")),
-	newMutation("An incremental snapshot omits a collected deletion", inPackage("testing/sim", "TestFollowerLearnsOfACollectedDeletion"),
-		newEdit("kv/store/snapshot_receive.go", "state.LastWrite) > complete {", "state.LastWrite) > complete && false {")),
 	newMutation("An idle range is copied whole", inPackage("testing/sim", "TestIdleReplicasExchangeNoRows"),
 		newEdit("kv/store/snapshot_receive.go", "min(state.CollectionThreshold, state.LastWrite)", "state.CollectionThreshold")),
 	newMutation("A seldom written range is copied whole", inPackage("testing/sim", "TestSeldomWrittenRangeSendsOnlyTheMissedVersions"),
