@@ -47,7 +47,7 @@ func NewExporter(machine *replica.Machine, versions *mvcc.Store, requests reques
 // the last deletion of request records, the replica lacks only the later ones.
 func (e *Exporter) skipThrough(after hlc.Timestamp) {
 	e.versions.SkipThrough(after)
-	e.hasNoVersions = after != 0 && after >= e.lastWrite
+	e.hasNoVersions = after != 0 && after == e.lastWrite
 	if e.keepsRequests = after > e.RequestsDeletedAt; e.keepsRequests {
 		e.requests.OmitThrough(after)
 	}

@@ -88,12 +88,6 @@ func (s *scenario) missEntries(duration time.Duration, action func()) (snapshotB
 	return s.sentBytes[meta.ChannelSnapshot] - initialBytes
 }
 
-// collectLastWrite writes valueBytes to key 1, and waits until the history above that write is collected.
-func (s *scenario) collectLastWrite(valueBytes int) {
-	s.requireWriteOfSize(1, valueBytes)
-	s.collectHistoryThrough(s.model.GetVersionTimestamp(1))
-}
-
 // collectHistoryThrough writes to another range until the holder and the other follower have collected the first above timestamp.
 func (s *scenario) collectHistoryThrough(timestamp hlc.Timestamp) {
 	for deadline := s.now + 30*time.Second; min(s.otherFollower.getReplicaStatus(0).CollectionThreshold, s.holder.getReplicaStatus(0).CollectionThreshold) <= timestamp; {
@@ -113,10 +107,11 @@ func TestIdleReplicasExchangeNoRows(t *testing.T) {
 	t.Parallel()
 	const valueBytes = 100 << 10
 	runScenario(t, newCollectingParameters(), func(s *scenario) {
-		s.collectLastWrite(valueBytes)
+		s.requireWriteOfSize(1, valueBytes)
+		s.requireEvent(time.Second, "the put on the follower", s.hasFollowerCaughtUp)
 		snapshotBytes := s.missEntries(40*time.Second, func() {
 			s.requireLease(0, s.otherFollower)
-			s.collectHistoryThrough(s.readClusterTime())
+			s.collectHistoryThrough(s.model.GetVersionTimestamp(1))
 		})
 		oracle.Require(snapshotBytes < valueBytes/4, "the snapshots of an idle range have %d bytes, expected no value of %d", snapshotBytes, valueBytes)
 	})
@@ -126,7 +121,8 @@ func TestSeldomWrittenRangeSendsOnlyTheMissedVersions(t *testing.T) {
 	t.Parallel()
 	const valueBytes = 100 << 10
 	runScenario(t, newCollectingParameters(), func(s *scenario) {
-		s.collectLastWrite(valueBytes)
+		s.requireWriteOfSize(1, valueBytes)
+		s.collectHistoryThrough(s.model.GetVersionTimestamp(1))
 		snapshotBytes := s.missEntries(3*time.Second, func() { s.requirePut(s.holder) })
 		oracle.Require(snapshotBytes < valueBytes/4, "the snapshots for one put have %d bytes, expected no value of %d", snapshotBytes, valueBytes)
 	})
