@@ -10,3 +10,7 @@
 A second reader (a model) confirmed the false alarm, and showed that the first version accepted a plan that commits both attempts. The oracle rejects that again.
 
 **Test.** `TestRestoreCommitsAnEarlierAttemptOnlyIfItDropsTheLaterOne`. The seed passes.
+
+**Reverted.** A review of the promises (a model) found that this accepts [a known issue](restore-commits-refused-write.md): the restore commits an attempt that the original cluster has aborted.
+The oracle now forgets no outcome, for single writes either, and names that violation. `TestKnownIssueRestoreFromCopiesCommitsAnAbortedAttempt` is its expected failure, and `TestRestoreMustNotCommitAnAttemptOfADecidedTransaction` replaces the test above.
+One of 1,500 seeds with `-disaster restore` reaches it. No change can prevent that, so a batch prints such a run as an expected failure, and goes on. The directed tests in `refused_write_test.go` fail on the cases that a restore can avoid.

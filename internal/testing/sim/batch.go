@@ -3,8 +3,11 @@ package sim
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"sync"
 	"time"
+
+	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 )
 
 // Batch describes consecutive seeds to run in parallel.
@@ -31,6 +34,8 @@ type Summary struct {
 	Counts        Counts
 	// Failures is in ascending order of seed.
 	Failures []Result
+	// ExpectedFailures are the runs that have ended at oracle.RestoredRefusal, which no restore can prevent. They have not passed.
+	ExpectedFailures []Result
 }
 
 // RunBatch runs the seeds of batch.
@@ -51,7 +56,9 @@ func RunBatch(batch Batch) Summary {
 		defer mutex.Unlock()
 		summary.SimulatedTime += result.SimulatedTime
 		summary.Counts.Add(result.Counts)
-		if result.Err != nil {
+		if result.Err != nil && strings.Contains(result.Err.Error(), oracle.RestoredRefusal) {
+			summary.ExpectedFailures = append(summary.ExpectedFailures, result)
+		} else if result.Err != nil {
 			summary.Failures = append(summary.Failures, result)
 		}
 	}

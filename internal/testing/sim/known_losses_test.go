@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -57,15 +56,7 @@ func TestKnownIssueRestoreCommitsARefusedWriteThatMostCopiesHave(t *testing.T) {
 		s.loseDisk(s.holder, 0)
 		s.requireProgress()
 		s.requireRefusedRetry(put)
-		defer func() {
-			failure := recover()
-			if err, isViolation := failure.(oracle.ViolationError); isViolation && strings.Contains(err.Error(), "commits a write to key a ") {
-				violation = fmt.Errorf("the restore commits the put that got condition_failed: %w", err)
-			} else if failure != nil {
-				panic(failure)
-			}
-		}()
-		s.restoreCopies(copies)
+		violation = s.catchViolation("commits a write to key a ", func() { s.restoreCopies(copies) })
 	})
 	testkit.RequireKnownIssue(t, violation)
 }
@@ -88,6 +79,27 @@ func TestKnownIssueRebootBesideAFailedNodeStopsTheirSharedRange(t *testing.T) {
 		}
 		s.otherFollower.startProcess()
 		s.requireProgress()
+	})
+	testkit.RequireKnownIssue(t, violation)
+}
+
+// Only the cut-off leaseholder logs the first part, but the missing copy could have had it too. The original cluster aborts that attempt, and commits another.
+func TestKnownIssueRestoreFromCopiesCommitsAnAbortedAttempt(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runScenario(t, newTransactionParameters(6), func(s *scenario) {
+		s.placeRange(firstKey, 0, 1, 2)
+		s.placeRange(secondKey, 3, 4, 5)
+		s.requireLease(firstKey, s.machines[0])
+		s.isolateMachine(s.machines[0], raftChannel|snapshotChannel, time.Second)
+		client := s.newPutTransactor(firstKey, secondKey)
+		client.beginAttempt()
+		s.runFor(300 * time.Millisecond)
+		copies := s.cloneAllDisks()
+		delete(copies, s.machines[1])
+		s.machines[0].restartAfter(10 * time.Second)
+		s.requireEvent(time.Minute, "the commit of a later attempt", func() bool { return client.committedAt != 0 })
+		violation = s.catchViolation(oracle.RestoredRefusal, func() { s.restoreCopies(copies) })
 	})
 	testkit.RequireKnownIssue(t, violation)
 }

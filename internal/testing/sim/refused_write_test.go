@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -116,12 +116,23 @@ func restoreCopiesWithARefusedWrite(t *testing.T, machineCount int, takeCopies f
 	runScenario(t, newParameters(machineCount), func(s *scenario) {
 		put, copies := takeCopies(s)
 		s.requireRefusedRetry(put)
-		s.restoreCopies(copies)
-		if put.call.IsInHistory() {
-			violation = fmt.Errorf("the restored cluster has the put of %q, which got condition_failed", put.write.Value)
-		}
+		violation = s.catchViolation(oracle.RestoredRefusal, func() { s.restoreCopies(copies) })
 	})
 	return violation
+}
+
+// catchViolation runs script, and returns its violation if that contains expectedText. Any other fails the scenario.
+func (*scenario) catchViolation(expectedText string, script func()) (violation error) {
+	defer func() {
+		failure := recover()
+		if err, isViolation := failure.(oracle.ViolationError); isViolation && strings.Contains(err.Error(), expectedText) {
+			violation = err
+		} else if failure != nil {
+			panic(failure)
+		}
+	}()
+	script()
+	return nil
 }
 
 // requireRefusedRetry writes the key of put, and requires that a retry of put then gets condition_failed.

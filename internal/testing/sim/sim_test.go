@@ -51,6 +51,9 @@ func runRandomSeeds(t *testing.T, hidesPauses bool) {
 	const extraSeedCount, maxExtraBatchCount = 10, 9
 	for extraCount := 0; len(expected) > 0 && extraCount <= maxExtraBatchCount; extraCount++ {
 		summary := RunBatch(batch)
+		for _, failure := range summary.ExpectedFailures {
+			t.Logf("seed %d: expected failure: %v", failure.Seed, failure.Err)
+		}
 		for _, failure := range summary.Failures {
 			t.Fatalf("seed %d: %v\nreplay with: go run ./internal/testing/sim/cmd/simulate -trace -hide-pauses=%t -seed %d", failure.Seed, failure.Err, hidesPauses, failure.Seed)
 		}

@@ -42,7 +42,7 @@ func (m *Model) DropPromisesAbove(writeLowerBound hlc.Timestamp) (hasDropped boo
 }
 
 // ObserveRestore lets a restore from copies commit the attempts that were in flight when the copies were taken, at timestamps between
-// completeThrough and writeLowerBound. The original cluster may have refused such a write, or committed another attempt that the restore has dropped.
+// completeThrough and writeLowerBound.
 func (m *Model) ObserveRestore(completeThrough, writeLowerBound hlc.Timestamp) {
 	m.DropPromisesAbove(completeThrough)
 	m.restoredAbove, m.restoredThrough = completeThrough, writeLowerBound
@@ -50,6 +50,17 @@ func (m *Model) ObserveRestore(completeThrough, writeLowerBound hlc.Timestamp) {
 
 func (m *Model) isFromRestoredLog(timestamp hlc.Timestamp) bool {
 	return m.restoredAbove < timestamp && timestamp <= m.restoredThrough
+}
+
+// RestoredRefusal begins the violation of a known issue; see journal/bugs/restore-commits-refused-write.md.
+const RestoredRefusal = "a restore from copies commits an attempt that the original cluster has refused"
+
+// checkRestoredCommit only names the cause of a violation that the general checks would report too.
+// committedAt and isRefused are the earlier outcome of the call that commits at timestamp.
+func (m *Model) checkRestoredCommit(timestamp, committedAt hlc.Timestamp, isRefused bool) {
+	if m.isFromRestoredLog(timestamp) && (isRefused || committedAt != 0 && committedAt != timestamp) {
+		Fail("%s: it commits at %d, after a final error (%t) or a commit at %d", RestoredRefusal, timestamp, isRefused, committedAt)
+	}
 }
 
 // NewStoppedChecker returns the checker of a node that has no readers. It may replay a dropped write, and then delete it.

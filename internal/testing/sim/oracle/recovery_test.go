@@ -22,28 +22,28 @@ func TestRestoredDeleteBelongsToTheCallWithItsKeys(t *testing.T) {
 	}
 }
 
-func TestRestoreCommitsAnEarlierAttemptOnlyIfItDropsTheLaterOne(t *testing.T) {
+func TestRestoreMustNotCommitAnAttemptOfADecidedTransaction(t *testing.T) {
 	const earlier, later hlc.Timestamp = 20, 30
-	for _, test := range []struct {
-		keptThrough                      hlc.Timestamp
-		isLaterPlanned, expectsViolation bool
-	}{{earlier, false, false}, {later, false, true}, {earlier, true, true}} {
-		model, key := NewModel(1, 0, func() hlc.Timestamp { return later }), KeyIndex(0)
-		call := model.BeginTransaction(&meta.Transaction{Writes: []meta.Mutation{{Key: key.GetKey(), Value: []byte("v")}}}, meta.Write{})
-		call.CheckCommit(1, later)
-		model.ObserveRestore(earlier-1, later+1)
-		if test.isLaterPlanned {
-			call.CheckPlannedCommit(later)
-		}
-		func() {
+	for name, test := range map[string]struct {
+		decideCall       func(*TransactionCall)
+		expectsViolation bool
+	}{
+		"no outcome":      {func(*TransactionCall) {}, false},
+		"the same commit": {func(call *TransactionCall) { call.CheckCommit(1, earlier) }, false},
+		"a later commit":  {func(call *TransactionCall) { call.CheckCommit(1, later) }, true},
+		"a final error":   {func(call *TransactionCall) { call.CheckFinalError(&meta.Error{Code: meta.CodeTimestampRefused}) }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			model, key := NewModel(1, 0, func() hlc.Timestamp { return later }), KeyIndex(0)
+			call := model.BeginTransaction(&meta.Transaction{Writes: []meta.Mutation{{Key: key.GetKey(), Value: []byte("v")}}}, meta.Write{})
+			test.decideCall(call)
+			model.ObserveRestore(earlier-1, later+1)
 			defer func() {
 				if violation := recover(); (violation != nil) != test.expectsViolation {
-					t.Errorf("%+v: the violation is %v", test, violation)
+					t.Errorf("the violation is %v, but expectsViolation is %t", violation, test.expectsViolation)
 				}
 			}()
 			call.CheckPlannedCommit(earlier)
-			model.RecoverSpan(meta.Span{}, test.keptThrough, nil)
-			model.CheckRecoveredTransactions(func(hlc.Timestamp, bool) {})
-		}()
+		})
 	}
 }

@@ -23,10 +23,6 @@ type TransactionCall struct {
 	// committedAt is zero until the transaction commits.
 	committedAt hlc.Timestamp
 	isRefused   bool
-	// replacedAt is a later commit that the restore in progress must drop, because it commits an earlier attempt.
-	replacedAt hlc.Timestamp
-	// isPlanned is true if committedAt is from the plan of the recovery in progress.
-	isPlanned bool
 	// isDamaged is true once a recovery has dropped any of its versions.
 	isDamaged bool
 }
@@ -72,22 +68,9 @@ func (c *TransactionCall) listReadKeys() (keys []KeyIndex) {
 	return keys
 }
 
-// reopenAfterRestore forgets an outcome that a restore has wholly dropped, if the attempt at timestamp is from a restored log.
-func (c *TransactionCall) reopenAfterRestore(timestamp hlc.Timestamp) {
-	if c.model.isFromRestoredLog(timestamp) && timestamp != c.committedAt && !slices.ContainsFunc(c.writes, (*WriteCall).IsInHistory) {
-		c.clearOutcome()
-	}
-}
-
-func (c *TransactionCall) clearOutcome() {
-	c.committedAt, c.isRefused = 0, false
-	for _, call := range c.writes {
-		call.committedAt = 0
-	}
-}
-
 // CheckCommit checks that the transaction commits once, and is serializable at timestamp: its checks and reads hold there.
 func (c *TransactionCall) CheckCommit(nodeID meta.NodeID, timestamp hlc.Timestamp) {
+	c.model.checkRestoredCommit(timestamp, c.committedAt, c.isRefused)
 	Require(!c.isRefused, "the transaction %v commits at %d after it was refused", c, timestamp)
 	if c.committedAt != 0 {
 		Require(timestamp == c.committedAt, "the transaction %v commits twice, at %d and %d", c, c.committedAt, timestamp)
@@ -112,11 +95,7 @@ func (c *TransactionCall) HasCommitTimestamp() bool { return c.committedAt != 0 
 
 // CheckPlannedCommit is CheckCommit for the decision of a recovery from a minority.
 func (c *TransactionCall) CheckPlannedCommit(timestamp hlc.Timestamp) {
-	if c.model.isFromRestoredLog(timestamp) && c.committedAt > timestamp && !c.isPlanned {
-		c.replacedAt = c.committedAt // RecoverSpan has yet to drop its versions.
-		c.clearOutcome()
-	}
-	if c.reopenAfterRestore(timestamp); c.committedAt == 0 {
+	if c.committedAt == 0 {
 		for _, call := range c.writes {
 			history := &c.model.keys[call.key]
 			history.plannedAt = timestamp
@@ -130,7 +109,6 @@ func (c *TransactionCall) CheckPlannedCommit(timestamp hlc.Timestamp) {
 		}
 	}
 	c.CheckCommit(0, timestamp)
-	c.isPlanned = true
 }
 
 func (c *TransactionCall) requireVersion(key KeyIndex, expected hlc.Timestamp) {
@@ -187,15 +165,6 @@ func (c *TransactionCall) String() string {
 // has lost a version. isPartial is true if it also keeps one. A key that has restarted empty counts as neither.
 func (m *Model) CheckRecoveredTransactions(checkLoss func(timestamp hlc.Timestamp, isPartial bool)) {
 	for _, call := range m.transactions {
-		call.isPlanned = false
-		if replacedAt := call.replacedAt; replacedAt != 0 {
-			for _, write := range call.writes {
-				history := &m.keys[write.key]
-				Require(history.versions[history.findVersion(replacedAt)].timestamp != replacedAt, "the transaction %v commits twice, at %d and %d", call, replacedAt, call.committedAt)
-			}
-			call.replacedAt = 0
-			checkLoss(replacedAt, false)
-		}
 		isDropped := func(write *WriteCall) bool {
 			return !write.IsInHistory() && m.keys[write.key].emptiedAt < call.committedAt
 		}

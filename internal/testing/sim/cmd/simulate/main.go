@@ -64,6 +64,9 @@ func runBatch(batch sim.Batch) error {
 	for _, counter := range slices.Sorted(maps.Keys(summary.Counts)) {
 		fmt.Printf("%12d %s\n", summary.Counts[counter], counter)
 	}
+	for _, failure := range summary.ExpectedFailures {
+		fmt.Printf("seed %d: expected failure: %v\n", failure.Seed, failure.Err)
+	}
 	for _, failure := range summary.Failures {
 		fmt.Printf("seed %d: %v\n", failure.Seed, failure.Err)
 	}
