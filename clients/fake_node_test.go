@@ -39,8 +39,9 @@ type fakeNode struct {
 	isOutdated func(stream *fakeStream) bool
 	// readClock returns the cluster time. Without it, the topology has none.
 	readClock func() int64
-	// getTopologyFields returns fields to add to a topology.
+	// getTopologyFields returns fields to add to a topology. Without restarts, the node checks no history, like an earlier release.
 	getTopologyFields func() *v1.Topology
+	isBeforeFinalize  bool
 	// isAdvertised makes address that of the node, and not that of a load balancer.
 	isAdvertised bool
 
@@ -69,7 +70,7 @@ func (n *fakeNode) startServer(t *testing.T) {
 	t.Cleanup(server.Stop)
 }
 
-func (n *fakeNode) newTopology(stream *fakeStream) *v1.GetTopologyResponse {
+func (n *fakeNode) newTopology(stream *fakeStream, request *v1.GetTopologyRequest) *v1.GetTopologyResponse {
 	// A client dials no removed node.
 	node := &v1.Node{Id: 1, Region: "us-east", IsSystemMember: true, Membership: v1.Membership_MEMBERSHIP_REMOVED}
 	if n.isAdvertised {
@@ -82,11 +83,17 @@ func (n *fakeNode) newTopology(stream *fakeStream) *v1.GetTopologyResponse {
 	if n.readClock != nil {
 		topology.AgeClock = n.readClock()
 	}
-	return &v1.GetTopologyResponse{Topology: topology, IsOutdated: n.isOutdated != nil && n.isOutdated(stream)}
+	response := &v1.GetTopologyResponse{Topology: topology, IsOutdated: n.isOutdated != nil && n.isOutdated(stream)}
+	if topology.GetRestarts() != nil {
+		history := apiconvert.GetTopologyHistory(topology)
+		response.HistoryCheck = apiconvert.CheckHistory(history, request.GetSeenHistory())
+		response.HistoryCheck.IsRequired = !n.isBeforeFinalize
+	}
+	return response
 }
 
-func (n *fakeNode) GetTopology(context.Context, *v1.GetTopologyRequest) (*v1.GetTopologyResponse, error) {
-	return n.newTopology(nil), nil
+func (n *fakeNode) GetTopology(_ context.Context, request *v1.GetTopologyRequest) (*v1.GetTopologyResponse, error) {
+	return n.newTopology(nil, request), nil
 }
 
 func (n *fakeNode) ListRanges(ctx context.Context, request *v1.ListRangesRequest) (*v1.ListRangesResponse, error) {
@@ -133,7 +140,8 @@ func (n *fakeNode) Pipeline(server v1.KV_PipelineServer) error {
 func (n *fakeNode) newResponse(stream *fakeStream, call *v1.Call) *v1.PipelineResponse {
 	switch {
 	case call.GetGetTopology() != nil:
-		return &v1.PipelineResponse{Replies: []*v1.Reply{{Id: call.GetId(), Result: &v1.Reply_GetTopology{GetTopology: n.newTopology(stream)}}}}
+		result := &v1.Reply_GetTopology{GetTopology: n.newTopology(stream, call.GetGetTopology())}
+		return &v1.PipelineResponse{Replies: []*v1.Reply{{Id: call.GetId(), Result: result}}}
 	case call.GetPut() != nil:
 		return &v1.PipelineResponse{Replies: []*v1.Reply{{Id: call.GetId(), Result: &v1.Reply_Put{Put: &v1.PutResponse{Timestamp: 1}}}}}
 	}

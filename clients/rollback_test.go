@@ -14,50 +14,42 @@ import (
 	v1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
+var firstRestart = &v1.TimeRestart{AgeFloor: 100e9, StepStart: 200e9}
+
 // The client has seen the floor 100 s and the expiration 500 s, in generation 1.
 func TestClientStopsAfterARollback(t *testing.T) {
-	first := &v1.TimeRestart{AgeFloor: 100e9, StepStart: 200e9}
 	rollback, later := &v1.TimeRestart{AgeFloor: 499e9, StepStart: 600e9}, &v1.TimeRestart{AgeFloor: 700e9, StepStart: 800e9}
-	rolledBack := &v1.Topology{Generation: 1, Restarts: []*v1.TimeRestart{first, rollback}}
+	rolledBack := newRestartedTopology(1, nil, firstRestart, rollback)
+	const stopped = "history_collected 0"
 	runConnectionCases(t, map[string]connectionCase{
-		"a rollback":                   {"get", "history_collected 0", restartAtFirstCall(rolledBack)},
-		"a rollback during a put":      {"put-large", "outcome_unknown 0", restartAtFirstCall(rolledBack)},
-		"a rollback and a reboot":      {"get", "history_collected 0", restartAtFirstCall(&v1.Topology{Generation: 1, Restarts: []*v1.TimeRestart{first, rollback, later}})},
-		"a rollback before finalize":   {"get", "history_collected 0", restartAtFirstCall(&v1.Topology{Generation: 1, UnrecordedRestarts: []*v1.TimeRestart{rollback}})},
-		"a reboot on current disks":    {"get", "ok", restartAtFirstCall(&v1.Topology{Generation: 1, Restarts: []*v1.TimeRestart{first, {AgeFloor: 500e9, StepStart: 600e9}}})},
-		"an earlier restart":           {"get", "ok", restartAtFirstCall(&v1.Topology{Generation: 1, Restarts: []*v1.TimeRestart{{AgeFloor: 40e9, StepStart: 50e9}, first}})},
-		"a recovery":                   {"get", "ok", restartAtFirstCall(&v1.Topology{Generation: 2, Restarts: []*v1.TimeRestart{rollback}})},
-		"a node of an earlier release": {"get", "ok", restartAtFirstCall(&v1.Topology{Generation: 1})},
+		"a rollback":                          {"get", stopped, restartAtFirstCall(rolledBack)},
+		"a rollback during a put":             {"put-large", "outcome_unknown 0", restartAtFirstCall(rolledBack)},
+		"a rollback and a reboot":             {"get", stopped, restartAtFirstCall(newRestartedTopology(1, nil, firstRestart, rollback, later))},
+		"a rollback before the first record":  {"get", stopped, restartAtFirstCall(newRestartedTopology(1, []*v1.TimeRestart{rollback}, later))},
+		"a rollback to an earlier generation": {"get", stopped, restartAtFirstCall(newRestartedTopology(0, nil, rollback))},
+		"a rollback to an earlier release":    {"get", stopped, restartAtFirstCall(&v1.Topology{Generation: 1, AgeFloor: 40e9})},
 
-		"a rollback to an earlier release": {"get", "history_collected 0", restartAtFirstCall(&v1.Topology{Generation: 1, AgeFloor: 499e9})},
-		"a reboot with an earlier release": {"get", "ok", restartAtFirstCall(&v1.Topology{Generation: 1, AgeFloor: 500e9})},
-		"another offset of the same floor": {"get", "ok", restartAtFirstCall(&v1.Topology{Generation: 1, AgeFloor: 100e9 + 1000})},
-		"the floor of a saved clock":       {"get", "ok", restartAtFirstCall(&v1.Topology{Generation: 1, AgeFloor: 499e9, IsClockEstimated: true})},
-
-		"a rollback to an earlier generation": {"get", "history_collected 0", restartAtFirstCall(&v1.Topology{AgeFloor: 499e9, AgeExpiration: 604e9, Restarts: []*v1.TimeRestart{rollback}})},
-		"an earlier generation and release":   {"get", "history_collected 0", restartAtFirstCall(&v1.Topology{AgeClock: 600e9, AgeFloor: 40e9})},
-		"a node that has missed a recovery":   {"get", "ok", restartAtFirstCall(&v1.Topology{AgeFloor: 100e9, AgeExpiration: 300e9, Restarts: []*v1.TimeRestart{first}})},
-		"a lost majority without a restart":   {"get", "ok", restartAtFirstCall(&v1.Topology{AgeFloor: 40e9, AgeExpiration: 604e9, Restarts: []*v1.TimeRestart{{AgeFloor: 40e9, StepStart: 50e9}}})},
+		"a reboot on current disks":         {"get", "ok", restartAtFirstCall(newRestartedTopology(1, nil, firstRestart, later))},
+		"a recovery":                        {"get", "ok", restartAtFirstCall(newRestartedTopology(2, nil, rollback))},
+		"a node that has missed a recovery": {"get", "ok", restartAtFirstCall(newRestartedTopology(0, nil, firstRestart))},
+		"a downgrade before finalize":       {"get", "ok", restartBeforeFinalize(&v1.Topology{Generation: 1, AgeFloor: 500e9})},
+		"a removed node of an earlier release": {"get", "ok", func(n *fakeNode) {
+			restartAtFirstCall(&v1.Topology{Generation: 1})(n)
+			n.isOutdated = func(*fakeStream) bool { return n.getTopologyFields().GetRestarts() == nil }
+		}},
 	})
 }
 
-// The snapshot precedes the restart that gave the client's mark its floor of 100 s, and nodes of 27f54bb7 list no restarts.
-func TestKnownIssueRestartHidesARollbackToAnEarlierRelease(t *testing.T) {
-	test := connectionCase{"get", "history_collected 0", func(n *fakeNode) {
-		restartAtFirstCall(&v1.Topology{Generation: 1, AgeClock: 600e9, AgeFloor: 40e9})(n)
-		interceptRestart := n.interceptCall
-		n.interceptCall = func(stream *fakeStream, call *v1.Call) (bool, error) {
-			if _, err := interceptRestart(stream, call); err != nil || call.GetGetEach() == nil {
-				return false, err
-			}
-			// The default ReadTimestamp is too far below AgeClock for the staleness of the get.
-			response := n.newResponse(stream, call)
-			response.GetReplies()[0].GetGet().ReadTimestamp = 600e9
-			stream.sendResponse(response)
-			return true, nil
-		}
-	}}
-	test.requireMissedRollback(t)
+// A node of an earlier release checks no history, and may also follow a downgrade on current disks.
+func TestKnownIssueClientMissesARollbackToAnEarlierReleaseBeforeFinalize(t *testing.T) {
+	connectionCase{"get", "history_collected 0", restartBeforeFinalize(&v1.Topology{Generation: 1, AgeFloor: 499e9})}.requireMissedRollback(t)
+}
+
+func restartBeforeFinalize(restarted *v1.Topology) func(*fakeNode) {
+	return func(n *fakeNode) {
+		restartAtFirstCall(restarted)(n)
+		n.isBeforeFinalize = true
+	}
 }
 
 // requireMissedRollback declares the known issue that the action succeeds.
@@ -77,7 +69,7 @@ func (c connectionCase) requireMissedRollback(t *testing.T) {
 
 // restartAtFirstCall ends the pipeline of the first get, and of every put. Later topologies have the fields of restarted.
 func restartAtFirstCall(restarted *v1.Topology) func(*fakeNode) {
-	return replaceTopologyAtFirstCall(&v1.Topology{Generation: 1, AgeFloor: 100e9, AgeExpiration: 500e9}, restarted)
+	return replaceTopologyAtFirstCall(&v1.Topology{Generation: 1, AgeFloor: 100e9, AgeExpiration: 500e9, Restarts: []*v1.TimeRestart{firstRestart}}, restarted)
 }
 
 // replaceTopologyAtFirstCall is restartAtFirstCall for a node whose first topologies have the fields of initial.
@@ -116,9 +108,10 @@ func restartAfterGets(ageFloor int64) func(*fakeNode) {
 		var getCount atomic.Int64
 		n.getTopologyFields = func() *v1.Topology {
 			topology := &v1.Topology{Generation: 1, Clock: time.Now().UnixNano(), AgeFloor: 100e9, AgeExpiration: 500e9}
+			topology.Restarts = []*v1.TimeRestart{firstRestart}
 			if count := getCount.Load(); count >= restartGetCount {
 				topology.AgeFloor, topology.AgeExpiration = ageFloor, 604e9
-				topology.Restarts = []*v1.TimeRestart{{AgeFloor: ageFloor, StepStart: 600e9}}
+				topology.Restarts = append(topology.Restarts, &v1.TimeRestart{AgeFloor: ageFloor, StepStart: 600e9})
 			} else if count > 0 {
 				topology.AgeExpiration = 504e9
 			}
@@ -139,7 +132,7 @@ func restartAfterGets(ageFloor int64) func(*fakeNode) {
 	}
 }
 
-// newRestartedTopology returns the topology of a node whose last heartbeat follows the last of restarts.
+// newRestartedTopology returns the topology of a live node whose last heartbeat follows the last of restarts.
 func newRestartedTopology(generation uint32, unrecorded []*v1.TimeRestart, restarts ...*v1.TimeRestart) *v1.Topology {
 	last := restarts[len(restarts)-1]
 	return &v1.Topology{
@@ -155,6 +148,12 @@ func TestClientStopsAfterARollbackBelowItsFloor(t *testing.T) {
 	newCase := func(expected string, initial *v1.Topology, restarts ...*v1.TimeRestart) connectionCase {
 		return connectionCase{"get", expected, replaceTopologyAtFirstCall(initial, newRestartedTopology(1, nil, restarts...))}
 	}
+	// A node that has missed a restart is not live.
+	newLaggingCase := func(initial *v1.Topology, restart *v1.TimeRestart) connectionCase {
+		lagging := newRestartedTopology(1, nil, restart)
+		lagging.AgeExpiration = 0
+		return connectionCase{"get", "ok", replaceTopologyAtFirstCall(initial, lagging)}
+	}
 	const stopped = "history_collected 0"
 	runConnectionCases(t, map[string]connectionCase{
 		"two reboots":                    newCase(stopped, recorded, first, rollback),
@@ -166,14 +165,14 @@ func TestClientStopsAfterARollbackBelowItsFloor(t *testing.T) {
 		"a node that has missed two reboots":          newCase("ok", recorded, first),
 		"a node that has missed a step":               newCase("ok", recorded, first, &v1.TimeRestart{AgeFloor: 300e9, StepStart: 301e9}),
 		"a node that has missed a recovery":           newCase("ok", recovered, first, ahead),
-		"a node in a gap of the unrecorded restarts":  newCase("ok", newRestartedTopology(1, []*v1.TimeRestart{first}, last), ahead),
-		"a restart from before the first of the list": newCase("ok", recorded, &v1.TimeRestart{AgeFloor: 40e9, StepStart: 50e9}),
+		"a node in a gap of the unrecorded restarts":  newLaggingCase(newRestartedTopology(1, []*v1.TimeRestart{first}, last), ahead),
+		"a restart from before the first of the list": newLaggingCase(recorded, &v1.TimeRestart{AgeFloor: 40e9, StepStart: 50e9}),
 	})
 }
 
 // The snapshot is from 3950 s, while the cluster time is ahead. The restart on it fits into a gap of the client's unrecorded restarts.
-func TestKnownIssueClientMissesARollbackBetweenUnrecordedRestarts(t *testing.T) {
+func TestClientStopsAfterARollbackBetweenUnrecordedRestarts(t *testing.T) {
 	initial := newRestartedTopology(1, []*v1.TimeRestart{{AgeFloor: 300e9, StepStart: 3900e9}}, &v1.TimeRestart{AgeFloor: 4000e9, StepStart: 4010e9})
 	rolledBack := newRestartedTopology(1, initial.GetUnrecordedRestarts(), &v1.TimeRestart{AgeFloor: 3950e9, StepStart: 3950e9 + 1})
-	connectionCase{"get", "history_collected 0", replaceTopologyAtFirstCall(initial, rolledBack)}.requireMissedRollback(t)
+	runConnectionCases(t, map[string]connectionCase{"a rollback": {"get", "history_collected 0", replaceTopologyAtFirstCall(initial, rolledBack)}})
 }

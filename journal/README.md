@@ -16,6 +16,7 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 - [Cluster time](cluster-time.md)
 - [One place for steps of the cluster time](cluster-time-steps.md)
 - [Downtime](downtime.md)
+- [History IDs](history-ids.md)
 - [Strong reads](strong-reads.md)
 - [The store's structure](store.md)
 - [Direct replication](direct-replication.md)

@@ -110,6 +110,37 @@ func TestGoClientStopsAfterARollbackOfARecoveryWithClocksAhead(t *testing.T) {
 	})
 }
 
+// The restart on the snapshot has no step, and lies between two restarts that the client knows.
+func TestGoClientStopsAfterARollbackToASnapshotWithTheTimeAhead(t *testing.T) {
+	for name, isRecovered := range map[string]bool{"a recovery": true, "a reboot before finalize": false} {
+		t.Run(name, func(t *testing.T) {
+			n := startNodeBeforeFinalize(t)
+			if isRecovered {
+				n.waitForFinalization()
+			}
+			n.config.ClockOffset = time.Hour
+			rebootNode(n)
+			n.waitForHeartbeats(2)
+			stopNodes(n)
+			snapshot := n.copyFiles()
+			n.shareSeal(snapshot)
+			n.startNode() // No restart of the cluster time follows the snapshot until that of the next reboot.
+			waitUntilReady(n)
+			n.waitForHeartbeats(8)
+			if stopNodes(n); isRecovered {
+				n.config.DataDirectory = n.copyFiles()
+				recoverCluster(n.startNode())
+				waitUntilReady(n)
+			} else {
+				rebootStoppedNodes(n)
+			}
+			database := n.dialClient()
+			requireValue(database.Put(newContext(t), []byte("c"), []byte("delivered"), client.WriteOptions{}))
+			requireStopAfterRollback(t, database, []string{snapshot}, n)
+		})
+	}
+}
+
 // The cursor gets timestamp_refused until the cluster time has reached it again.
 func TestCursorExposesARollbackOfRebootsWithClocksAhead(t *testing.T) {
 	testkit.SkipIfShort(t)

@@ -24,7 +24,7 @@ The previous release stops at a command that records a restart, so no list befor
 A node that joined after the `recover` has no restart of the former generation. A new Go client that continues a gateway's scan cursor makes only the earlier checks.
 
 **Tests.** `TestGoClientStopsAfterARollbackOfRebootsWithClocksAhead`, the same `...WithoutFinalize`, `TestGoClientStopsAfterARollbackOfARecoveryWithClocksAhead`, `TestCursorExposesARollbackOfRebootsWithClocksAhead`, `TestViewHasTheMissedRestartsBeforeTheSample`, and `TestClientStopsAfterARollbackBelowItsFloor` in `clients`.
-The case `clients-continue-without-rollback` looks for false stops. `TestKnownIssueClientMissesARollbackBetweenUnrecordedRestarts` shows what remains, against a fake node; it was not run on real processes.
+The case `clients-continue-without-rollback` looks for false stops. [History IDs](../history-ids.md) have since replaced these rules, and fixed what remained for clients.
 
 ## A Go client without a call before the reboots
 

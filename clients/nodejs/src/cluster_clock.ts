@@ -39,8 +39,9 @@ export class ClusterClock {
   readonly #laggingTimes = new Map<number, number>();
 
   /** Lowers the bound only if the cluster time itself has lost time, as in a downtime of all system voters. */
-  recordSample({ topology, isOutdated }: GetTopologyResponse, localTime: number): void {
-    if (topology) this.rollback.recordTopology(topology, isOutdated);
+  recordSample(response: GetTopologyResponse, localTime: number): void {
+    const { topology, isOutdated } = response;
+    this.rollback.recordResponse(response);
     if (topology?.clock) this.#nodeOffsetMs = Number(topology.clock) / 1e6 - localTime;
     if (!topology?.ageClock) return;
     const sampledTime = Number(topology.ageClock) / 1e6;

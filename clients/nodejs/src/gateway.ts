@@ -7,7 +7,7 @@ import { encodeRequest, type Call } from "./call.js";
 import type { ClusterClock } from "./cluster_clock.js";
 import { maxStreamsPerConnection, WatchChannels } from "./channel.js";
 import { convertStatus, createError, createUnavailable, denialCodes, requireTidemarkError, type Failure } from "./errors.js";
-import { GetTopologyResponse } from "./generated/tidemark/v1/directory.js";
+import { GetTopologyRequest, GetTopologyResponse } from "./generated/tidemark/v1/directory.js";
 import * as kv from "./generated/tidemark/v1/kv.js";
 import type { Node, Topology } from "./generated/tidemark/v1/types.js";
 import { WatchRequest, WatchResponse } from "./generated/tidemark/v1/watch.js";
@@ -171,7 +171,8 @@ export class Gateway {
       this.#hasProgressReports = true;
     } else {
       startTime = performance.now();
-      response = await this.callDirectory("GetTopology", new BinaryWriter(), GetTopologyResponse, timeoutMs);
+      const request = GetTopologyRequest.encode(this.owner.clock.rollback.createRequest());
+      response = await this.callDirectory("GetTopology", request, GetTopologyResponse, timeoutMs);
     }
     const topology = response.topology!;
     this.owner.clock.recordSample(response, performance.now());
@@ -345,7 +346,8 @@ export class Gateway {
       const message = `${this.address} did not answer within ${Math.round(timeoutMs)} ms`;
       const timer = setTimeout(() => settleProbe(createError(createUnavailable(message))), timeoutMs);
       this.#probes.set(id, settleProbe);
-      this.#outbox.set(kv.PipelineRequest.encode({ calls: [{ id: BigInt(id), sendTimestamp: 0n, getTopology: {} }], canceledIds: [] }), Infinity);
+      const probe = { id: BigInt(id), sendTimestamp: 0n, getTopology: this.owner.clock.rollback.createRequest() };
+      this.#outbox.set(kv.PipelineRequest.encode({ calls: [probe], canceledIds: [] }), Infinity);
       this.#flushOutbox();
     });
   }

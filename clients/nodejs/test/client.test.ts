@@ -5,7 +5,7 @@ import { connect, createServer, type AddressInfo } from "node:net";
 import { pipeline } from "node:stream";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { BinaryWriter } from "@bufbuild/protobuf/wire";
+import { BinaryReader, BinaryWriter } from "@bufbuild/protobuf/wire";
 import * as grpc from "@grpc/grpc-js";
 import { Client, type CommitOptions, ConditionFailedError, OutcomeUnknownError, TidemarkError, type Transaction } from "@tidemark-db/client";
 import { addresses, tls } from "./cluster.js";
@@ -25,15 +25,23 @@ function interceptStreams(t: TestContext, observeStream: (stream: grpc.ClientDup
   t.mock.method(grpc.Client.prototype, "makeBidiStreamRequest", openStream);
 }
 
+/** Reports whether the first call of a PipelineRequest has get_topology after its id. */
+function isProbe(encoded: Uint8Array): boolean {
+  const [callsField, getTopologyField] = [1, 13];
+  const request = new BinaryReader(encoded);
+  if (request.tag()[0] !== callsField) return false;
+  const call = new BinaryReader(request.bytes());
+  call.skip(call.tag()[1]);
+  return call.tag()[0] === getTopologyField;
+}
+
 /** Calls isLost for each message of a pipeline, except for the client's probes. */
 function dropMessages(t: TestContext, isLost: () => boolean) {
-  const emptyGetTopology = Buffer.from([0x6a, 0]);
   interceptStreams(t, (stream) => {
     const write = stream.write.bind(stream) as (message: unknown) => boolean;
     t.mock.method(stream, "write", (message: BinaryWriter) => {
       const encoded = message.finish();
-      const isProbe = emptyGetTopology.equals(encoded.subarray(-2));
-      return (!isProbe && isLost()) || write(new BinaryWriter().raw(encoded));
+      return (!isProbe(encoded) && isLost()) || write(new BinaryWriter().raw(encoded));
     });
   });
 }

@@ -35,7 +35,7 @@ const (
 	StoredIncarnations Version = 8
 	// ShortAnchors lets a part of a transaction be located by a prefix of its key, from which no split separates it.
 	ShortAnchors Version = 8
-	// CursorTimeMarks lets a node end the cursors of scans and watches with an hlc.TimeMark.
+	// CursorTimeMarks lets a node end the cursors of scans and watches with an hlc.HistoryMark.
 	CursorTimeMarks Version = 8
 	// RecordedRestarts lets the system group record the restarts of the cluster time, and a pong report that.
 	RecordedRestarts Version = 8
@@ -51,6 +51,8 @@ const (
 	FinishedReverts Version = 8
 	// InheritedUncertainty lets the answer to a heartbeat carry the uncertainty of the system leader's time.
 	InheritedUncertainty Version = 8
+	// HistoryChecks lets a node tell clients that every live node checks the history that they present.
+	HistoryChecks Version = 9
 
 	// Oldest is the lowest version that this binary can write. It is at most the Latest of the previous release.
 	Oldest = First

@@ -55,35 +55,7 @@ func (list Restarts) ListBefore(next Restart) Restarts {
 	return list[:count:count]
 }
 
-// CoversMark reports whether the list begins at or before the restart of mark.
-func (list Restarts) CoversMark(mark TimeMark) bool {
-	return len(list) > 0 && list[0].MinStalenessTimestamp <= mark.MinStalenessTimestamp
-}
-
-// IsRolledBackFrom is Reading.IsRolledBackFrom for the readings of all restarts.
-// It also exposes a rollback to before the first record, because only a full list drops its first restart.
-func (list Restarts) IsRolledBackFrom(mark TimeMark) bool {
-	if mark.IsRecorded && 0 < len(list) && len(list) < maxRestartCount && !list.CoversMark(mark) {
-		return true
-	}
-	return list.HasRestartBelow(mark)
-}
-
-// HasRestartBelow is Reading.IsRolledBackFrom for each restart of a list that may have gaps.
-func (list Restarts) HasRestartBelow(mark TimeMark) bool {
-	return slices.ContainsFunc(list, func(restart Restart) bool {
-		return Reading{MinStalenessTimestamp: restart.MinStalenessTimestamp, StepID: restart.StepID}.IsRolledBackFrom(mark)
-	})
-}
-
-// ListEarlierMarks returns the marks of the restarts before the last one. Each ends where the next restart can begin at the earliest.
-// list has no gaps, so that is the floor of its next entry. unrecorded precedes list and may have gaps, so there it is the restart's own step.
-func (list Restarts) ListEarlierMarks(unrecorded Restarts) (marks []TimeMark) {
-	for _, restart := range unrecorded {
-		marks = append(marks, TimeMark{MinStalenessTimestamp: restart.MinStalenessTimestamp, Expiration: Timestamp(restart.StepID)})
-	}
-	for i := 1; i < len(list); i++ {
-		marks = append(marks, TimeMark{MinStalenessTimestamp: list[i-1].MinStalenessTimestamp, Expiration: list[i].MinStalenessTimestamp - maxFloorOffset})
-	}
-	return marks
+// CoversID reports whether the list begins at or before the restart with id.
+func (list Restarts) CoversID(id HistoryID) bool {
+	return len(list) > 0 && list[0].MinStalenessTimestamp <= id
 }

@@ -80,3 +80,8 @@ func (s *state) summarizeUpgrade() UpgradeSummary {
 func (r *replica) activateVersion() {
 	r.recordFatalError(r.config.Versions.Activate(r.state.activeVersion))
 }
+
+// IsVersionActive reports whether this node has activated version. It is safe for concurrent use.
+func (m *Member) IsVersionActive(version clusterversion.Version) bool {
+	return m.config.Versions.IsActive(version)
+}

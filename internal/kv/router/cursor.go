@@ -20,15 +20,15 @@ type scanCursor struct {
 	timestamp Timestamp
 	span      meta.Span
 	// generation is that of the nodes that served the scan so far.
-	generation meta.ClusterGeneration
-	clusterID  string
-	isReverse  bool
-	timeMark   hlc.TimeMark
+	generation  meta.ClusterGeneration
+	clusterID   string
+	isReverse   bool
+	historyMark hlc.HistoryMark
 }
 
 // NewCursor returns a cursor for all of span. Only the cluster and the generation of topology continue it.
 func NewCursor(topology *tidemarkv1.Topology, timestamp Timestamp, span meta.Span) string {
-	return scanCursor{timestamp, span, meta.ClusterGeneration(topology.GetGeneration()), topology.GetClusterId(), false, hlc.TimeMark{}}.encodeCursor()
+	return scanCursor{timestamp, span, meta.ClusterGeneration(topology.GetGeneration()), topology.GetClusterId(), false, hlc.HistoryMark{}}.encodeCursor()
 }
 
 func (c scanCursor) encodeCursor() string {
@@ -39,7 +39,7 @@ func (c scanCursor) encodeCursor() string {
 	encoded := wire.AppendInt(wire.AppendInt(nil, version), c.timestamp)
 	encoded = wire.AppendBytes(wire.AppendBytes(encoded, c.span.Start), c.span.End)
 	encoded = wire.AppendBytes(wire.AppendInt(encoded, c.generation), c.clusterID)
-	return formatCursor(appendTimeMark(encoded, c.timeMark))
+	return formatCursor(appendHistoryMark(encoded, c.historyMark))
 }
 
 func decodeCursor(text string) (scanCursor, *Error) {
@@ -48,7 +48,7 @@ func decodeCursor(text string) (scanCursor, *Error) {
 		version := wire.ReadInt[int64](decoder)
 		cursor := scanCursor{timestamp: wire.ReadInt[Timestamp](decoder), span: meta.Span{Start: decoder.ReadBytes(), End: decoder.ReadBytes()}}
 		cursor.generation, cursor.clusterID = wire.ReadInt[meta.ClusterGeneration](decoder), decoder.ReadString()
-		cursor.isReverse, cursor.timeMark = version == reverseCursorVersion, decodeTimeMark(decoder)
+		cursor.isReverse, cursor.historyMark = version == reverseCursorVersion, decodeHistoryMark(decoder)
 		if decoder.Finish() == nil && (version == cursorVersion || cursor.isReverse) && cursor.timestamp > 0 && cursor.span.Validate() == nil {
 			return cursor, nil
 		}

@@ -12,7 +12,7 @@ import (
 func TestGoldenScanCursor(t *testing.T) {
 	f := golden.Open(t)
 	for _, isReverse := range []bool{false, true} {
-		cursor := scanCursor{7, meta.Span{Start: []byte("a"), End: []byte("b")}, 2, "cluster", isReverse, hlc.TimeMark{}}
+		cursor := scanCursor{7, meta.Span{Start: []byte("a"), End: []byte("b")}, 2, "cluster", isReverse, hlc.HistoryMark{}}
 		decoded, requestErr := decodeCursor(cursor.encodeCursor())
 		f.AddLine("%s %v %t", cursor.encodeCursor(), decoded, requestErr == nil)
 	}

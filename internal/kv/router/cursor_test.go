@@ -9,8 +9,8 @@ import (
 )
 
 func FuzzDecodeCursor(f *testing.F) {
-	f.Add(scanCursor{7, meta.Span{Start: []byte("a"), End: []byte("b")}, 2, "c", false, hlc.TimeMark{}}.encodeCursor())
-	f.Add(scanCursor{0, meta.Span{Start: []byte("b"), End: []byte("a")}, 0, "", false, hlc.TimeMark{}}.encodeCursor())
+	f.Add(scanCursor{7, meta.Span{Start: []byte("a"), End: []byte("b")}, 2, "c", false, hlc.HistoryMark{}}.encodeCursor())
+	f.Add(scanCursor{0, meta.Span{Start: []byte("b"), End: []byte("a")}, 0, "", false, hlc.HistoryMark{}}.encodeCursor())
 	f.Add("AAAAAA")
 	f.Fuzz(func(t *testing.T, text string) {
 		if cursor, err := decodeCursor(text); err == nil && (cursor.timestamp <= 0 || cursor.span.Validate() != nil) {
@@ -24,7 +24,7 @@ func FuzzCursorRoundTrip(f *testing.F) {
 	f.Add(int64(1), []byte{0}, []byte{})
 	f.Fuzz(func(t *testing.T, timestamp int64, start, end []byte) {
 		span := meta.Span{Start: start, End: end}
-		decoded, err := decodeCursor(scanCursor{Timestamp(timestamp), span, 2, "c", false, hlc.TimeMark{}}.encodeCursor())
+		decoded, err := decodeCursor(scanCursor{Timestamp(timestamp), span, 2, "c", false, hlc.HistoryMark{}}.encodeCursor())
 		if isValid := timestamp > 0 && span.Validate() == nil; isValid != (err == nil) {
 			t.Fatalf("cursor at %d over %q has error %v", timestamp, span, err)
 		}

@@ -99,8 +99,8 @@ func (r *ScanRequest) getSpan() (meta.Span, *Error) {
 
 // pageRead is the state of one ScanPage.
 type pageRead struct {
-	// timeMark is that of the request's cursor, and then that of the next.
-	timeMark hlc.TimeMark
+	// historyMark is that of the request's cursor, and then that of the next.
+	historyMark hlc.HistoryMark
 
 	*multiRead
 	// span is what has not been read.
@@ -166,7 +166,7 @@ func (c *Client) beginPage(ctx context.Context, request *ScanRequest, options *R
 			return nil, meta.NewError(meta.CodeInvalidArgument, "timestamp %s differs from the cursor's, %s", options.Timestamp, cursor.timestamp)
 		}
 		page.span, page.generation, page.hasGeneration = cursor.span, cursor.generation, true
-		page.timeMark = cursor.timeMark
+		page.historyMark = cursor.historyMark
 		multi.plan.mode, multi.plan.timestamp, multi.plan.isFresh = meta.ReadExact, cursor.timestamp, false
 		multi.plan.measurement = stalenessMeasurement{}
 		page.isReverse = cursor.isReverse
@@ -312,7 +312,7 @@ func (p *pageRead) collectParts(parts []readPart) *Error {
 			p.isRetried, p.splitKey = true, part.request.Span.End
 			break
 		}
-		if err := cmp.Or(p.checkGeneration(part.reply.Generation), p.client.advanceTimeMark(&p.timeMark)); err != nil {
+		if err := cmp.Or(p.checkGeneration(part.reply.Generation), p.client.advanceHistoryMark(&p.historyMark, p.generation)); err != nil {
 			return err
 		}
 		p.addServedBy(&p.result, part)
@@ -382,5 +382,5 @@ func (p *pageRead) endBefore(key []byte) {
 	if p.isComplete = true; !p.isReverse {
 		p.span.Start = key
 	}
-	p.result.Cursor = scanCursor{p.plan.timestamp, p.span, p.generation, p.client.GetTopology().GetClusterId(), p.isReverse, p.timeMark}.encodeCursor()
+	p.result.Cursor = scanCursor{p.plan.timestamp, p.span, p.generation, p.client.GetTopology().GetClusterId(), p.isReverse, p.historyMark}.encodeCursor()
 }

@@ -17,14 +17,14 @@ type watchCursor struct {
 	clusterID  string
 	// snapshotCursor is empty, or continues the scan of the rows at timestamp.
 	snapshotCursor string
-	timeMark       hlc.TimeMark
+	historyMark    hlc.HistoryMark
 }
 
 func (c *watchCursor) encodeCursor() string {
 	encoded := wire.AppendInt(wire.AppendInt(nil, watchCursorVersion), c.timestamp)
 	encoded = wire.AppendBytes(wire.AppendBytes(encoded, c.span.Start), c.span.End)
 	encoded = wire.AppendBytes(wire.AppendBytes(wire.AppendInt(encoded, c.generation), c.clusterID), c.snapshotCursor)
-	return formatCursor(appendTimeMark(encoded, c.timeMark))
+	return formatCursor(appendHistoryMark(encoded, c.historyMark))
 }
 
 func decodeWatchCursor(text string) (watchCursor, *Error) {
@@ -32,7 +32,7 @@ func decodeWatchCursor(text string) (watchCursor, *Error) {
 	version := wire.ReadInt[int64](decoder)
 	cursor := watchCursor{timestamp: wire.ReadInt[Timestamp](decoder), span: meta.Span{Start: decoder.ReadBytes(), End: decoder.ReadBytes()}}
 	cursor.generation, cursor.clusterID, cursor.snapshotCursor = wire.ReadInt[meta.ClusterGeneration](decoder), decoder.ReadString(), decoder.ReadString()
-	if cursor.timeMark = decodeTimeMark(decoder); decoder.Finish() != nil || version != watchCursorVersion || cursor.timestamp <= 0 || cursor.span.Validate() != nil {
+	if cursor.historyMark = decodeHistoryMark(decoder); decoder.Finish() != nil || version != watchCursorVersion || cursor.timestamp <= 0 || cursor.span.Validate() != nil {
 		return watchCursor{}, meta.NewError(meta.CodeInvalidArgument, "cursor %.64q was not returned by a watch", text)
 	}
 	return cursor, nil

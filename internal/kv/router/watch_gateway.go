@@ -88,7 +88,7 @@ func (c *Client) findWatchPosition(ctx context.Context, request *WatchRequest) (
 	if requestErr != nil {
 		return watchCursor{}, requestErr
 	}
-	own := watchCursor{request.Timestamp, span, meta.ClusterGeneration(c.GetTopology().GetGeneration()), c.GetTopology().GetClusterId(), "", hlc.TimeMark{}}
+	own := watchCursor{request.Timestamp, span, meta.ClusterGeneration(c.GetTopology().GetGeneration()), c.GetTopology().GetClusterId(), "", hlc.HistoryMark{}}
 	if request.Cursor == "" {
 		if reading := c.getReading(c.time.ReadMonotonic()); own.timestamp < 0 {
 			requestErr = meta.NewError(meta.CodeInvalidArgument, "timestamp %s must not be negative", own.timestamp)
@@ -126,7 +126,7 @@ func (c *Client) sendSnapshot(ctx context.Context, position *watchCursor, hasRow
 		if err != nil {
 			return err
 		}
-		if err := c.advanceTimeMark(&position.timeMark); err != nil {
+		if err := c.advanceHistoryMark(&position.historyMark, position.generation); err != nil {
 			return err
 		}
 		if !hasRows {
@@ -143,7 +143,7 @@ func (c *Client) sendSnapshot(ctx context.Context, position *watchCursor, hasRow
 		}
 		if position.snapshotCursor == "" {
 			// A consumer that stops within the first page must resume at the same timestamp, so a cursor precedes the rows.
-			position.snapshotCursor = scanCursor{position.timestamp, position.span, position.generation, position.clusterID, false, position.timeMark}.encodeCursor()
+			position.snapshotCursor = scanCursor{position.timestamp, position.span, position.generation, position.clusterID, false, position.historyMark}.encodeCursor()
 			if err := send(WatchBatch{IsSnapshot: true, Cursor: position.encodeCursor()}); err != nil {
 				return err
 			}

@@ -128,7 +128,7 @@ func (s *watchSession) handleEvent(event sourceEvent) error {
 	if released := event.batch.Released; len(released) > 0 {
 		s.refreshLocations(meta.Span{Start: released[0].Start, End: released[len(released)-1].End})
 	}
-	if err := s.client.advanceTimeMark(&s.position.timeMark); err != nil {
+	if err := s.client.advanceHistoryMark(&s.position.historyMark, s.position.generation); err != nil {
 		return err
 	}
 	batch := WatchBatch{Changes: event.batch.Changes}

@@ -17,7 +17,7 @@ type Pong struct {
 	IsCold bool
 	// Version is the highest one that both ends of the connection support. Neither sends anything newer.
 	Version clusterversion.Version
-	// IsRecorded is as in the hlc.TimeMark of Reading. It is encoded only if true, which needs a Version of clusterversion.RecordedRestarts.
+	// IsRecorded is as in the hlc.HistoryMark of Reading. It is encoded only if true, which needs a Version of clusterversion.RecordedRestarts.
 	IsRecorded bool
 }
 

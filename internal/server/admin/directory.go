@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
@@ -24,7 +25,7 @@ const (
 )
 
 // GetTopology implements tidemarkv1.DirectoryServer.
-func (s *Service) GetTopology(context.Context, *tidemarkv1.GetTopologyRequest) (*tidemarkv1.GetTopologyResponse, error) {
+func (s *Service) GetTopology(_ context.Context, request *tidemarkv1.GetTopologyRequest) (*tidemarkv1.GetTopologyResponse, error) {
 	topology := &tidemarkv1.Topology{
 		ClusterId:           s.config.ClusterID,
 		Generation:          uint32(s.config.Generation),
@@ -53,7 +54,11 @@ func (s *Service) GetTopology(context.Context, *tidemarkv1.GetTopologyRequest) (
 		}
 		topology.Nodes = append(topology.Nodes, apiconvert.EncodeNode(record))
 	}
-	return &tidemarkv1.GetTopologyResponse{Topology: topology, IsOutdated: !isLive}, nil
+	history := apiconvert.GetTopologyHistory(topology)
+	history.IsRecorded = view.Restarts.CoversID(history.GetID())
+	check := apiconvert.CheckHistory(history, request.GetSeenHistory())
+	check.IsRequired = s.config.Node.Member.IsVersionActive(clusterversion.HistoryChecks)
+	return &tidemarkv1.GetTopologyResponse{Topology: topology, IsOutdated: !isLive, HistoryCheck: check}, nil
 }
 
 // ListRanges implements tidemarkv1.DirectoryServer.

@@ -146,7 +146,7 @@ func (c *connection) appendPong(buffer []byte) []byte {
 	reading := hlc.GetForwardedReading(clock, clock.ReadMonotonic())
 	pong := dataprotocol.Pong{Reading: reading, IsCold: isCold != nil && isCold(), Version: c.version}
 	if getRestarts := c.service.config.GetRestarts; getRestarts != nil && c.version >= clusterversion.RecordedRestarts {
-		pong.IsRecorded = getRestarts().CoversMark(reading.GetTimeMark())
+		pong.IsRecorded = getRestarts().CoversID(reading.MinStalenessTimestamp)
 	}
 	return dataprotocol.AppendPong(buffer, pong)
 }

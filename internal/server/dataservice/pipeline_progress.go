@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -77,7 +78,11 @@ func startGetTopology(ctx context.Context, c *pipelineCall) error {
 	if !c.versions.IsActive(clusterversion.PipelineLiveness) {
 		return meta.NewError(meta.CodeInvalidArgument, "get_topology requires cluster version %d", clusterversion.PipelineLiveness)
 	}
-	response, err := c.directory.GetTopology(ctx, &tidemarkv1.GetTopologyRequest{})
+	request := &tidemarkv1.GetTopologyRequest{}
+	if err := proto.Unmarshal(c.encodedRequest, request); err != nil {
+		return meta.NewError(meta.CodeInvalidArgument, "get_topology: %v", err)
+	}
+	response, err := c.directory.GetTopology(ctx, request)
 	if err != nil {
 		return err
 	}

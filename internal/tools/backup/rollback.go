@@ -20,8 +20,8 @@ func (c *Cluster) checkRunIsRecorded(ctx context.Context, last *controlv1.Backup
 	if err != nil {
 		return err
 	}
-	restarts, through := apiconvert.DecodeRestarts(topology.GetRestarts()), hlc.Timestamp(last.GetThrough())
-	if restarts.IsRolledBackFrom(getTimeMark(last)) {
+	through := hlc.Timestamp(last.GetThrough())
+	if apiconvert.GetTopologyHistory(topology).HasLost(getHistoryMark(last).ToHistory(topology.GetGeneration())) {
 		return newUnrecordedRunError(last)
 	}
 	holds, err := c.listHolds(ctx, Run{ChainID: last.GetChainId()}.getHoldLabel())
@@ -45,21 +45,21 @@ func (c *Cluster) checkRunIsRecorded(ctx context.Context, last *controlv1.Backup
 	return newUnrecordedRunError(last)
 }
 
-func getTimeMark(run *controlv1.BackupManifest) hlc.TimeMark {
-	return hlc.TimeMark{MinStalenessTimestamp: hlc.Timestamp(run.GetAgeFloor()), Expiration: hlc.Timestamp(run.GetAgeExpiration())}
+func getHistoryMark(run *controlv1.BackupManifest) hlc.HistoryMark {
+	return hlc.HistoryMark{ID: hlc.HistoryID(run.GetAgeFloor()), Expiration: hlc.Timestamp(run.GetAgeExpiration())}
 }
 
 // areRestartsKnown reports whether topology lists every restart since run.
 // Only then do the records of other attempts and chains count, because a rolled back cluster can have those too.
 func areRestartsKnown(run *controlv1.BackupManifest, topology *tidemarkv1.Topology) bool {
-	restarts, mark := apiconvert.DecodeRestarts(topology.GetRestarts()), getTimeMark(run)
+	restarts, mark := apiconvert.DecodeRestarts(topology.GetRestarts()), getHistoryMark(run)
 	switch {
 	case topology.GetIsClockEstimated():
 		return false
 	case len(restarts) == 0: // An earlier release lists none, and has the floor zero until its first restart.
 		return topology.GetAgeFloor() == 0
 	}
-	return int64(restarts.GetLast().StepID) <= run.GetThrough() || mark.Expiration != 0 && restarts.CoversMark(mark)
+	return int64(restarts.GetLast().StepID) <= run.GetThrough() || mark.Expiration != 0 && restarts.CoversID(mark.ID)
 }
 
 // isHoldOfRun also accepts the hold of an earlier attempt at run; see releaseRedundantHold.

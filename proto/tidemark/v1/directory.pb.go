@@ -23,7 +23,9 @@ const (
 )
 
 type GetTopologyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The latest HistoryCheck.history that the client has received from this cluster, by generation and then expiration.
+	SeenHistory   *History `protobuf:"bytes,1,opt,name=seen_history,json=seenHistory,proto3" json:"seen_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -58,11 +60,20 @@ func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
 	return file_tidemark_v1_directory_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *GetTopologyRequest) GetSeenHistory() *History {
+	if x != nil {
+		return x.SeenHistory
+	}
+	return nil
+}
+
 type GetTopologyResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Topology *Topology              `protobuf:"bytes,1,opt,name=topology,proto3" json:"topology,omitempty"`
 	// The node has no acknowledged heartbeat, as when it is cut off. Another node may know of newer nodes and addresses.
-	IsOutdated    bool `protobuf:"varint,2,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`
+	IsOutdated bool `protobuf:"varint,2,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`
+	// Absent if the node runs a release before cluster version 9.
+	HistoryCheck  *HistoryCheck `protobuf:"bytes,3,opt,name=history_check,json=historyCheck,proto3" json:"history_check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,6 +122,155 @@ func (x *GetTopologyResponse) GetIsOutdated() bool {
 	return false
 }
 
+func (x *GetTopologyResponse) GetHistoryCheck() *HistoryCheck {
+	if x != nil {
+		return x.HistoryCheck
+	}
+	return nil
+}
+
+// HistoryCheck tells a client whether all nodes have restarted on old disks.
+type HistoryCheck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster has lost a part of seen_history, and may have lost writes that the client has used.
+	IsLost bool `protobuf:"varint,1,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
+	// The node's history. A client keeps it if it is later than its own, and has an expiration.
+	History *History `protobuf:"bytes,2,opt,name=history,proto3" json:"history,omitempty"`
+	// Every node of history makes this check. So a later response that lacks it, and is not outdated, means is_lost.
+	IsRequired    bool `protobuf:"varint,3,opt,name=is_required,json=isRequired,proto3" json:"is_required,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryCheck) Reset() {
+	*x = HistoryCheck{}
+	mi := &file_tidemark_v1_directory_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryCheck) ProtoMessage() {}
+
+func (x *HistoryCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_tidemark_v1_directory_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryCheck.ProtoReflect.Descriptor instead.
+func (*HistoryCheck) Descriptor() ([]byte, []int) {
+	return file_tidemark_v1_directory_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *HistoryCheck) GetIsLost() bool {
+	if x != nil {
+		return x.IsLost
+	}
+	return false
+}
+
+func (x *HistoryCheck) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *HistoryCheck) GetIsRequired() bool {
+	if x != nil {
+		return x.IsRequired
+	}
+	return false
+}
+
+// History is a cluster's past up to a heartbeat. A client only compares generation and expiration, and presents the message unchanged.
+type History struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint32                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Expiration int64                  `protobuf:"varint,2,opt,name=expiration,proto3" json:"expiration,omitempty"`
+	// The other fields are those of hlc.History.
+	Lineage       []int64 `protobuf:"fixed64,3,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
+	CompleteFrom  int64   `protobuf:"fixed64,4,opt,name=complete_from,json=completeFrom,proto3" json:"complete_from,omitempty"`
+	IsRecorded    bool    `protobuf:"varint,5,opt,name=is_recorded,json=isRecorded,proto3" json:"is_recorded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_tidemark_v1_directory_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_tidemark_v1_directory_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_tidemark_v1_directory_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *History) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *History) GetExpiration() int64 {
+	if x != nil {
+		return x.Expiration
+	}
+	return 0
+}
+
+func (x *History) GetLineage() []int64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+func (x *History) GetCompleteFrom() int64 {
+	if x != nil {
+		return x.CompleteFrom
+	}
+	return 0
+}
+
+func (x *History) GetIsRecorded() bool {
+	if x != nil {
+		return x.IsRecorded
+	}
+	return false
+}
+
 type ListRangesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The page starts with the range that contains this key.
@@ -123,7 +283,7 @@ type ListRangesRequest struct {
 
 func (x *ListRangesRequest) Reset() {
 	*x = ListRangesRequest{}
-	mi := &file_tidemark_v1_directory_proto_msgTypes[2]
+	mi := &file_tidemark_v1_directory_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -135,7 +295,7 @@ func (x *ListRangesRequest) String() string {
 func (*ListRangesRequest) ProtoMessage() {}
 
 func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_directory_proto_msgTypes[2]
+	mi := &file_tidemark_v1_directory_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -148,7 +308,7 @@ func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesRequest.ProtoReflect.Descriptor instead.
 func (*ListRangesRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_directory_proto_rawDescGZIP(), []int{2}
+	return file_tidemark_v1_directory_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListRangesRequest) GetStartKey() []byte {
@@ -177,7 +337,7 @@ type ListRangesResponse struct {
 
 func (x *ListRangesResponse) Reset() {
 	*x = ListRangesResponse{}
-	mi := &file_tidemark_v1_directory_proto_msgTypes[3]
+	mi := &file_tidemark_v1_directory_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -189,7 +349,7 @@ func (x *ListRangesResponse) String() string {
 func (*ListRangesResponse) ProtoMessage() {}
 
 func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_directory_proto_msgTypes[3]
+	mi := &file_tidemark_v1_directory_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -202,7 +362,7 @@ func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesResponse.ProtoReflect.Descriptor instead.
 func (*ListRangesResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_directory_proto_rawDescGZIP(), []int{3}
+	return file_tidemark_v1_directory_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListRangesResponse) GetRanges() []*Range {
@@ -230,7 +390,7 @@ type ListReplicasRequest struct {
 
 func (x *ListReplicasRequest) Reset() {
 	*x = ListReplicasRequest{}
-	mi := &file_tidemark_v1_directory_proto_msgTypes[4]
+	mi := &file_tidemark_v1_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -242,7 +402,7 @@ func (x *ListReplicasRequest) String() string {
 func (*ListReplicasRequest) ProtoMessage() {}
 
 func (x *ListReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_directory_proto_msgTypes[4]
+	mi := &file_tidemark_v1_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -255,7 +415,7 @@ func (x *ListReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReplicasRequest.ProtoReflect.Descriptor instead.
 func (*ListReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_directory_proto_rawDescGZIP(), []int{4}
+	return file_tidemark_v1_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListReplicasRequest) GetStart() []byte {
@@ -282,7 +442,7 @@ type ListReplicasResponse struct {
 
 func (x *ListReplicasResponse) Reset() {
 	*x = ListReplicasResponse{}
-	mi := &file_tidemark_v1_directory_proto_msgTypes[5]
+	mi := &file_tidemark_v1_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -294,7 +454,7 @@ func (x *ListReplicasResponse) String() string {
 func (*ListReplicasResponse) ProtoMessage() {}
 
 func (x *ListReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_directory_proto_msgTypes[5]
+	mi := &file_tidemark_v1_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -307,7 +467,7 @@ func (x *ListReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReplicasResponse.ProtoReflect.Descriptor instead.
 func (*ListReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_directory_proto_rawDescGZIP(), []int{5}
+	return file_tidemark_v1_directory_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListReplicasResponse) GetReplicas() []*ReadableReplica {
@@ -330,7 +490,7 @@ type ReadableReplica struct {
 
 func (x *ReadableReplica) Reset() {
 	*x = ReadableReplica{}
-	mi := &file_tidemark_v1_directory_proto_msgTypes[6]
+	mi := &file_tidemark_v1_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +502,7 @@ func (x *ReadableReplica) String() string {
 func (*ReadableReplica) ProtoMessage() {}
 
 func (x *ReadableReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_directory_proto_msgTypes[6]
+	mi := &file_tidemark_v1_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +515,7 @@ func (x *ReadableReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadableReplica.ProtoReflect.Descriptor instead.
 func (*ReadableReplica) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_directory_proto_rawDescGZIP(), []int{6}
+	return file_tidemark_v1_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadableReplica) GetStart() []byte {
@@ -399,7 +559,7 @@ type CreateHoldRequest struct {
 
 func (x *CreateHoldRequest) Reset() {
 	*x = CreateHoldRequest{}
-	mi := &file_tidemark_v1_directory_proto_msgTypes[7]
+	mi := &file_tidemark_v1_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +571,7 @@ func (x *CreateHoldRequest) String() string {
 func (*CreateHoldRequest) ProtoMessage() {}
 
 func (x *CreateHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_directory_proto_msgTypes[7]
+	mi := &file_tidemark_v1_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +584,7 @@ func (x *CreateHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateHoldRequest.ProtoReflect.Descriptor instead.
 func (*CreateHoldRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_directory_proto_rawDescGZIP(), []int{7}
+	return file_tidemark_v1_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CreateHoldRequest) GetTimestamp() int64 {
@@ -457,7 +617,7 @@ type CreateHoldResponse struct {
 
 func (x *CreateHoldResponse) Reset() {
 	*x = CreateHoldResponse{}
-	mi := &file_tidemark_v1_directory_proto_msgTypes[8]
+	mi := &file_tidemark_v1_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +629,7 @@ func (x *CreateHoldResponse) String() string {
 func (*CreateHoldResponse) ProtoMessage() {}
 
 func (x *CreateHoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_directory_proto_msgTypes[8]
+	mi := &file_tidemark_v1_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +642,7 @@ func (x *CreateHoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateHoldResponse.ProtoReflect.Descriptor instead.
 func (*CreateHoldResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_directory_proto_rawDescGZIP(), []int{8}
+	return file_tidemark_v1_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CreateHoldResponse) GetHold() *Hold {
@@ -503,7 +663,7 @@ type RenewHoldRequest struct {
 
 func (x *RenewHoldRequest) Reset() {
 	*x = RenewHoldRequest{}
-	mi := &file_tidemark_v1_directory_proto_msgTypes[9]
+	mi := &file_tidemark_v1_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +675,7 @@ func (x *RenewHoldRequest) String() string {
 func (*RenewHoldRequest) ProtoMessage() {}
 
 func (x *RenewHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_directory_proto_msgTypes[9]
+	mi := &file_tidemark_v1_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +688,7 @@ func (x *RenewHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewHoldRequest.ProtoReflect.Descriptor instead.
 func (*RenewHoldRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_directory_proto_rawDescGZIP(), []int{9}
+	return file_tidemark_v1_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RenewHoldRequest) GetHoldId() uint64 {
@@ -554,7 +714,7 @@ type RenewHoldResponse struct {
 
 func (x *RenewHoldResponse) Reset() {
 	*x = RenewHoldResponse{}
-	mi := &file_tidemark_v1_directory_proto_msgTypes[10]
+	mi := &file_tidemark_v1_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +726,7 @@ func (x *RenewHoldResponse) String() string {
 func (*RenewHoldResponse) ProtoMessage() {}
 
 func (x *RenewHoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_directory_proto_msgTypes[10]
+	mi := &file_tidemark_v1_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +739,7 @@ func (x *RenewHoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewHoldResponse.ProtoReflect.Descriptor instead.
 func (*RenewHoldResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_directory_proto_rawDescGZIP(), []int{10}
+	return file_tidemark_v1_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RenewHoldResponse) GetHold() *Hold {
@@ -598,7 +758,7 @@ type ReleaseHoldRequest struct {
 
 func (x *ReleaseHoldRequest) Reset() {
 	*x = ReleaseHoldRequest{}
-	mi := &file_tidemark_v1_directory_proto_msgTypes[11]
+	mi := &file_tidemark_v1_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +770,7 @@ func (x *ReleaseHoldRequest) String() string {
 func (*ReleaseHoldRequest) ProtoMessage() {}
 
 func (x *ReleaseHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_directory_proto_msgTypes[11]
+	mi := &file_tidemark_v1_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +783,7 @@ func (x *ReleaseHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseHoldRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseHoldRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_directory_proto_rawDescGZIP(), []int{11}
+	return file_tidemark_v1_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReleaseHoldRequest) GetHoldId() uint64 {
@@ -641,7 +801,7 @@ type ReleaseHoldResponse struct {
 
 func (x *ReleaseHoldResponse) Reset() {
 	*x = ReleaseHoldResponse{}
-	mi := &file_tidemark_v1_directory_proto_msgTypes[12]
+	mi := &file_tidemark_v1_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +813,7 @@ func (x *ReleaseHoldResponse) String() string {
 func (*ReleaseHoldResponse) ProtoMessage() {}
 
 func (x *ReleaseHoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_directory_proto_msgTypes[12]
+	mi := &file_tidemark_v1_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,19 +826,37 @@ func (x *ReleaseHoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseHoldResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseHoldResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_directory_proto_rawDescGZIP(), []int{12}
+	return file_tidemark_v1_directory_proto_rawDescGZIP(), []int{14}
 }
 
 var File_tidemark_v1_directory_proto protoreflect.FileDescriptor
 
 const file_tidemark_v1_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x1btidemark/v1/directory.proto\x12\vtidemark.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tidemark/v1/types.proto\"\x14\n" +
-	"\x12GetTopologyRequest\"i\n" +
+	"\x1btidemark/v1/directory.proto\x12\vtidemark.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tidemark/v1/types.proto\"M\n" +
+	"\x12GetTopologyRequest\x127\n" +
+	"\fseen_history\x18\x01 \x01(\v2\x14.tidemark.v1.HistoryR\vseenHistory\"\xa9\x01\n" +
 	"\x13GetTopologyResponse\x121\n" +
 	"\btopology\x18\x01 \x01(\v2\x15.tidemark.v1.TopologyR\btopology\x12\x1f\n" +
 	"\vis_outdated\x18\x02 \x01(\bR\n" +
-	"isOutdated\"F\n" +
+	"isOutdated\x12>\n" +
+	"\rhistory_check\x18\x03 \x01(\v2\x19.tidemark.v1.HistoryCheckR\fhistoryCheck\"x\n" +
+	"\fHistoryCheck\x12\x17\n" +
+	"\ais_lost\x18\x01 \x01(\bR\x06isLost\x12.\n" +
+	"\ahistory\x18\x02 \x01(\v2\x14.tidemark.v1.HistoryR\ahistory\x12\x1f\n" +
+	"\vis_required\x18\x03 \x01(\bR\n" +
+	"isRequired\"\xa9\x01\n" +
+	"\aHistory\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\rR\n" +
+	"generation\x12\x1e\n" +
+	"\n" +
+	"expiration\x18\x02 \x01(\x03R\n" +
+	"expiration\x12\x18\n" +
+	"\alineage\x18\x03 \x03(\x10R\alineage\x12#\n" +
+	"\rcomplete_from\x18\x04 \x01(\x10R\fcompleteFrom\x12\x1f\n" +
+	"\vis_recorded\x18\x05 \x01(\bR\n" +
+	"isRecorded\"F\n" +
 	"\x11ListRangesRequest\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"a\n" +
@@ -732,50 +910,55 @@ func file_tidemark_v1_directory_proto_rawDescGZIP() []byte {
 	return file_tidemark_v1_directory_proto_rawDescData
 }
 
-var file_tidemark_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_tidemark_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_tidemark_v1_directory_proto_goTypes = []any{
 	(*GetTopologyRequest)(nil),   // 0: tidemark.v1.GetTopologyRequest
 	(*GetTopologyResponse)(nil),  // 1: tidemark.v1.GetTopologyResponse
-	(*ListRangesRequest)(nil),    // 2: tidemark.v1.ListRangesRequest
-	(*ListRangesResponse)(nil),   // 3: tidemark.v1.ListRangesResponse
-	(*ListReplicasRequest)(nil),  // 4: tidemark.v1.ListReplicasRequest
-	(*ListReplicasResponse)(nil), // 5: tidemark.v1.ListReplicasResponse
-	(*ReadableReplica)(nil),      // 6: tidemark.v1.ReadableReplica
-	(*CreateHoldRequest)(nil),    // 7: tidemark.v1.CreateHoldRequest
-	(*CreateHoldResponse)(nil),   // 8: tidemark.v1.CreateHoldResponse
-	(*RenewHoldRequest)(nil),     // 9: tidemark.v1.RenewHoldRequest
-	(*RenewHoldResponse)(nil),    // 10: tidemark.v1.RenewHoldResponse
-	(*ReleaseHoldRequest)(nil),   // 11: tidemark.v1.ReleaseHoldRequest
-	(*ReleaseHoldResponse)(nil),  // 12: tidemark.v1.ReleaseHoldResponse
-	(*Topology)(nil),             // 13: tidemark.v1.Topology
-	(*Range)(nil),                // 14: tidemark.v1.Range
-	(*Hold)(nil),                 // 15: tidemark.v1.Hold
-	(*durationpb.Duration)(nil),  // 16: google.protobuf.Duration
+	(*HistoryCheck)(nil),         // 2: tidemark.v1.HistoryCheck
+	(*History)(nil),              // 3: tidemark.v1.History
+	(*ListRangesRequest)(nil),    // 4: tidemark.v1.ListRangesRequest
+	(*ListRangesResponse)(nil),   // 5: tidemark.v1.ListRangesResponse
+	(*ListReplicasRequest)(nil),  // 6: tidemark.v1.ListReplicasRequest
+	(*ListReplicasResponse)(nil), // 7: tidemark.v1.ListReplicasResponse
+	(*ReadableReplica)(nil),      // 8: tidemark.v1.ReadableReplica
+	(*CreateHoldRequest)(nil),    // 9: tidemark.v1.CreateHoldRequest
+	(*CreateHoldResponse)(nil),   // 10: tidemark.v1.CreateHoldResponse
+	(*RenewHoldRequest)(nil),     // 11: tidemark.v1.RenewHoldRequest
+	(*RenewHoldResponse)(nil),    // 12: tidemark.v1.RenewHoldResponse
+	(*ReleaseHoldRequest)(nil),   // 13: tidemark.v1.ReleaseHoldRequest
+	(*ReleaseHoldResponse)(nil),  // 14: tidemark.v1.ReleaseHoldResponse
+	(*Topology)(nil),             // 15: tidemark.v1.Topology
+	(*Range)(nil),                // 16: tidemark.v1.Range
+	(*Hold)(nil),                 // 17: tidemark.v1.Hold
+	(*durationpb.Duration)(nil),  // 18: google.protobuf.Duration
 }
 var file_tidemark_v1_directory_proto_depIdxs = []int32{
-	13, // 0: tidemark.v1.GetTopologyResponse.topology:type_name -> tidemark.v1.Topology
-	14, // 1: tidemark.v1.ListRangesResponse.ranges:type_name -> tidemark.v1.Range
-	6,  // 2: tidemark.v1.ListReplicasResponse.replicas:type_name -> tidemark.v1.ReadableReplica
-	15, // 3: tidemark.v1.CreateHoldResponse.hold:type_name -> tidemark.v1.Hold
-	16, // 4: tidemark.v1.RenewHoldRequest.ttl:type_name -> google.protobuf.Duration
-	15, // 5: tidemark.v1.RenewHoldResponse.hold:type_name -> tidemark.v1.Hold
-	0,  // 6: tidemark.v1.Directory.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
-	2,  // 7: tidemark.v1.Directory.ListRanges:input_type -> tidemark.v1.ListRangesRequest
-	4,  // 8: tidemark.v1.Directory.ListReplicas:input_type -> tidemark.v1.ListReplicasRequest
-	7,  // 9: tidemark.v1.Directory.CreateHold:input_type -> tidemark.v1.CreateHoldRequest
-	9,  // 10: tidemark.v1.Directory.RenewHold:input_type -> tidemark.v1.RenewHoldRequest
-	11, // 11: tidemark.v1.Directory.ReleaseHold:input_type -> tidemark.v1.ReleaseHoldRequest
-	1,  // 12: tidemark.v1.Directory.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
-	3,  // 13: tidemark.v1.Directory.ListRanges:output_type -> tidemark.v1.ListRangesResponse
-	5,  // 14: tidemark.v1.Directory.ListReplicas:output_type -> tidemark.v1.ListReplicasResponse
-	8,  // 15: tidemark.v1.Directory.CreateHold:output_type -> tidemark.v1.CreateHoldResponse
-	10, // 16: tidemark.v1.Directory.RenewHold:output_type -> tidemark.v1.RenewHoldResponse
-	12, // 17: tidemark.v1.Directory.ReleaseHold:output_type -> tidemark.v1.ReleaseHoldResponse
-	12, // [12:18] is the sub-list for method output_type
-	6,  // [6:12] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	3,  // 0: tidemark.v1.GetTopologyRequest.seen_history:type_name -> tidemark.v1.History
+	15, // 1: tidemark.v1.GetTopologyResponse.topology:type_name -> tidemark.v1.Topology
+	2,  // 2: tidemark.v1.GetTopologyResponse.history_check:type_name -> tidemark.v1.HistoryCheck
+	3,  // 3: tidemark.v1.HistoryCheck.history:type_name -> tidemark.v1.History
+	16, // 4: tidemark.v1.ListRangesResponse.ranges:type_name -> tidemark.v1.Range
+	8,  // 5: tidemark.v1.ListReplicasResponse.replicas:type_name -> tidemark.v1.ReadableReplica
+	17, // 6: tidemark.v1.CreateHoldResponse.hold:type_name -> tidemark.v1.Hold
+	18, // 7: tidemark.v1.RenewHoldRequest.ttl:type_name -> google.protobuf.Duration
+	17, // 8: tidemark.v1.RenewHoldResponse.hold:type_name -> tidemark.v1.Hold
+	0,  // 9: tidemark.v1.Directory.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
+	4,  // 10: tidemark.v1.Directory.ListRanges:input_type -> tidemark.v1.ListRangesRequest
+	6,  // 11: tidemark.v1.Directory.ListReplicas:input_type -> tidemark.v1.ListReplicasRequest
+	9,  // 12: tidemark.v1.Directory.CreateHold:input_type -> tidemark.v1.CreateHoldRequest
+	11, // 13: tidemark.v1.Directory.RenewHold:input_type -> tidemark.v1.RenewHoldRequest
+	13, // 14: tidemark.v1.Directory.ReleaseHold:input_type -> tidemark.v1.ReleaseHoldRequest
+	1,  // 15: tidemark.v1.Directory.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
+	5,  // 16: tidemark.v1.Directory.ListRanges:output_type -> tidemark.v1.ListRangesResponse
+	7,  // 17: tidemark.v1.Directory.ListReplicas:output_type -> tidemark.v1.ListReplicasResponse
+	10, // 18: tidemark.v1.Directory.CreateHold:output_type -> tidemark.v1.CreateHoldResponse
+	12, // 19: tidemark.v1.Directory.RenewHold:output_type -> tidemark.v1.RenewHoldResponse
+	14, // 20: tidemark.v1.Directory.ReleaseHold:output_type -> tidemark.v1.ReleaseHoldResponse
+	15, // [15:21] is the sub-list for method output_type
+	9,  // [9:15] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_tidemark_v1_directory_proto_init() }
@@ -790,7 +973,7 @@ func file_tidemark_v1_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidemark_v1_directory_proto_rawDesc), len(file_tidemark_v1_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -45,7 +45,7 @@ class ClusterClock:
     def record_sample(self, response: directory_pb2.GetTopologyResponse, local_time: float) -> None:
         """Lowers the bound only if the cluster time itself has lost time, as in a downtime of all system voters."""
         topology, sampled_time = response.topology, response.topology.age_clock / 1e9
-        self.rollback.record_topology(topology, response.is_outdated)
+        self.rollback.record_response(response)
         if topology.clock:
             self._node_offset = topology.clock / 1e9 - local_time
         if not self._sampled_time and topology.age_expiration:

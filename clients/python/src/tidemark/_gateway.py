@@ -170,7 +170,7 @@ class Gateway:
 
     async def fetch_topology(self, timeout_seconds: float = DIRECTORY_TIMEOUT_SECONDS) -> types_pb2.Topology:
         """Asks on the pipeline if possible, because a proxy can send each stream to another node."""
-        start_time, request = time.monotonic(), directory_pb2.GetTopologyRequest()
+        start_time, request = time.monotonic(), self._owner.clock.rollback.create_request()
         reply = await self._probe_pipeline(timeout_seconds) if self._pipeline and not self.is_draining else None
         if reply and reply.HasField("get_topology"):
             response, self._has_progress_reports = reply.get_topology, True
@@ -345,7 +345,7 @@ class Gateway:
             self.fail_calls(self._pipeline_error)
 
     async def _probe_pipeline(self, timeout_seconds: float) -> kv_pb2.Reply:
-        request = kv_pb2.Call(id=self._next_id, get_topology=directory_pb2.GetTopologyRequest())
+        request = kv_pb2.Call(id=self._next_id, get_topology=self._owner.clock.rollback.create_request())
         self._next_id += 1
         reply = self._probes[request.id] = asyncio.Future()
         self._outbox.put_nowait((kv_pb2.PipelineRequest(calls=[request]).SerializeToString(), math.inf))

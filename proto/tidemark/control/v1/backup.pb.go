@@ -147,7 +147,7 @@ type BackupManifest struct {
 	Segments []*BackupSegment `protobuf:"bytes,5,rep,name=segments,proto3" json:"segments,omitempty"`
 	// A lower timestamp of this run does not tell the time of day. Zero if all do, or if an earlier release wrote the run.
 	MinTimeOfDay int64 `protobuf:"fixed64,6,opt,name=min_time_of_day,json=minTimeOfDay,proto3" json:"min_time_of_day,omitempty"`
-	// The hlc.TimeMark from after the choice of through, or zero.
+	// The hlc.HistoryMark from after the choice of through, or zero.
 	AgeFloor      int64 `protobuf:"fixed64,7,opt,name=age_floor,json=ageFloor,proto3" json:"age_floor,omitempty"`
 	AgeExpiration int64 `protobuf:"fixed64,8,opt,name=age_expiration,json=ageExpiration,proto3" json:"age_expiration,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -26,7 +26,7 @@ from google.protobuf import duration_pb2 as google_dot_protobuf_dot_duration__pb
 from tidemark.v1 import types_pb2 as tidemark_dot_v1_dot_types__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1btidemark/v1/directory.proto\x12\x0btidemark.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tidemark/v1/types.proto\"\x14\n\x12GetTopologyRequest\"S\n\x13GetTopologyResponse\x12\'\n\x08topology\x18\x01 \x01(\x0b\x32\x15.tidemark.v1.Topology\x12\x13\n\x0bis_outdated\x18\x02 \x01(\x08\"5\n\x11ListRangesRequest\x12\x11\n\tstart_key\x18\x01 \x01(\x0c\x12\r\n\x05limit\x18\x02 \x01(\r\"M\n\x12ListRangesResponse\x12\"\n\x06ranges\x18\x01 \x03(\x0b\x32\x12.tidemark.v1.Range\x12\x13\n\x0bis_outdated\x18\x02 \x01(\x08\"1\n\x13ListReplicasRequest\x12\r\n\x05start\x18\x01 \x01(\x0c\x12\x0b\n\x03\x65nd\x18\x02 \x01(\x0c\"F\n\x14ListReplicasResponse\x12.\n\x08replicas\x18\x01 \x03(\x0b\x32\x1c.tidemark.v1.ReadableReplica\"a\n\x0fReadableReplica\x12\r\n\x05start\x18\x01 \x01(\x0c\x12\x0b\n\x03\x65nd\x18\x02 \x01(\x0c\x12\x18\n\x10oldest_timestamp\x18\x03 \x01(\x03\x12\x18\n\x10\x63losed_timestamp\x18\x04 \x01(\x03\"L\n\x11\x43reateHoldRequest\x12\x11\n\ttimestamp\x18\x01 \x01(\x03\x12\r\n\x05label\x18\x02 \x01(\t\x12\x15\n\rallow_partial\x18\x03 \x01(\x08\"5\n\x12\x43reateHoldResponse\x12\x1f\n\x04hold\x18\x01 \x01(\x0b\x32\x11.tidemark.v1.Hold\"K\n\x10RenewHoldRequest\x12\x0f\n\x07hold_id\x18\x01 \x01(\x04\x12&\n\x03ttl\x18\x02 \x01(\x0b\x32\x19.google.protobuf.Duration\"4\n\x11RenewHoldResponse\x12\x1f\n\x04hold\x18\x01 \x01(\x0b\x32\x11.tidemark.v1.Hold\"%\n\x12ReleaseHoldRequest\x12\x0f\n\x07hold_id\x18\x01 \x01(\x04\"\x15\n\x13ReleaseHoldResponse2\xee\x03\n\tDirectory\x12P\n\x0bGetTopology\x12\x1f.tidemark.v1.GetTopologyRequest\x1a .tidemark.v1.GetTopologyResponse\x12M\n\nListRanges\x12\x1e.tidemark.v1.ListRangesRequest\x1a\x1f.tidemark.v1.ListRangesResponse\x12S\n\x0cListReplicas\x12 .tidemark.v1.ListReplicasRequest\x1a!.tidemark.v1.ListReplicasResponse\x12M\n\nCreateHold\x12\x1e.tidemark.v1.CreateHoldRequest\x1a\x1f.tidemark.v1.CreateHoldResponse\x12J\n\tRenewHold\x12\x1d.tidemark.v1.RenewHoldRequest\x1a\x1e.tidemark.v1.RenewHoldResponse\x12P\n\x0bReleaseHold\x12\x1f.tidemark.v1.ReleaseHoldRequest\x1a .tidemark.v1.ReleaseHoldResponseB>Z<github.com/tidemark-db/tidemark/proto/tidemark/v1;tidemarkv1b\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1btidemark/v1/directory.proto\x12\x0btidemark.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tidemark/v1/types.proto\"@\n\x12GetTopologyRequest\x12*\n\x0cseen_history\x18\x01 \x01(\x0b\x32\x14.tidemark.v1.History\"\x85\x01\n\x13GetTopologyResponse\x12\'\n\x08topology\x18\x01 \x01(\x0b\x32\x15.tidemark.v1.Topology\x12\x13\n\x0bis_outdated\x18\x02 \x01(\x08\x12\x30\n\rhistory_check\x18\x03 \x01(\x0b\x32\x19.tidemark.v1.HistoryCheck\"[\n\x0cHistoryCheck\x12\x0f\n\x07is_lost\x18\x01 \x01(\x08\x12%\n\x07history\x18\x02 \x01(\x0b\x32\x14.tidemark.v1.History\x12\x13\n\x0bis_required\x18\x03 \x01(\x08\"n\n\x07History\x12\x12\n\ngeneration\x18\x01 \x01(\r\x12\x12\n\nexpiration\x18\x02 \x01(\x03\x12\x0f\n\x07lineage\x18\x03 \x03(\x10\x12\x15\n\rcomplete_from\x18\x04 \x01(\x10\x12\x13\n\x0bis_recorded\x18\x05 \x01(\x08\"5\n\x11ListRangesRequest\x12\x11\n\tstart_key\x18\x01 \x01(\x0c\x12\r\n\x05limit\x18\x02 \x01(\r\"M\n\x12ListRangesResponse\x12\"\n\x06ranges\x18\x01 \x03(\x0b\x32\x12.tidemark.v1.Range\x12\x13\n\x0bis_outdated\x18\x02 \x01(\x08\"1\n\x13ListReplicasRequest\x12\r\n\x05start\x18\x01 \x01(\x0c\x12\x0b\n\x03\x65nd\x18\x02 \x01(\x0c\"F\n\x14ListReplicasResponse\x12.\n\x08replicas\x18\x01 \x03(\x0b\x32\x1c.tidemark.v1.ReadableReplica\"a\n\x0fReadableReplica\x12\r\n\x05start\x18\x01 \x01(\x0c\x12\x0b\n\x03\x65nd\x18\x02 \x01(\x0c\x12\x18\n\x10oldest_timestamp\x18\x03 \x01(\x03\x12\x18\n\x10\x63losed_timestamp\x18\x04 \x01(\x03\"L\n\x11\x43reateHoldRequest\x12\x11\n\ttimestamp\x18\x01 \x01(\x03\x12\r\n\x05label\x18\x02 \x01(\t\x12\x15\n\rallow_partial\x18\x03 \x01(\x08\"5\n\x12\x43reateHoldResponse\x12\x1f\n\x04hold\x18\x01 \x01(\x0b\x32\x11.tidemark.v1.Hold\"K\n\x10RenewHoldRequest\x12\x0f\n\x07hold_id\x18\x01 \x01(\x04\x12&\n\x03ttl\x18\x02 \x01(\x0b\x32\x19.google.protobuf.Duration\"4\n\x11RenewHoldResponse\x12\x1f\n\x04hold\x18\x01 \x01(\x0b\x32\x11.tidemark.v1.Hold\"%\n\x12ReleaseHoldRequest\x12\x0f\n\x07hold_id\x18\x01 \x01(\x04\"\x15\n\x13ReleaseHoldResponse2\xee\x03\n\tDirectory\x12P\n\x0bGetTopology\x12\x1f.tidemark.v1.GetTopologyRequest\x1a .tidemark.v1.GetTopologyResponse\x12M\n\nListRanges\x12\x1e.tidemark.v1.ListRangesRequest\x1a\x1f.tidemark.v1.ListRangesResponse\x12S\n\x0cListReplicas\x12 .tidemark.v1.ListReplicasRequest\x1a!.tidemark.v1.ListReplicasResponse\x12M\n\nCreateHold\x12\x1e.tidemark.v1.CreateHoldRequest\x1a\x1f.tidemark.v1.CreateHoldResponse\x12J\n\tRenewHold\x12\x1d.tidemark.v1.RenewHoldRequest\x1a\x1e.tidemark.v1.RenewHoldResponse\x12P\n\x0bReleaseHold\x12\x1f.tidemark.v1.ReleaseHoldRequest\x1a .tidemark.v1.ReleaseHoldResponseB>Z<github.com/tidemark-db/tidemark/proto/tidemark/v1;tidemarkv1b\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -35,31 +35,35 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['DESCRIPTOR']._loaded_options = None
   _globals['DESCRIPTOR']._serialized_options = b'Z<github.com/tidemark-db/tidemark/proto/tidemark/v1;tidemarkv1'
   _globals['_GETTOPOLOGYREQUEST']._serialized_start=101
-  _globals['_GETTOPOLOGYREQUEST']._serialized_end=121
-  _globals['_GETTOPOLOGYRESPONSE']._serialized_start=123
-  _globals['_GETTOPOLOGYRESPONSE']._serialized_end=206
-  _globals['_LISTRANGESREQUEST']._serialized_start=208
-  _globals['_LISTRANGESREQUEST']._serialized_end=261
-  _globals['_LISTRANGESRESPONSE']._serialized_start=263
-  _globals['_LISTRANGESRESPONSE']._serialized_end=340
-  _globals['_LISTREPLICASREQUEST']._serialized_start=342
-  _globals['_LISTREPLICASREQUEST']._serialized_end=391
-  _globals['_LISTREPLICASRESPONSE']._serialized_start=393
-  _globals['_LISTREPLICASRESPONSE']._serialized_end=463
-  _globals['_READABLEREPLICA']._serialized_start=465
-  _globals['_READABLEREPLICA']._serialized_end=562
-  _globals['_CREATEHOLDREQUEST']._serialized_start=564
-  _globals['_CREATEHOLDREQUEST']._serialized_end=640
-  _globals['_CREATEHOLDRESPONSE']._serialized_start=642
-  _globals['_CREATEHOLDRESPONSE']._serialized_end=695
-  _globals['_RENEWHOLDREQUEST']._serialized_start=697
-  _globals['_RENEWHOLDREQUEST']._serialized_end=772
-  _globals['_RENEWHOLDRESPONSE']._serialized_start=774
-  _globals['_RENEWHOLDRESPONSE']._serialized_end=826
-  _globals['_RELEASEHOLDREQUEST']._serialized_start=828
-  _globals['_RELEASEHOLDREQUEST']._serialized_end=865
-  _globals['_RELEASEHOLDRESPONSE']._serialized_start=867
-  _globals['_RELEASEHOLDRESPONSE']._serialized_end=888
-  _globals['_DIRECTORY']._serialized_start=891
-  _globals['_DIRECTORY']._serialized_end=1385
+  _globals['_GETTOPOLOGYREQUEST']._serialized_end=165
+  _globals['_GETTOPOLOGYRESPONSE']._serialized_start=168
+  _globals['_GETTOPOLOGYRESPONSE']._serialized_end=301
+  _globals['_HISTORYCHECK']._serialized_start=303
+  _globals['_HISTORYCHECK']._serialized_end=394
+  _globals['_HISTORY']._serialized_start=396
+  _globals['_HISTORY']._serialized_end=506
+  _globals['_LISTRANGESREQUEST']._serialized_start=508
+  _globals['_LISTRANGESREQUEST']._serialized_end=561
+  _globals['_LISTRANGESRESPONSE']._serialized_start=563
+  _globals['_LISTRANGESRESPONSE']._serialized_end=640
+  _globals['_LISTREPLICASREQUEST']._serialized_start=642
+  _globals['_LISTREPLICASREQUEST']._serialized_end=691
+  _globals['_LISTREPLICASRESPONSE']._serialized_start=693
+  _globals['_LISTREPLICASRESPONSE']._serialized_end=763
+  _globals['_READABLEREPLICA']._serialized_start=765
+  _globals['_READABLEREPLICA']._serialized_end=862
+  _globals['_CREATEHOLDREQUEST']._serialized_start=864
+  _globals['_CREATEHOLDREQUEST']._serialized_end=940
+  _globals['_CREATEHOLDRESPONSE']._serialized_start=942
+  _globals['_CREATEHOLDRESPONSE']._serialized_end=995
+  _globals['_RENEWHOLDREQUEST']._serialized_start=997
+  _globals['_RENEWHOLDREQUEST']._serialized_end=1072
+  _globals['_RENEWHOLDRESPONSE']._serialized_start=1074
+  _globals['_RENEWHOLDRESPONSE']._serialized_end=1126
+  _globals['_RELEASEHOLDREQUEST']._serialized_start=1128
+  _globals['_RELEASEHOLDREQUEST']._serialized_end=1165
+  _globals['_RELEASEHOLDRESPONSE']._serialized_start=1167
+  _globals['_RELEASEHOLDRESPONSE']._serialized_end=1188
+  _globals['_DIRECTORY']._serialized_start=1191
+  _globals['_DIRECTORY']._serialized_end=1685
 # @@protoc_insertion_point(module_scope)

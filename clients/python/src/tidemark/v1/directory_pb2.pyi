@@ -8,16 +8,44 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class GetTopologyRequest(_message.Message):
-    __slots__ = ()
-    def __init__(self) -> None: ...
+    __slots__ = ("seen_history",)
+    SEEN_HISTORY_FIELD_NUMBER: _ClassVar[int]
+    seen_history: History
+    def __init__(self, seen_history: _Optional[_Union[History, _Mapping]] = ...) -> None: ...
 
 class GetTopologyResponse(_message.Message):
-    __slots__ = ("topology", "is_outdated")
+    __slots__ = ("topology", "is_outdated", "history_check")
     TOPOLOGY_FIELD_NUMBER: _ClassVar[int]
     IS_OUTDATED_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_CHECK_FIELD_NUMBER: _ClassVar[int]
     topology: _types_pb2.Topology
     is_outdated: bool
-    def __init__(self, topology: _Optional[_Union[_types_pb2.Topology, _Mapping]] = ..., is_outdated: bool = ...) -> None: ...
+    history_check: HistoryCheck
+    def __init__(self, topology: _Optional[_Union[_types_pb2.Topology, _Mapping]] = ..., is_outdated: bool = ..., history_check: _Optional[_Union[HistoryCheck, _Mapping]] = ...) -> None: ...
+
+class HistoryCheck(_message.Message):
+    __slots__ = ("is_lost", "history", "is_required")
+    IS_LOST_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_FIELD_NUMBER: _ClassVar[int]
+    IS_REQUIRED_FIELD_NUMBER: _ClassVar[int]
+    is_lost: bool
+    history: History
+    is_required: bool
+    def __init__(self, is_lost: bool = ..., history: _Optional[_Union[History, _Mapping]] = ..., is_required: bool = ...) -> None: ...
+
+class History(_message.Message):
+    __slots__ = ("generation", "expiration", "lineage", "complete_from", "is_recorded")
+    GENERATION_FIELD_NUMBER: _ClassVar[int]
+    EXPIRATION_FIELD_NUMBER: _ClassVar[int]
+    LINEAGE_FIELD_NUMBER: _ClassVar[int]
+    COMPLETE_FROM_FIELD_NUMBER: _ClassVar[int]
+    IS_RECORDED_FIELD_NUMBER: _ClassVar[int]
+    generation: int
+    expiration: int
+    lineage: _containers.RepeatedScalarFieldContainer[int]
+    complete_from: int
+    is_recorded: bool
+    def __init__(self, generation: _Optional[int] = ..., expiration: _Optional[int] = ..., lineage: _Optional[_Iterable[int]] = ..., complete_from: _Optional[int] = ..., is_recorded: bool = ...) -> None: ...
 
 class ListRangesRequest(_message.Message):
     __slots__ = ("start_key", "limit")

@@ -11,11 +11,27 @@ export const protobufPackage = "tidemark.v1";
 export const protobufFileName = "tidemark/v1/directory.proto";
 
 export interface GetTopologyRequest {
+  seenHistory?: History | undefined;
 }
 
 export interface GetTopologyResponse {
   topology?: Topology | undefined;
   isOutdated: boolean;
+  historyCheck?: HistoryCheck | undefined;
+}
+
+export interface HistoryCheck {
+  isLost: boolean;
+  history?: History | undefined;
+  isRequired: boolean;
+}
+
+export interface History {
+  generation: number;
+  expiration: bigint;
+  lineage: bigint[];
+  completeFrom: bigint;
+  isRecorded: boolean;
 }
 
 export interface ListRangesRequest {
@@ -71,11 +87,14 @@ export interface ReleaseHoldResponse {
 }
 
 function createBaseGetTopologyRequest(): GetTopologyRequest {
-  return {};
+  return { seenHistory: undefined };
 }
 
 export const GetTopologyRequest: MessageFns<GetTopologyRequest> = {
-  encode(_: GetTopologyRequest, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+  encode(message: GetTopologyRequest, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.seenHistory !== undefined) {
+      History.encode(message.seenHistory, writer.uint32(10).fork()).join();
+    }
     return writer;
   },
 
@@ -92,6 +111,14 @@ export const GetTopologyRequest: MessageFns<GetTopologyRequest> = {
       while (reader.pos < end) {
         const tag = reader.uint32();
         switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.seenHistory = History.decode(reader, reader.uint32());
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -106,7 +133,7 @@ export const GetTopologyRequest: MessageFns<GetTopologyRequest> = {
 };
 
 function createBaseGetTopologyResponse(): GetTopologyResponse {
-  return { topology: undefined, isOutdated: false };
+  return { topology: undefined, isOutdated: false, historyCheck: undefined };
 }
 
 export const GetTopologyResponse: MessageFns<GetTopologyResponse> = {
@@ -116,6 +143,9 @@ export const GetTopologyResponse: MessageFns<GetTopologyResponse> = {
     }
     if (message.isOutdated !== false) {
       writer.uint32(16).bool(message.isOutdated);
+    }
+    if (message.historyCheck !== undefined) {
+      HistoryCheck.encode(message.historyCheck, writer.uint32(26).fork()).join();
     }
     return writer;
   },
@@ -147,6 +177,195 @@ export const GetTopologyResponse: MessageFns<GetTopologyResponse> = {
             }
 
             message.isOutdated = reader.bool();
+            continue;
+          }
+          case 3: {
+            if (tag !== 26) {
+              break;
+            }
+
+            message.historyCheck = HistoryCheck.decode(reader, reader.uint32());
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseHistoryCheck(): HistoryCheck {
+  return { isLost: false, history: undefined, isRequired: false };
+}
+
+export const HistoryCheck: MessageFns<HistoryCheck> = {
+  encode(message: HistoryCheck, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.isLost !== false) {
+      writer.uint32(8).bool(message.isLost);
+    }
+    if (message.history !== undefined) {
+      History.encode(message.history, writer.uint32(18).fork()).join();
+    }
+    if (message.isRequired !== false) {
+      writer.uint32(24).bool(message.isRequired);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): HistoryCheck {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseHistoryCheck();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.isLost = reader.bool();
+            continue;
+          }
+          case 2: {
+            if (tag !== 18) {
+              break;
+            }
+
+            message.history = History.decode(reader, reader.uint32());
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.isRequired = reader.bool();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseHistory(): History {
+  return { generation: 0, expiration: 0n, lineage: [], completeFrom: 0n, isRecorded: false };
+}
+
+export const History: MessageFns<History> = {
+  encode(message: History, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.generation !== 0) {
+      writer.uint32(8).uint32(message.generation);
+    }
+    if (message.expiration !== 0n) {
+      if (BigInt.asIntN(64, message.expiration) !== message.expiration) {
+        throw new globalThis.Error("value provided for field message.expiration of type int64 too large");
+      }
+      writer.uint32(16).int64(message.expiration);
+    }
+    if (message.lineage.length !== 0) {
+      writer.uint32(26).fork();
+      for (const v of message.lineage) {
+        if (BigInt.asIntN(64, v) !== v) {
+          throw new globalThis.Error("a value provided in array field lineage of type sfixed64 is too large");
+        }
+        writer.sfixed64(v);
+      }
+      writer.join();
+    }
+    if (message.completeFrom !== 0n) {
+      if (BigInt.asIntN(64, message.completeFrom) !== message.completeFrom) {
+        throw new globalThis.Error("value provided for field message.completeFrom of type sfixed64 too large");
+      }
+      writer.uint32(33).sfixed64(message.completeFrom);
+    }
+    if (message.isRecorded !== false) {
+      writer.uint32(40).bool(message.isRecorded);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): History {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseHistory();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.generation = reader.uint32();
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.expiration = reader.int64() as bigint;
+            continue;
+          }
+          case 3: {
+            if (tag === 25) {
+              message.lineage.push(reader.sfixed64() as bigint);
+
+              continue;
+            }
+
+            if (tag === 26) {
+              const end2 = reader.uint32() + reader.pos;
+              while (reader.pos < end2) {
+                message.lineage.push(reader.sfixed64() as bigint);
+              }
+
+              continue;
+            }
+
+            break;
+          }
+          case 4: {
+            if (tag !== 33) {
+              break;
+            }
+
+            message.completeFrom = reader.sfixed64() as bigint;
+            continue;
+          }
+          case 5: {
+            if (tag !== 40) {
+              break;
+            }
+
+            message.isRecorded = reader.bool();
             continue;
           }
         }
