@@ -6,6 +6,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/fifo"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 )
 
@@ -24,6 +25,7 @@ type leadership struct {
 	followers raftdriver.Followers
 	// followerArray holds followers if they fit, which saves a cache miss.
 	followerArray [2]raftdriver.Follower
+	progress      peerhealth.FollowerProgress
 	// proposals are in log order, and the first appliedCount of them are applied.
 	proposals fifo.Queue[proposal]
 	// proposalArray holds proposals if they fit.
@@ -78,7 +80,7 @@ func (rt *roleTracker) observeRole(r *localReplica) {
 		rt.scheduler.requestReconcile(r)
 	}
 	if r.leader == nil && isLeader {
-		r.leader = &leadership{term: term, startedAt: rt.now}
+		r.leader = &leadership{term: term, startedAt: rt.now, progress: peerhealth.NewFollowerProgress(r.state.AppliedIndex, rt.now)}
 		r.leader.proposals.Reset(r.leader.proposalArray[:])
 		r.updateFollowers()
 		for i := range r.leader.followers {

@@ -45,6 +45,7 @@ func (ps *peerSet) findNearFollower(r *localReplica) (near *raftdriver.Follower,
 // detectLateFollower runs before a report that some follower has applied an index is recorded.
 func (ps *peerSet) detectLateFollower(r *localReplica, applied meta.LogIndex) {
 	now := ps.now
+	r.leader.progress.RecordReport(applied, now)
 	near, p := ps.findNearFollower(r)
 	if near != nil && near.Applied != 0 && near.Applied < applied && now.Sub(near.WaitingSince) > p.GetRoundTrip()+lateMargin {
 		p.LateUntil = now.Add(lateDuration)
@@ -58,14 +59,19 @@ func (ps *peerSet) isCaughtUp(r *localReplica, follower *raftdriver.Follower) bo
 }
 
 // findEligibleFollower returns the follower on a node if it is a caught-up voter that accepts leases, or nil.
+// The range's writes wait for as long as its new leaseholder lags, so that lag counts in time too.
 func (ps *peerSet) findEligibleFollower(r *localReplica, nodeID meta.NodeID) *raftdriver.Follower {
 	member, _ := r.state.Descriptor.FindNode(nodeID)
 	follower := r.findFollower(member.ID)
 	if follower == nil || !follower.IsVoter() || !ps.isAcceptingLeases(nodeID) || ps.now >= ps.GetSuspicionTime(nodeID) {
 		return nil
 	}
+	isHolder := nodeID == r.state.Lease.Holder.NodeID
+	if !isHolder && r.leader.progress.IsLagging(follower.Applied, ps.now) {
+		return nil
+	}
 	// A new leader has a report from only one follower yet, so it assumes that the holder is caught up.
-	if ps.isCaughtUp(r, follower) || follower.Applied == 0 && nodeID == r.state.Lease.Holder.NodeID {
+	if ps.isCaughtUp(r, follower) || follower.Applied == 0 && isHolder {
 		return follower
 	}
 	return nil

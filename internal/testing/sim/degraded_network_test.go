@@ -118,14 +118,19 @@ func TestLeaseLeavesADelayedHolderUnderLargeWrites(t *testing.T) {
 	})
 }
 
-// The verdict and the handover wait for the same stalled connections.
+// The verdict and the handover wait for the same stalled connections. That delays writes in one seed of 50 at a loss of 30%,
+// and in one of three at lossPercent. The test ends at the first such seed.
 func TestKnownIssuePacketLossDelaysWrites(t *testing.T) {
 	t.Parallel()
+	testkit.SkipIfShort(t)
+	const lossPercent, maxSeedCount = 45, 40
 	var violation error
-	runScenario(t, newManyRangeParameters(3), func(s *scenario) {
-		s.injectPacketLoss(s.holder, 30)
-		violation = errors.Join(violation, s.checkWritesResume())
-	})
+	for seed := Seed(0); violation == nil && seed < maxSeedCount; seed++ {
+		runScenarioSeed(t, seed, newManyRangeParameters(3), func(s *scenario) {
+			s.injectPacketLoss(s.holder, lossPercent)
+			violation = s.checkWritesResume()
+		})
+	}
 	testkit.RequireKnownIssue(t, violation)
 }
 
