@@ -66,7 +66,7 @@ func (j *DegradationDetector) FinishInterval(peers []*Peer, now hlc.Instant) (ha
 	for _, p := range peers {
 		p.recordLinkDelay(now)
 	}
-	j.Current[CauseNetwork] = j.findNetworkDelay(peers, (*Peer).getLinkDelay)
+	j.Current[CauseNetwork] = max(j.findNetworkDelay(peers, (*Peer).getLinkDelay), j.findNetworkDelay(peers, (*Peer).getBacklog))
 	j.history.addInterval(j.Current)
 	j.Current = Service{}
 	found := j.compareWithPeers(peers)

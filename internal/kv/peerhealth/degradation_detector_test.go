@@ -22,6 +22,8 @@ type evaluatedNode struct {
 	peers    []*Peer
 	statuses []Status
 	delays   []time.Duration
+	// backlogs holds by how many intervals the Raft messages of the first peers are late.
+	backlogs []int
 }
 
 func newEvaluatedNode(peerCount int) *evaluatedNode {
@@ -39,6 +41,10 @@ func (n *evaluatedNode) runUntilChange(timeout time.Duration) (elapsed time.Dura
 		elapsed, n.now, n.Current = elapsed+interval, n.now.Add(interval), n.service
 		for i, status := range n.statuses {
 			status.SentAt, status.ClockLead = n.now, -normalRoundTrip-n.delays[i]
+			if i < len(n.backlogs) {
+				status.RaftSequence = n.peers[i].Status.RaftSequence + 1
+				n.peers[i].RaftStream.RecordReceipt(MessageSequence(max(int(status.RaftSequence)-n.backlogs[i], 0)), minProgressBytes)
+			}
 			n.peers[i].RecordStatus(DecodeStatus(wire.NewDecoder(status.AppendTo(nil))), n.now)
 		}
 		if n.FinishInterval(n.peers, n.now) {
@@ -84,9 +90,16 @@ func TestOnlyAnOutlierIsDegraded(t *testing.T) {
 		"stalls to two regions":       {4, func(n *evaluatedNode) { n.stallStreams("a", "b") }, "network"},
 		"stalls to one region":        {4, func(n *evaluatedNode) { n.stallStreams("a", "a") }, ""},
 		"stalls to two of six peers":  {6, func(n *evaluatedNode) { n.stallStreams("a", "b") }, ""},
-		"the whole region's delayed":  {6, func(n *evaluatedNode) { n.delayLinks(6); n.setStatuses(6, Status{RegionRoundTrip: slowDuration}) }, ""},
-		"below the threshold":         {6, func(n *evaluatedNode) { n.service[CauseSync] = causes[CauseSync].threshold - 1 }, ""},
-		"half of the peers as slow":   {6, func(n *evaluatedNode) { n.service = slowSync; n.setStatuses(3, Status{Service: slowSync}) }, ""},
+		"behind two busy streams":     {2, func(n *evaluatedNode) { n.backlogs = []int{10, 10} }, "network"},
+		"behind one busy stream":      {2, func(n *evaluatedNode) { n.backlogs = []int{10, 0} }, ""},
+		"a short way behind":          {2, func(n *evaluatedNode) { n.backlogs = []int{4, 4} }, ""},
+		"as far behind as the peers": {2, func(n *evaluatedNode) {
+			n.backlogs = []int{10, 10}
+			n.setStatuses(2, Status{Service: Service{CauseNetwork: minBacklog}})
+		}, ""},
+		"the whole region's delayed": {6, func(n *evaluatedNode) { n.delayLinks(6); n.setStatuses(6, Status{RegionRoundTrip: slowDuration}) }, ""},
+		"below the threshold":        {6, func(n *evaluatedNode) { n.service[CauseSync] = causes[CauseSync].threshold - 1 }, ""},
+		"half of the peers as slow":  {6, func(n *evaluatedNode) { n.service = slowSync; n.setStatuses(3, Status{Service: slowSync}) }, ""},
 		"an overload of all nodes": {6, func(n *evaluatedNode) {
 			n.delayLinks(6)
 			n.setStatuses(6, Status{Service: Service{CauseCPU: 90 * time.Millisecond}})
@@ -104,7 +117,7 @@ func TestOnlyAnOutlierIsDegraded(t *testing.T) {
 	} {
 		n, actual := newEvaluatedNode(test.peerCount), ""
 		test.impair(n)
-		if n.runUntilChange(2 * time.Second); n.IsDegraded() {
+		if n.runUntilChange(2*time.Second + time.Duration(len(n.backlogs))*minBacklog); n.IsDegraded() {
 			actual = n.GetDegradation().Cause.String()
 		}
 		if elapsed := n.runUntilChange(time.Minute); actual != test.expected || elapsed != time.Minute {

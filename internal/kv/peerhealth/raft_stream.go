@@ -1,13 +1,20 @@
 package peerhealth
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 )
 
-// minProgressBytes is what a stream must deliver ahead of a late message to count as busy instead of stalled.
-const minProgressBytes = 128 << 10
+const (
+	// minProgressBytes is what a stream must deliver ahead of a late message to count as busy instead of stalled.
+	minProgressBytes = 128 << 10
+	// minBacklog is the lag from which a busy stream is behind. Flow control keeps that of a mere burst shorter.
+	minBacklog = time.Second
+	// maxAnnouncementCount bounds RaftStream.announcements.
+	maxAnnouncementCount = 256
+)
 
 // MessageSequence numbers the Raft messages of one process to one peer, from 1.
 type MessageSequence uint64
@@ -23,6 +30,15 @@ type RaftStream struct {
 	announcedAt   hlc.Instant
 	receivedBytes int
 	delay         time.Duration
+	// announcements holds the statuses whose last Raft message has not arrived, oldest first.
+	announcements []announcement
+	// receivedAtStatus is received at the last status.
+	receivedAtStatus MessageSequence
+}
+
+type announcement struct {
+	sequence MessageSequence
+	sentAt   hlc.Instant
 }
 
 // RecordSend counts a message to the peer.
@@ -46,6 +62,21 @@ func (s *RaftStream) recordStatus(previous, next *Status) {
 		s.awaited, s.announcedAt, s.receivedBytes = next.RaftSequence, next.SentAt, 0
 	}
 	s.delay = next.SentAt.Sub(s.announcedAt)
+
+	hasEnded := next.RaftSequence < previous.RaftSequence || next.RaftSequence == previous.RaftSequence && s.received == s.receivedAtStatus
+	s.announcements = slices.DeleteFunc(s.announcements, func(a announcement) bool { return hasEnded || a.sequence <= s.received })
+	if s.receivedAtStatus = s.received; next.RaftSequence > previous.RaftSequence && len(s.announcements) < maxAnnouncementCount {
+		s.announcements = append(s.announcements, announcement{next.RaftSequence, next.SentAt})
+	}
+}
+
+// getBacklog returns for how long the oldest Raft message that this node has yet to handle has been on its way,
+// whether in the sender's buffer, in the network or in the store's queue. It is zero below minBacklog.
+func (p *Peer) getBacklog() time.Duration {
+	if waiting := p.RaftStream.announcements; len(waiting) > 0 && p.Status.SentAt.Sub(waiting[0].sentAt) >= minBacklog {
+		return p.Status.SentAt.Sub(waiting[0].sentAt)
+	}
+	return 0
 }
 
 // MeasureRaftDelay runs once per interval, and returns how far one of the peer's two connections lags behind the other.

@@ -18,7 +18,8 @@ const (
 	CauseApply
 	// CauseRead is measured by the duration of the clients' gets of one key that miss the cache.
 	CauseRead
-	// CauseNetwork is measured by how much longer than they should the round trips to most peers take.
+	// CauseNetwork is measured by how much longer than they should the round trips to most peers take,
+	// or by how far the node is behind the Raft messages of most peers.
 	CauseNetwork
 	// CauseSpace has no duration: the disk is low.
 	CauseSpace
