@@ -5,10 +5,8 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/kv/nodelog"
+	"github.com/tidemark-db/tidemark/internal/storage/history"
 )
-
-// purgeCheckpointInterval spaces the checkpoints that let a low disk free the space of removed replicas.
-const purgeCheckpointInterval = 5 * time.Second
 
 // sizeCheckpointInterval spaces the checkpoints that save corrected sizes.
 const sizeCheckpointInterval = time.Minute
@@ -27,8 +25,8 @@ type checkpointer struct {
 
 	isRunning bool
 	startedAt hlc.Instant
-	// isExpiryDue asks for a checkpoint, which the expiry then follows.
-	isExpiryDue bool
+	// isFlushRequested is true if the maintenance of the history waits for a checkpoint.
+	isFlushRequested bool
 	// adoptions holds the staged snapshots that wait for a checkpoint. The running one has logged the first loggedAdoptionCount.
 	adoptions           []adoption
 	loggedAdoptionCount int
@@ -36,7 +34,7 @@ type checkpointer struct {
 
 // startCheckpoint starts a new segment, and copies into it the entries that are not yet applied, the streams' timestamps and the exclusions.
 func (cp *checkpointer) startCheckpoint() {
-	isDue := cp.log.SizeBytes >= cp.config.CheckpointBytes || cp.storage.versions.NeedsFlush() || cp.isExpiryDue || len(cp.adoptions) > 0 || cp.isPurgeDue()
+	isDue := cp.log.SizeBytes >= cp.config.CheckpointBytes || cp.storage.versions.NeedsFlush() || cp.isFlushRequested || len(cp.adoptions) > 0
 	isDue = isDue || cp.log.hasUnsavedSize && cp.now.Sub(cp.startedAt) >= sizeCheckpointInterval
 	if cp.isRunning || !isDue || !cp.health.isVerified() {
 		return
@@ -57,15 +55,10 @@ func (cp *checkpointer) startCheckpoint() {
 	cp.log.AfterSync(func() { cp.sealCheckpoint(segment) })
 }
 
-// isPurgeDue reports whether a purge waits for the flush of its fences.
-func (cp *checkpointer) isPurgeDue() bool {
-	return cp.health.detector.IsDiskLow && cp.now.Sub(cp.startedAt) >= purgeCheckpointInterval && cp.storage.versions.HasUnflushedFences()
-}
-
 // sealCheckpoint saves everything else that the earlier segments hold, and removes them once that is durable.
 func (cp *checkpointer) sealCheckpoint(segment uint64) {
-	var plan *expiryPlan
-	if cp.isExpiryDue = false; cp.merges.isExpiryDue() {
+	var plan *history.ExpiryPlan
+	if cp.isFlushRequested = false; cp.merges.maintainer.TryBeginExpiry() {
 		plan = cp.merges.planExpiry()
 	}
 	cp.saveDirtyReplicas()
@@ -76,7 +69,7 @@ func (cp *checkpointer) sealCheckpoint(segment uint64) {
 	flush := cp.storage.versions.Seal()
 	cp.runInBackground("flushing the write buffer", flush.Write, func() {
 		flush.Publish()
-		cp.merges.startMerge(plan)
+		cp.merges.maintainer.StartWork(plan)
 		cp.finishAdoptions(func() {
 			cp.runInBackground("removing log segments", func() error { return cp.deps.Log.RemoveBefore(segment) }, func() { cp.isRunning = false })
 		})
@@ -105,7 +98,7 @@ func (cp *checkpointer) scheduleMerges() {
 	if cp.now >= cp.merges.common.refreshAt {
 		cp.merges.refreshCommonSnapshot()
 	}
-	if cp.isExpiryDue = cp.merges.isExpiryDue(); !cp.isRunning {
-		cp.merges.startMerge(nil)
+	if cp.isFlushRequested = cp.merges.maintainer.NeedsFlush(cp.now.Sub(cp.startedAt)); !cp.isRunning {
+		cp.merges.maintainer.StartWork(nil)
 	}
 }

@@ -20,6 +20,7 @@ const (
 // diagnostics describes the store and its replicas for operators.
 type diagnostics struct {
 	*environment
+	merges       *historyCompactor
 	replicas     *replicaIndex
 	scheduler    *scheduler
 	admission    *flowcontrol.Admission
@@ -42,6 +43,8 @@ func (s *Store) GetStatus() Status {
 
 func (dg *diagnostics) describeStore() Status {
 	status := dg.counts
+	merges := dg.merges.maintainer.GetCounts()
+	status.ExpiryCount, status.JoinCount, status.NoSpaceCount = merges.ExpiryCount, merges.JoinCount, merges.NoSpaceCount
 	status.ReplicaCount, status.PendingBytes = dg.replicas.GetCount(), dg.admission.GetPendingBytes()
 	status.IsVerified = dg.health.isVerified()
 	status.WallClockOffset, status.IsClockHealthy = dg.deps.Time.MeasureWallOffset()

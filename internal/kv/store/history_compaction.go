@@ -2,26 +2,16 @@ package store
 
 import (
 	"cmp"
-	"errors"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/storage/engine"
 	"github.com/tidemark-db/tidemark/internal/storage/history"
 )
 
-// earlyExpiryDivisor shortens the pause between expiries while waiting gains nothing, or space is short.
-const earlyExpiryDivisor = 4
-
-// urgentMergeDivisor ends the pauses of a merge early enough in the retention period that it is done before the next.
-const urgentMergeDivisor = 2
-
-// noSpacePause is the time after which a merge that has found no space is tried again.
-const noSpacePause = time.Second
-
-// historyCompactor runs the merges of the node's history, one at a time. An expiry follows a checkpoint that has raised the
-// collection thresholds, so that they are durable before anything is collected. No decision involves another node.
+// historyCompactor says what the merges of the node's history may collect, and applies their results to the replicas.
+// An expiry follows a checkpoint that has raised the collection thresholds, so that they are durable before anything is collected.
+// No decision involves another node.
 type historyCompactor struct {
 	*environment
 	replicas *replicaIndex
@@ -32,34 +22,15 @@ type historyCompactor struct {
 	views    *viewPublisher
 	splitter *splitter
 
-	// isSweeping is true during the sweep that follows an expiry, and during an index prune. dueReplicas holds the replicas
-	// in which the last sweep has left expired rows, because they had no write above their threshold.
-	isSweeping  bool
+	maintainer *history.Maintainer
+	// dueReplicas holds the replicas in which the last sweep has left expired rows, because they had no write above their threshold.
 	dueReplicas map[*localReplica]bool
-	// running is nil between merges. During an interposed join, it is that join.
-	running                 *history.Merge
-	startedAt, lastExpiryAt hlc.Instant
-	// isExpiryPartial asks for the next expiry without a pause.
-	isExpiryPartial bool
-	// resumeAt follows a merge that has found no space.
-	resumeAt hlc.Instant
-	// expiryBackoff doubles with each expiry that finds no space, because each attempt needs a checkpoint, which adds a sorted run.
-	// It is zero after a complete one.
-	expiryBackoff time.Duration
-	common        commonSnapshot
+	common      commonSnapshot
 	// expiryAtOpen is the result of findLastLoggedExpiry.
 	expiryAtOpen hlc.Timestamp
 }
 
-// expiryPlan holds the thresholds that a checkpoint has saved.
-type expiryPlan struct {
-	// threshold is the node's, which is at or above those of the limits.
-	threshold hlc.Timestamp
-	limits    []history.Limit
-	// owners[i] had limits[i].
-	owners []limitOwner
-}
-
+// limitOwner is the replica of a history.Limit, as of the plan.
 type limitOwner struct {
 	replica    *localReplica
 	descriptor *meta.Descriptor
@@ -106,195 +77,55 @@ func (mg *historyCompactor) limitThreshold(r *localReplica, threshold hlc.Timest
 	return min(r.getClosed().Add(-mg.getRetention()), threshold)
 }
 
-func (mg *historyCompactor) isBusy() bool {
-	return mg.running != nil || mg.isSweeping || mg.now < mg.resumeAt
+func (mg *historyCompactor) openMaintainer() {
+	config := history.MaintainerConfig{MergeStepBytes: mg.config.MergeStepBytes, RandomSeed: mg.config.RandomSeed}
+	mg.maintainer = history.NewMaintainer(mg.storage.versions, mg, config)
 }
 
-// isExpiryDue spaces the expiries by the retention. The more versions of a key one covers, the fewer reach the base.
-func (mg *historyCompactor) isExpiryDue() bool {
-	pause, elapsed := mg.getRetention()/earlyExpiryDivisor, mg.now.Sub(mg.lastExpiryAt)
-	if mg.isExpiryPartial {
-		pause = min(pause, mg.expiryBackoff)
+// GetConditions implements history.Host.
+func (mg *historyCompactor) GetConditions() history.Conditions {
+	return history.Conditions{
+		Now: mg.now, Retention: mg.getRetention(), Threshold: mg.getCollectableThreshold(), IsDiskLow: mg.health.detector.IsDiskLow,
 	}
-	if mg.isBusy() || elapsed < pause {
-		return false
-	}
-	oldest, newest := mg.storage.versions.GetTimestampBounds()
-	oldest = min(oldest, mg.storage.versions.GetNextExpiry())
-	threshold := mg.getCollectableThreshold()
-	return oldest <= threshold && (mg.isExpiryPartial || mg.hasExpiryPeriodEnded() || newest <= threshold || mg.health.detector.IsDiskLow)
 }
 
-// hasExpiryPeriodEnded divides time into retention periods at a random offset. Nodes that started together would
-// otherwise merge together forever, and slow all replicas of a range at once.
-func (mg *historyCompactor) hasExpiryPeriodEnded() bool {
-	period := uint64(mg.getRetention())
-	offset := mg.config.RandomSeed % period
-	return mg.lastExpiryAt == 0 || (uint64(mg.now)+offset)/period != (uint64(mg.lastExpiryAt)+offset)/period
+// RunInBackground implements history.Host.
+func (mg *historyCompactor) RunInBackground(action string, work func() error, finish func()) {
+	mg.runInBackground(action, work, finish)
 }
 
 // planExpiry raises the thresholds of the replicas that have writes or expired rows above them. A checkpoint must save them next.
-func (mg *historyCompactor) planExpiry() *expiryPlan {
-	mg.lastExpiryAt, mg.isExpiryPartial = mg.now, false
+func (mg *historyCompactor) planExpiry() *history.ExpiryPlan {
 	mg.refreshCommonSnapshot()
-	plan := &expiryPlan{threshold: mg.getCollectableThreshold()}
+	plan := &history.ExpiryPlan{Threshold: mg.getCollectableThreshold()}
+	var owners []limitOwner
 	mg.replicas.visitAll(func(r *localReplica) {
 		if r.state.LastWrite <= r.state.CollectionThreshold && !mg.dueReplicas[r] || !r.isInstalled() {
 			return
 		}
-		if threshold := mg.limitThreshold(r, min(plan.threshold, mg.common.getMaxThreshold(r))); threshold > r.state.CollectionThreshold {
+		if threshold := mg.limitThreshold(r, min(plan.Threshold, mg.common.getMaxThreshold(r))); threshold > r.state.CollectionThreshold {
 			r.state.CollectionThreshold = threshold
 			mg.highestThreshold = max(mg.highestThreshold, threshold)
 			mg.views.restrictView(r, r.state.Descriptor, threshold)
 			mg.log.markDirty(r)
 		}
-		plan.limits = append(plan.limits, history.Limit{Span: r.state.Descriptor.Span, Threshold: r.state.CollectionThreshold})
-		plan.owners = append(plan.owners, limitOwner{r, r.state.Descriptor})
+		plan.Limits = append(plan.Limits, history.Limit{Span: r.state.Descriptor.Span, Threshold: r.state.CollectionThreshold})
+		owners = append(owners, limitOwner{r, r.state.Descriptor})
 	})
+	plan.OnFinish = func(unlimitedKeys [][]byte) {
+		mg.dueReplicas = map[*localReplica]bool{}
+		for _, key := range unlimitedKeys {
+			mg.dueReplicas[mg.replicas.findReplica(0, key)] = true
+		}
+		mg.updateSizes(plan.Limits, owners)
+	}
 	return plan
 }
 
-// startMerge starts the expiry of plan, which may be nil, or else a join if one is needed.
-func (mg *historyCompactor) startMerge(plan *expiryPlan) {
-	if mg.isBusy() {
-		return
-	}
-	if mg.startedAt = mg.now; plan != nil {
-		if expiry := mg.storage.versions.NewExpiry(plan.threshold, plan.limits); expiry != nil {
-			// If the expiry finds no space, the next one follows after expiryBackoff instead of the usual pause.
-			mg.isExpiryPartial = true
-			mg.runMerge(expiry, func() {
-				mg.running, mg.isExpiryPartial, mg.expiryBackoff = nil, expiry.IsPartial(), 0
-				mg.counts.ExpiryCount++
-				mg.startSweep(plan)
-			})
-			return
-		}
-		if mg.startSweep(plan); mg.isSweeping {
-			return
-		}
-	}
-	if !mg.isExpiryDue() {
-		join := mg.storage.versions.NewJoin(mg.getCollectableThreshold())
-		if join == nil && mg.health.detector.IsDiskLow {
-			join = mg.storage.versions.NewPurge()
-		}
-		if mg.runJoin(join, func() { mg.running = nil }); join == nil {
-			mg.pruneIndex()
-		}
-	}
-}
-
-// pruneIndex runs one step, so that merges can run between two.
-func (mg *historyCompactor) pruneIndex() {
-	prune := mg.storage.versions.NewIndexPrune()
-	if prune == nil {
-		return
-	}
-	var pause time.Duration
-	mg.isSweeping = true
-	mg.runInBackground("pruning the expiry index", func() (err error) {
-		if err = prune.Write(); errors.Is(err, engine.ErrNoSpace) {
-			pause, err = noSpacePause, nil
-		}
-		return err
-	}, func() { mg.isSweeping, mg.resumeAt = false, mg.now.Add(pause) })
-}
-
-// startSweep is the last part of plan.
-func (mg *historyCompactor) startSweep(plan *expiryPlan) {
-	mg.dueReplicas = nil
-	if sweep := mg.storage.versions.NewSweep(plan.threshold, plan.limits); sweep != nil {
-		mg.continueSweep(sweep, plan)
-	} else {
-		mg.updateSizes(plan)
-	}
-}
-
-// continueSweep abandons the sweep if space is lacking. The next one resumes its work.
-func (mg *historyCompactor) continueSweep(sweep *history.Sweep, plan *expiryPlan) {
-	var isDone bool
-	mg.isSweeping = true
-	mg.runInBackground("removing expired rows", func() (err error) {
-		if isDone, err = sweep.WriteNext(); errors.Is(err, engine.ErrNoSpace) {
-			isDone, err = true, nil
-		}
-		return err
-	}, func() {
-		if sweep.Publish(); !isDone {
-			mg.continueSweep(sweep, plan)
-			return
-		}
-		mg.isSweeping, mg.dueReplicas = false, map[*localReplica]bool{}
-		for _, key := range sweep.UnlimitedKeys {
-			mg.dueReplicas[mg.replicas.findReplica(0, key)] = true
-		}
-		mg.updateSizes(plan)
-	})
-}
-
-// runJoin is runMerge for a join, which may be nil.
-func (mg *historyCompactor) runJoin(join *history.Merge, done func()) {
-	if join == nil {
-		done()
-		return
-	}
-	mg.runMerge(join, func() {
-		mg.counts.JoinCount++
-		done()
-	})
-}
-
-// runMerge calls done after the last slice. A lack of space instead abandons merge, and those that it has interrupted.
-// It returns to the store's thread after each step, so that a shutdown waits for no more than one.
-func (mg *historyCompactor) runMerge(merge *history.Merge, done func()) {
-	if mg.running = merge; mg.now.Sub(mg.startedAt) > mg.getRetention()/urgentMergeDivisor {
-		merge.MakeUrgent()
-	}
-	var isSliceDone, lacksSpace bool
-	mg.runInBackground("merging history", func() (err error) {
-		isSliceDone, err = merge.WriteNext(mg.config.MergeStepBytes)
-		if lacksSpace = errors.Is(err, engine.ErrNoSpace); lacksSpace {
-			return merge.Discard()
-		}
-		return err
-	}, func() {
-		switch {
-		case lacksSpace:
-			mg.running, mg.resumeAt = nil, mg.now.Add(noSpacePause)
-			mg.counts.NoSpaceCount++
-			if merge.IsExpiry() {
-				mg.expiryBackoff = min(max(2*mg.expiryBackoff, noSpacePause), mg.getRetention())
-			}
-			// The expiry can stay due, and would otherwise keep out the joins, and the purge that can free space for it.
-			join := merge.NewFallbackJoin()
-			if join == nil && merge.IsExpiry() && mg.health.detector.IsDiskLow {
-				join = mg.storage.versions.NewPurge()
-			}
-			mg.runJoin(join, func() { mg.running = nil })
-		case isSliceDone:
-			mg.finishSlice(merge, done)
-		default:
-			mg.runMerge(merge, done)
-		}
-	})
-}
-
-func (mg *historyCompactor) finishSlice(merge *history.Merge, done func()) {
-	merge.Publish()
-	mg.runInBackground("removing merged history", merge.RemoveInputs, func() {
-		if merge.IsComplete() {
-			done()
-		} else {
-			mg.runJoin(merge.NewInterposedJoin(), func() { mg.runMerge(merge, done) })
-		}
-	})
-}
-
 // updateSizes measures a replica once the versions that may have replaced others in the base add up to a whole range.
-func (mg *historyCompactor) updateSizes(p *expiryPlan) {
-	for i, owner := range p.owners {
-		r, limit := owner.replica, &p.limits[i]
+func (mg *historyCompactor) updateSizes(limits []history.Limit, owners []limitOwner) {
+	for i, owner := range owners {
+		r, limit := owner.replica, &limits[i]
 		if r.isDestroyed() {
 			if limit.DroppedBytes > 0 || limit.HasRangeDeletions {
 				mg.splitter.measureSpan(limit.Span) // A neighbor may have taken over the outdated size.

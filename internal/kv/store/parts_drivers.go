@@ -82,7 +82,7 @@ func (p *parts) connectSupervisionParts(env *environment) {
 		watermarks: &p.watermarks, views: &p.views, retention: &p.retention, lifecycle: &p.lifecycle, applier: &p.applier,
 	}
 	p.diagnostics = diagnostics{
-		environment: env, replicas: &p.replicas, scheduler: &p.scheduler, admission: &p.admission, health: &p.health,
+		environment: env, merges: &p.merges, replicas: &p.replicas, scheduler: &p.scheduler, admission: &p.admission, health: &p.health,
 		peers: &p.peers, availability: &p.availability, storage: &p.storage, checks: &p.checks,
 	}
 }

@@ -37,6 +37,7 @@ func Open(config Config, deps Dependencies) (*Store, error) {
 	if err := s.storage.openStorage(s.replicas.findRange); err != nil {
 		return nil, err
 	}
+	s.merges.openMaintainer()
 	s.reader.openReader(s.storage.data)
 	s.connectFeed()
 	s.initializeTransfers()
@@ -59,10 +60,7 @@ func (s *Store) GetHistory() *history.Store { return s.storage.versions }
 
 // Close releases the store's views of the engine. The executor must have stopped.
 func (s *Store) Close() error {
-	err := s.storage.data.Close()
-	if s.merges.running != nil {
-		err = errors.Join(err, s.merges.running.Discard())
-	}
+	err := errors.Join(s.storage.data.Close(), s.merges.maintainer.Close())
 	for _, a := range s.checkpoints.adoptions {
 		a.snapshot.Stage.Discard()
 	}

@@ -2,11 +2,11 @@ package transaction
 
 import (
 	"fmt"
-	"math"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/storage/history/historytest"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
@@ -27,13 +27,7 @@ func (s *storedRows) validateAllKeys(t *testing.T) Verdict {
 // mergeIntoBase moves all versions through largeSpanReadAt to the base, whose expirations only the index lists.
 func (s *storedRows) mergeIntoBase(t *testing.T) {
 	t.Helper()
-	testkit.RequireNoError(t, s.versions.FlushNow())
-	for merge := s.versions.NewExpiry(largeSpanReadAt, nil); !merge.IsComplete(); {
-		_, err := merge.WriteNext(math.MaxInt64)
-		testkit.RequireNoError(t, err)
-		merge.Publish()
-		testkit.RequireNoError(t, merge.RemoveInputs())
-	}
+	testkit.RequireNoError(t, historytest.CollectVersions(s.versions, largeSpanReadAt, nil))
 	if count := s.versions.GetStats().SortedRunCount; count != 0 {
 		t.Fatalf("%d sorted runs remain after the merge, expected 0", count)
 	}

@@ -59,13 +59,13 @@ func BenchmarkWrite(b *testing.B) {
 				addVersion(index)
 			}
 			testkit.RequireNoError(b, s.FlushNow())
-			runMerge(b, s.NewExpiry(now, nil))
+			runMerge(b, s.newExpiry(now, nil))
 			startedAt, firstTimestamp := cputime.ReadTotal(), now
 			for range expiryCount {
 				for s.GetStats().SortedRunCount < flushesPerExpiry {
 					addVersion(load.drawKey())
 				}
-				runMerge(b, s.NewExpiry(now, nil))
+				runMerge(b, s.newExpiry(now, nil))
 			}
 			b.ReportMetric(float64(cputime.ReadTotal()-startedAt)/float64(now-firstTimestamp), "cpu-ns/write")
 		})
@@ -91,7 +91,7 @@ func BenchmarkLookup(b *testing.B) {
 		s.AddVersion(formatKey(batch%writerCount*(keyCount/writerCount)+batch/writerCount*batchLength+sequence%batchLength), Version{Timestamp: 1, Value: value})
 		if s.NeedsFlush() {
 			testkit.RequireNoError(b, s.FlushNow())
-			if join := s.NewJoin(0); join != nil {
+			if join := s.newJoin(0); join != nil {
 				join.MakeUrgent()
 				runMerge(b, join)
 			}

@@ -57,8 +57,8 @@ func listVersionsFrom(t *testing.T, s *Store, threshold hlc.Timestamp) string {
 func TestCrashAtEveryStepOfAMergeKeepsAllVersions(t *testing.T) {
 	const keyCount, sortedRunCount, threshold = 60, 4, 180
 	config := Config{BufferBytes: rowValueBytes, MaxSortedRunCount: 2}
-	newExpiry := func(s *Store) *Merge { return s.NewExpiry(threshold, []Limit{{Threshold: threshold}}) }
-	newJoin := func(s *Store) *Merge { return s.NewJoin(0) }
+	newExpiry := func(s *Store) *Merge { return s.newExpiry(threshold, []Limit{{Threshold: threshold}}) }
+	newJoin := func(s *Store) *Merge { return s.newJoin(0) }
 	for name, newMerge := range map[string]func(*Store) *Merge{"join": newJoin, "expiry": newExpiry} {
 		storage := &recordingEngine{Engine: memengine.New()}
 		s, err := Open(storage, config)

@@ -18,6 +18,8 @@
 // Unversioned keys share the write buffer's life cycle, so each Flush stores one consistent cut of both kinds.
 // After a crash, the store is as it was at the Seal of the last Flush that was written.
 //
+// A Maintainer decides when merges, sweeps and prunes run, and runs them.
+//
 // One thread writes, and publishes the results of background work. Cursors are safe to open from any goroutine.
 // journal/history-storage.md has the measurements.
 package history

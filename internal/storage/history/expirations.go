@@ -16,7 +16,7 @@ func (s *Store) VisitExpiryCandidates(span meta.Span, after, through hlc.Timesta
 	if err != nil {
 		return err
 	}
-	if s.GetNextExpiry() <= through {
+	if s.getNextExpiry() <= through {
 		err = s.visitIndex(encodeIndexKey(after+1, nil), func(entry indexChange) bool {
 			if entry.getExpiresAt() <= through && span.ContainsKey(entry.getKey()) {
 				through = visit(entry.getKey(), entry.getExpiresAt())

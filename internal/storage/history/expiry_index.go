@@ -104,7 +104,7 @@ func (s *Store) visitIndex(lower []byte, visit func(entry indexChange) bool) err
 func (s *Store) lowerNextExpiry(expiresAt hlc.Timestamp) {
 	s.nextExpiryMutex.Lock()
 	defer s.nextExpiryMutex.Unlock()
-	s.nextExpiry.Store(int64(min(expiresAt, s.GetNextExpiry())))
+	s.nextExpiry.Store(int64(min(expiresAt, s.getNextExpiry())))
 }
 
 func (s *Store) loadNextExpiry() error {
@@ -119,12 +119,12 @@ func (s *Store) loadNextExpiry() error {
 	return err
 }
 
-// GetNextExpiry returns a lower bound of the ExpiresAt in the base, or hlc.MaxTimestamp. It is safe for concurrent use.
-func (s *Store) GetNextExpiry() hlc.Timestamp { return hlc.Timestamp(s.nextExpiry.Load()) }
+// getNextExpiry returns a lower bound of the ExpiresAt in the base, or hlc.MaxTimestamp. It is safe for concurrent use.
+func (s *Store) getNextExpiry() hlc.Timestamp { return hlc.Timestamp(s.nextExpiry.Load()) }
 
 // loadLastExpiry follows loadNextExpiry. It searches, because an iterator only moves forward.
 func (s *Store) loadLastExpiry() (err error) {
-	if s.GetNextExpiry() == hlc.MaxTimestamp {
+	if s.getNextExpiry() == hlc.MaxTimestamp {
 		return nil
 	}
 	s.lastBaseExpiry = hlc.Timestamp(sort.Search(math.MaxInt, func(expiresAt int) bool {

@@ -16,7 +16,7 @@ func TestExpiryThatCollectsNothingIsNotPartial(t *testing.T) {
 	s, err := Open(fullEngine{memengine.New()}, Config{BufferBytes: 20 * rowValueBytes, MaxSortedRunCount: 8})
 	testkit.RequireNoError(t, err)
 	last := addSortedRuns(t, s, 100, 2)
-	expiry := s.NewExpiry(last, []Limit{{Threshold: 0}})
+	expiry := s.newExpiry(last, []Limit{{Threshold: 0}})
 	runMerge(t, expiry)
 	requireEqual(t, expiry.IsPartial(), false)
 }
@@ -26,7 +26,7 @@ func TestPurgeFreesTheBaseRowsThatAStageHasReplaced(t *testing.T) {
 	s, err := Open(storage, Config{BufferBytes: 20 * rowValueBytes, MaxSortedRunCount: 8})
 	testkit.RequireNoError(t, err)
 	last := addSortedRuns(t, s, 100, 1)
-	runMerge(t, s.NewExpiry(last, nil))
+	runMerge(t, s.newExpiry(last, nil))
 	for _, span := range []meta.Span{{End: []byte("0020")}, {Start: []byte("0050")}} {
 		stage := s.NewStage()
 		stage.ClearSpan(span)
@@ -36,7 +36,7 @@ func TestPurgeFreesTheBaseRowsThatAStageHasReplaced(t *testing.T) {
 		stage.Publish()
 	}
 	expected := listVersionsFrom(t, s, 0)
-	for purge := s.NewPurge(); purge != nil; purge = s.NewPurge() {
+	for purge := s.newPurge(); purge != nil; purge = s.newPurge() {
 		runMerge(t, purge)
 	}
 	requireEqual(t, listVersionsFrom(t, s, 0), expected)
@@ -50,13 +50,13 @@ func TestMergesWithoutSpaceAreNoOverload(t *testing.T) {
 	testkit.RequireNoError(t, err)
 	addSortedRuns(t, s, 4*maxSortedRunCount, 4*maxSortedRunCount)
 	requireEqual(t, s.IsOverloaded(), true)
-	join := s.NewJoin(0)
+	join := s.newJoin(0)
 	_, err = join.WriteNext(math.MaxInt64)
 	requireEqual(t, errors.Is(err, engine.ErrNoSpace), true)
 	requireEqual(t, s.IsOverloaded(), false)
 
 	s.storage = storage
-	runMerge(t, s.NewJoin(0))
+	runMerge(t, s.newJoin(0))
 	requireEqual(t, s.IsOverloaded(), true)
 }
 
@@ -65,9 +65,9 @@ func TestFallbackJoinTakesOnlySmallSortedRuns(t *testing.T) {
 	s, err := Open(memengine.New(), Config{BufferBytes: 20 * rowValueBytes, MaxSortedRunCount: maxSortedRunCount})
 	testkit.RequireNoError(t, err)
 	addSortedRuns(t, s, 20*maxSortedRunCount, maxSortedRunCount)
-	failed := s.NewExpiry(addSortedRuns(t, s, 3, 3), nil)
-	join := failed.NewFallbackJoin()
-	requireEqual(t, join.NewFallbackJoin(), nil)
+	failed := s.newExpiry(addSortedRuns(t, s, 3, 3), nil)
+	join := failed.newFallbackJoin()
+	requireEqual(t, join.newFallbackJoin(), nil)
 	expected := listVersionsFrom(t, s, 0)
 	runMerge(t, join)
 	requireEqual(t, s.GetStats().SortedRunCount, maxSortedRunCount+1)

@@ -77,7 +77,7 @@ func (p *indexPruner) startStep() (spans fenceSet) {
 
 // estimateOrphanBytes precedes the ingestion that clears the base under fences. An entry is about as large as a row without a value.
 func (s *Store) estimateOrphanBytes(fences fenceSet) (totalBytes int64, err error) {
-	if s.GetNextExpiry() == hlc.MaxTimestamp {
+	if s.getNextExpiry() == hlc.MaxTimestamp {
 		return 0, nil
 	}
 	for f := range fences.listAll() {
@@ -99,10 +99,10 @@ type IndexPrune struct {
 	end []byte
 }
 
-// NewIndexPrune returns the next step, or nil if no pass is in progress or can be due.
-func (s *Store) NewIndexPrune() *IndexPrune {
+// newIndexPrune returns the next step, or nil if no pass is in progress or can be due.
+func (s *Store) newIndexPrune() *IndexPrune {
 	p := &s.pruner
-	if p.nextEntry == nil && (s.GetNextExpiry() == hlc.MaxTimestamp || !p.needsCheck.Swap(false) || p.orphanBytes.Load() == 0) {
+	if p.nextEntry == nil && (s.getNextExpiry() == hlc.MaxTimestamp || !p.needsCheck.Swap(false) || p.orphanBytes.Load() == 0) {
 		return nil
 	}
 	return &IndexPrune{store: s}

@@ -29,7 +29,7 @@ func makeExpiringVersion(index int, at hlc.Timestamp) Version {
 func mergeAllIntoBase(t *testing.T, s *Store) {
 	t.Helper()
 	testkit.RequireNoError(t, s.FlushNow())
-	runMerge(t, s.NewExpiry(distantExpiry-1, nil))
+	runMerge(t, s.newExpiry(distantExpiry-1, nil))
 }
 
 // openStoreWithExpiringRows needs several steps for a pass.
@@ -113,7 +113,7 @@ func TestPruneKeepsTheEntriesOfAStage(t *testing.T) {
 	for _, isStagedDuringStep := range []bool{false, true} {
 		s := openStoreWithExpiringRows(t, memengine.New())
 		deletePrunedSpan(t, s)
-		prune := s.NewIndexPrune()
+		prune := s.newIndexPrune()
 		if isStagedDuringStep {
 			testkit.RequireNoError(t, prune.findOrphans())
 		}
@@ -143,6 +143,6 @@ func TestFewOrphansStartNoPass(t *testing.T) {
 	s := openStoreWithExpiringRows(t, largeIndexEngine{memengine.New()})
 	s.AddRangeTombstone(RangeTombstone{meta.Span{End: formatPruneKey(1)}, 2})
 	mergeAllIntoBase(t, s)
-	testkit.RequireNoError(t, s.NewIndexPrune().Write())
-	requireEqual(t, s.NewIndexPrune(), nil)
+	testkit.RequireNoError(t, s.newIndexPrune().Write())
+	requireEqual(t, s.newIndexPrune(), nil)
 }

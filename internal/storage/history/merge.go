@@ -41,7 +41,7 @@ type Merge struct {
 	published          []*sortedRun
 	space              scratchSpace
 	isExpiry, isUrgent bool
-	// isFallback is true for a result of NewFallbackJoin.
+	// isFallback is true for a result of newFallbackJoin.
 	isFallback bool
 	// hasOmittedInputs is true if further sorted runs have expired.
 	hasOmittedInputs bool
@@ -114,9 +114,6 @@ func (m *Merge) divideTombstones() {
 
 // MakeUrgent ends the pauses with which the merge leaves the disk and the processors to other work.
 func (m *Merge) MakeUrgent() { m.isUrgent = true }
-
-// IsExpiry reports whether NewExpiry has returned the merge.
-func (m *Merge) IsExpiry() bool { return m.isExpiry }
 
 func (m *Merge) getPurpose() engine.Purpose {
 	if m.isExpiry {
@@ -235,7 +232,7 @@ func (m *Merge) replaceInBase(key []byte, v Version) {
 	m.base.replaceKey(key, v)
 	var former Version
 	switch {
-	case m.store.GetNextExpiry() == hlc.MaxTimestamp:
+	case m.store.getNextExpiry() == hlc.MaxTimestamp:
 	case v.IsTombstone || v.ExpiresAt != 0:
 		former = tableLayer{baseFormat{}}.findVersion(&m.cursor.view, key, hlc.MaxTimestamp)
 	default:

@@ -15,8 +15,8 @@ const buffersPerSlice = 8
 // fallbackShareDivisor bounds the input of a fallback join to a share of a write buffer.
 const fallbackShareDivisor = 4
 
-// GetTimestampBounds covers the versions above the base. Without any, oldest is hlc.MaxTimestamp.
-func (s *Store) GetTimestampBounds() (oldest, newest hlc.Timestamp) {
+// getTimestampBounds covers the versions above the base. Without any, oldest is hlc.MaxTimestamp.
+func (s *Store) getTimestampBounds() (oldest, newest hlc.Timestamp) {
 	oldest, layers := hlc.MaxTimestamp, s.layers.Load()
 	for _, pair := range layers.buffers {
 		oldest, newest = min(oldest, pair.versions.oldest), max(newest, pair.versions.newest)
@@ -63,9 +63,9 @@ func countUnexpired(sortedRuns []*sortedRun, threshold hlc.Timestamp) int {
 	return count
 }
 
-// NewExpiry returns the merge of the sorted runs that have expired at threshold, or nil.
+// newExpiry returns the merge of the sorted runs that have expired at threshold, or nil.
 // limits is in key order. A key outside them is read only at or above its newest version and range tombstone.
-func (s *Store) NewExpiry(threshold hlc.Timestamp, limits []Limit) *Merge {
+func (s *Store) newExpiry(threshold hlc.Timestamp, limits []Limit) *Merge {
 	s.sweptThrough = max(s.sweptThrough, threshold)
 	s.gaps.removeCollected(threshold)
 	sortedRuns := s.layers.Load().sortedRuns
@@ -91,10 +91,10 @@ func (s *Store) NewExpiry(threshold hlc.Timestamp, limits []Limit) *Merge {
 	return merge
 }
 
-// NewJoin returns a merge that reduces the number of sorted runs, or nil if that is within its limit.
+// newJoin returns a merge that reduces the number of sorted runs, or nil if that is within its limit.
 // Only a long retention, a history hold or a bulk load leaves so many.
 // Those that have expired at threshold count only in a backlog, because the next expiry removes them without a rewrite.
-func (s *Store) NewJoin(threshold hlc.Timestamp) *Merge {
+func (s *Store) newJoin(threshold hlc.Timestamp) *Merge {
 	sortedRuns := s.layers.Load().sortedRuns
 	if !s.hasMergeBacklog() && countUnexpired(sortedRuns, threshold) <= s.config.MaxSortedRunCount {
 		return nil
@@ -106,9 +106,27 @@ func (s *Store) NewJoin(threshold hlc.Timestamp) *Merge {
 	return join
 }
 
-// NewFallbackJoin follows m's lack of space. It returns a join of small sorted runs, or nil if they are few or m is such a join.
+// newJoinOfSmallRuns returns a join of expired sorted runs that fit into one write buffer together, or nil if few are small.
+// Light writes leave one per retention period while the expiry is postponed, and a scan reads each.
+func (s *Store) newJoinOfSmallRuns(threshold hlc.Timestamp) *Merge {
+	const smallShareDivisor = 4
+	sortedRuns, sizeBytes := s.layers.Load().sortedRuns, s.config.BufferBytes
+	expired, smallCount := sortedRuns[countUnexpired(sortedRuns, threshold):], 0
+	for _, g := range expired {
+		if g.sizeBytes < sizeBytes/smallShareDivisor {
+			smallCount++
+		}
+	}
+	if smallCount < s.config.MaxSortedRunCount/smallShareDivisor {
+		return nil
+	}
+	sizeBytes = min(sizeBytes, s.storage.GetFreeBytes()/2)
+	return s.newJoinOf(expired, scratchSpace{totalBytes: sizeBytes, sliceBytes: sizeBytes})
+}
+
+// newFallbackJoin follows m's lack of space. It returns a join of small sorted runs, or nil if they are few or m is such a join.
 // Otherwise the flushes would add up for as long as a large merge fails.
-func (m *Merge) NewFallbackJoin() *Merge {
+func (m *Merge) newFallbackJoin() *Merge {
 	s := m.store
 	sortedRuns := s.layers.Load().sortedRuns
 	if m.isFallback || len(sortedRuns) <= s.config.MaxSortedRunCount {
@@ -122,9 +140,9 @@ func (m *Merge) NewFallbackJoin() *Merge {
 	return join
 }
 
-// NewInterposedJoin returns a join of newer sorted runs, to run between two slices of m, or nil.
+// newInterposedJoin returns a join of newer sorted runs, to run between two slices of m, or nil.
 // Otherwise the flushes during a long merge would add up to an overload.
-func (m *Merge) NewInterposedJoin() *Merge {
+func (m *Merge) newInterposedJoin() *Merge {
 	s := m.store
 	sortedRuns := s.layers.Load().sortedRuns
 	newer := sortedRuns[:slices.Index(sortedRuns, m.published[0])]

@@ -61,7 +61,7 @@ func (m *storeMachine) runBackgroundSteps(t *rapid.T) {
 	m.Commit(t)
 	sweepBase := func(t *rapid.T) {
 		if m.mergeStep == nil {
-			runSweep(t, m.store.NewSweep(m.advanceThresholds(t)))
+			runSweep(t, m.store.newSweep(m.advanceThresholds(t)))
 		}
 	}
 	steps := []func(*rapid.T){m.collectAllHistory, m.CompleteFlush, m.ContinueFlush, m.ContinueMerge, m.CompleteSlice, sweepBase, m.ContinuePrune, m.CompletePrune}
@@ -75,7 +75,7 @@ func (m *storeMachine) collectAllHistory(t *rapid.T) {
 	m.CompleteFlush(t)
 	if m.mergeStep == nil {
 		m.thresholds = [2]hlc.Timestamp{m.now, m.now}
-		m.startSlice(m.store.NewExpiry(m.advanceThresholds(t)))
+		m.startSlice(m.store.newExpiry(m.advanceThresholds(t)))
 	}
 	for stepCount := rapid.SampledFrom([]int{100, 0, 1, 3}).Draw(t, "stepCount"); stepCount > 0 && m.mergeStep != nil; stepCount-- {
 		m.mergeStep(t)

@@ -45,7 +45,7 @@ func (m *storeMachine) SweepBase(t *rapid.T) {
 	if m.mergeStep != nil || m.store.hasMergeBacklog() {
 		return
 	}
-	runSweep(t, m.store.NewSweep(m.advanceThresholds(t)))
+	runSweep(t, m.store.newSweep(m.advanceThresholds(t)))
 	c, err := m.store.openBaseCursor()
 	testkit.RequireNoError(t, err)
 	sweepLimit := hlc.MaxTimestamp

@@ -17,7 +17,7 @@ func (m *storeMachine) ContinuePrune(t *rapid.T) {
 	if m.prune != nil {
 		m.finishPrune(t)
 	} else if m.mergeStep == nil {
-		if m.prune = m.store.NewIndexPrune(); m.prune != nil {
+		if m.prune = m.store.newIndexPrune(); m.prune != nil {
 			testkit.RequireNoError(t, m.prune.findOrphans())
 		}
 	}
@@ -59,7 +59,7 @@ func (m *storeMachine) RestoreRows(t *rapid.T) {
 }
 
 func runPrune(t rapid.TB, s *Store) {
-	for prune := s.NewIndexPrune(); prune != nil; prune = s.NewIndexPrune() {
+	for prune := s.newIndexPrune(); prune != nil; prune = s.newIndexPrune() {
 		testkit.RequireNoError(t, prune.Write())
 	}
 }
@@ -78,7 +78,7 @@ func checkIndexHasAllVersions(t rapid.TB, s *Store) {
 	c, err := s.openBaseCursor()
 	testkit.RequireNoError(t, err)
 	for c.SeekKey(nil); c.IsValid; c.MoveToNextKey() {
-		if c.ExpiresAt != 0 && (!entries[string(encodeIndexKey(c.ExpiresAt, c.Key))] || s.GetNextExpiry() == hlc.MaxTimestamp) {
+		if c.ExpiresAt != 0 && (!entries[string(encodeIndexKey(c.ExpiresAt, c.Key))] || s.getNextExpiry() == hlc.MaxTimestamp) {
 			t.Errorf("the expiry index has no entry for key %q, which expires at %d", c.Key, c.ExpiresAt)
 		}
 	}

@@ -24,7 +24,7 @@ func (m *storeMachine) StageSpans(t *rapid.T) {
 	}
 	stages = rapid.Permutation(stages).Draw(t, "order")
 	if m.CompletePrune(t); m.mergeStep == nil {
-		runSweep(t, m.store.NewSweep(m.now+hlc.Timestamp(rapid.IntRange(0, 40).Draw(t, "sweepLead")), nil))
+		runSweep(t, m.store.newSweep(m.now+hlc.Timestamp(rapid.IntRange(0, 40).Draw(t, "sweepLead")), nil))
 	}
 	m.commitStages(t, stages...)
 }

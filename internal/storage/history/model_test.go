@@ -153,15 +153,15 @@ func (m *storeMachine) ContinueMerge(t *rapid.T) {
 		return
 	}
 	m.finishPrune(t)
-	merge := m.store.NewJoin(0)
+	merge := m.store.newJoin(0)
 	if merge == nil && rapid.Bool().Draw(t, "isDiskLow") {
-		merge = m.store.NewPurge()
+		merge = m.store.newPurge()
 	}
 	if merge == nil {
 		for i := range m.thresholds {
 			m.thresholds[i] += hlc.Timestamp(rapid.Int64Range(0, int64(m.now-m.thresholds[i])).Draw(t, "advance"))
 		}
-		merge = m.store.NewExpiry(max(m.thresholds[0], m.thresholds[1]), []Limit{
+		merge = m.store.newExpiry(max(m.thresholds[0], m.thresholds[1]), []Limit{
 			{Span: meta.Span{End: []byte(middleKey)}, Threshold: m.thresholds[0]}, {Span: meta.Span{Start: []byte(middleKey)}, Threshold: m.thresholds[1]},
 		})
 	}
@@ -181,7 +181,7 @@ func (m *storeMachine) startSlice(added *Merge) {
 		if testkit.RequireNoError(t, merge.RemoveInputs()); merge.IsComplete() {
 			m.startSlice(nil)
 		} else {
-			m.startSlice(merge.NewInterposedJoin())
+			m.startSlice(merge.newInterposedJoin())
 		}
 	}
 	m.mergeStep = func(t *rapid.T) {

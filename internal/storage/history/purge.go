@@ -17,11 +17,11 @@ type purgePass struct {
 	needsBaseCleared bool
 }
 
-// HasUnflushedFences reports whether a span has been cleared since the last Seal. A purge sees that only after a flush.
-func (s *Store) HasUnflushedFences() bool { return s.active.versions.pending.fences.tree != nil }
+// hasUnflushedFences reports whether a span has been cleared since the last Seal. A purge sees that only after a flush.
+func (s *Store) hasUnflushedFences() bool { return s.active.versions.pending.fences.tree != nil }
 
-// NewPurge returns a join of one sorted run that omits what the fences of newer ones hide, or nil if none is left or fits.
-func (s *Store) NewPurge() *Merge {
+// newPurge returns a join of one sorted run that omits what the fences of newer ones hide, or nil if none is left or fits.
+func (s *Store) newPurge() *Merge {
 	if merge := s.continuePurge(); merge != nil {
 		return merge
 	}

@@ -18,15 +18,15 @@ func TestPurgeRemovesOnlyTheVersionsBeforeAClear(t *testing.T) {
 	for index, span := range []meta.Span{{Start: []byte("0100"), End: []byte("0200")}, {Start: []byte("0250"), End: []byte("0350")}} {
 		s.ClearSpan(span)
 		s.AddVersion(span.Start, Version{Timestamp: last + 1, Value: []byte("later")})
-		requireEqual(t, s.HasUnflushedFences(), true)
-		requireEqual(t, s.NewPurge() == nil, true)
+		requireEqual(t, s.hasUnflushedFences(), true)
+		requireEqual(t, s.newPurge() == nil, true)
 		testkit.RequireNoError(t, s.FlushNow())
 		for range sortedRunCount {
-			for merge := s.NewPurge(); !merge.IsComplete(); {
+			for merge := s.newPurge(); !merge.IsComplete(); {
 				runSlice(t, merge)
 			}
 		}
-		requireEqual(t, s.NewPurge() == nil, true)
+		requireEqual(t, s.newPurge() == nil, true)
 		requireEqual(t, countEntries(t, storage, engine.PrefixHistory), rowCount-99*(index+1))
 	}
 }

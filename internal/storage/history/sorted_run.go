@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	filterBitsPerKey = 10
+	// A lookup passes the filters of about 30 sorted runs, and reads a block for each false match.
+	filterBitsPerKey = 14
 	filterPolicy     = bloom.FilterPolicy(filterBitsPerKey)
 )
 
@@ -68,6 +69,8 @@ type sortedRun struct {
 	tombstones *tombstoneTree
 	// timestampBlocks is empty if the sorted run was loaded by Open, or is incomplete.
 	timestampBlocks timestampBlocks
+	// samples is nil in the same cases.
+	samples *versionSamples
 }
 
 type keyInterval struct{ first, last []byte }

@@ -32,7 +32,7 @@ type sortedRunWriter struct {
 }
 
 func (s *Store) newSortedRunWriter(id sortedRunID) *sortedRunWriter {
-	return &sortedRunWriter{sortedRun: sortedRun{id: id, oldest: hlc.MaxTimestamp}, config: &s.config, keys: filterPolicy.NewWriter(sstable.TableFilter)}
+	return &sortedRunWriter{sortedRun: sortedRun{id: id, oldest: hlc.MaxTimestamp, samples: new(versionSamples)}, config: &s.config, keys: filterPolicy.NewWriter(sstable.TableFilter)}
 }
 
 // startTables directs the next versions to ingestion.
@@ -44,6 +44,7 @@ func (w *sortedRunWriter) addVersion(key []byte, v Version) {
 	w.tables.addVersion(key, v)
 	w.oldest, w.newest = min(w.oldest, v.Timestamp), max(w.newest, v.Timestamp)
 	w.expiries.addExpiry(v.ExpiresAt)
+	w.samples.addVersion(key, v)
 	w.sizeBytes += GetVersionSize(key, v.Value)
 	isNewKey := len(w.intervals) == 0 || !bytes.Equal(key, w.intervals[len(w.intervals)-1].last)
 	if isNewKey {
@@ -82,14 +83,14 @@ func (w *sortedRunWriter) joinIntervals() {
 	w.intervals, w.intervalBytes = w.intervals[:(count+1)/2], w.intervalBytes/2
 }
 
-// finishSortedRun is saveSummary after the last version. Only this sorted run has a filter and timestamp blocks.
+// finishSortedRun is saveSummary after the last version. Only this sorted run has a filter, timestamp blocks and samples.
 func (w *sortedRunWriter) finishSortedRun(summaries engine.TableWriter, r rank) (*sortedRun, error) {
 	if w.keys != nil {
 		w.filter = w.keys.Finish(nil)
 	}
 	finished, err := w.saveSummary(summaries, r)
 	if finished != nil {
-		finished.timestampBlocks = w.blockWriter.blocks
+		finished.timestampBlocks, finished.samples = w.blockWriter.blocks, w.samples
 	}
 	return finished, err
 }

@@ -23,7 +23,7 @@ const rowValueBytes = 1000
 // addSortedRuns writes rowCount keys once each, which every sorted run spans. It returns the last timestamp.
 func addSortedRuns(t *testing.T, s *Store, rowCount, sortedRunCount int) (last hlc.Timestamp) {
 	t.Helper()
-	_, last = s.GetTimestampBounds()
+	_, last = s.getTimestampBounds()
 	for first := range sortedRunCount {
 		for index := first; index < rowCount; index += sortedRunCount {
 			last++
@@ -48,8 +48,8 @@ func TestExpiryNeedsLittleScratchSpace(t *testing.T) {
 		s, err := Open(storage, Config{BufferBytes: keysPerBuffer * rowValueBytes, MaxSortedRunCount: 2})
 		testkit.RequireNoError(t, err)
 		last := addSortedRuns(t, s, keyCount, test.sortedRunCount)
-		requireEqual(t, s.NewJoin(0) == nil, storage.GetFreeBytes() == 0)
-		for merge := s.NewExpiry(last, nil); merge != nil; {
+		requireEqual(t, s.newJoin(0) == nil, storage.GetFreeBytes() == 0)
+		for merge := s.newExpiry(last, nil); merge != nil; {
 			countBefore := countEntries(t, storage, engine.PrefixBase)
 			runSlice(t, merge)
 			baseCount := countEntries(t, storage, engine.PrefixBase)
@@ -58,7 +58,7 @@ func TestExpiryNeedsLittleScratchSpace(t *testing.T) {
 			}
 			if requireEqual(t, baseCount+countEntries(t, storage, engine.PrefixHistory), keyCount); merge.IsComplete() {
 				requireEqual(t, merge.IsPartial(), baseCount < keyCount)
-				merge = s.NewExpiry(last, nil)
+				merge = s.newExpiry(last, nil)
 			}
 		}
 		requireEqual(t, countEntries(t, storage, engine.PrefixBase), keyCount)
@@ -69,11 +69,11 @@ func TestFlushesDuringALongMergeCauseNoOverload(t *testing.T) {
 	const maxSortedRunCount = 16
 	s, err := Open(memengine.New(), Config{BufferBytes: rowValueBytes, MaxSortedRunCount: maxSortedRunCount})
 	testkit.RequireNoError(t, err)
-	merge := s.NewExpiry(addSortedRuns(t, s, 1000, maxSortedRunCount), nil)
+	merge := s.newExpiry(addSortedRuns(t, s, 1000, maxSortedRunCount), nil)
 	for runSlice(t, merge); !merge.IsComplete(); runSlice(t, merge) {
 		addSortedRuns(t, s, 2, 2)
 		requireEqual(t, s.IsOverloaded(), false)
-		if join := merge.NewInterposedJoin(); join != nil {
+		if join := merge.newInterposedJoin(); join != nil {
 			runMerge(t, join)
 		}
 	}
@@ -141,9 +141,9 @@ func TestDeletedVersionsExpireWithoutAnyScratchSpace(t *testing.T) {
 		s.AddVersion([]byte("a"), v)
 		testkit.RequireNoError(t, s.FlushNow())
 	}
-	_, err = s.NewExpiry(2, nil).WriteNext(math.MaxInt64)
+	_, err = s.newExpiry(2, nil).WriteNext(math.MaxInt64)
 	requireEqual(t, errors.Is(err, engine.ErrNoSpace), true)
-	runMerge(t, s.NewExpiry(2, nil))
+	runMerge(t, s.newExpiry(2, nil))
 	requireEqual(t, countEntries(t, storage, engine.PrefixHistory), 0)
 }
 

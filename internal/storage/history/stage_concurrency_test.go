@@ -82,7 +82,7 @@ func writeStagesConcurrently(t *testing.T, s *Store, spanIndexes []int) (stages 
 			}
 		})
 	}
-	if join := s.NewJoin(0); join != nil {
+	if join := s.newJoin(0); join != nil {
 		runMerge(t, join)
 	}
 	return stages

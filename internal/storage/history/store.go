@@ -148,7 +148,7 @@ func Open(storage engine.Engine, config Config) (*Store, error) {
 	s.active = s.newBufferPair()
 	s.layers.Store(&layerSet{buffers: []*bufferPair{s.active}, sortedRuns: sortedRuns})
 	err = cmp.Or(s.removeOrphans(sortedRuns), s.loadNextExpiry(), s.loadLastExpiry(), s.loadBaseBound(), s.loadSeriesBounds())
-	if s.GetNextExpiry() != hlc.MaxTimestamp {
+	if s.getNextExpiry() != hlc.MaxTimestamp {
 		s.pruner.addOrphanBytes(unknownOrphanBytes)
 	}
 	return s, err

@@ -117,7 +117,7 @@ func TestReadsProbeOnlyTheGenerationsThatMayHoldTheirKeys(t *testing.T) {
 	s.AddVersion([]byte("m idle"), Version{Timestamp: 1})
 	s.AddVersion([]byte("z 5 unwritten"), Version{Timestamp: 1})
 	testkit.RequireNoError(t, s.FlushNow())
-	runMerge(t, s.NewExpiry(1, nil))
+	runMerge(t, s.newExpiry(1, nil))
 	for at := hlc.Timestamp(2); at < 10; at++ {
 		for _, key := range []string{"a", "z 0", "z 9"} {
 			s.AddVersion([]byte(key), Version{Timestamp: at})
@@ -155,7 +155,7 @@ func TestExpiryLeavesOneEntryPerLiveKey(t *testing.T) {
 		testkit.RequireNoError(t, s.FlushNow())
 		if at%5 == 0 {
 			limits := []Limit{{Span: meta.Span{End: []byte("l")}, Threshold: at}}
-			runMerge(t, s.NewExpiry(at, limits))
+			runMerge(t, s.newExpiry(at, limits))
 			versionBytes := GetVersionSize([]byte("kept"), nil)
 			requireEqual(t, [2]int64{limits[0].DroppedBytes, limits[0].MovedBytes}, [2]int64{4 * versionBytes, versionBytes})
 		}
@@ -169,7 +169,7 @@ func TestExpiryTakesAPartlyExpiredGenerationOnlyIfItIsLarge(t *testing.T) {
 		s, _ := openCountedStore(t)
 		threshold := addSortedRuns(t, s, 10, 1) + 1
 		addSortedRuns(t, s, partlyExpiredRowCount, 1)
-		requireEqual(t, len(s.NewExpiry(threshold, nil).inputs), expectedInputCount)
+		requireEqual(t, len(s.newExpiry(threshold, nil).inputs), expectedInputCount)
 	}
 }
 
@@ -177,9 +177,9 @@ func TestExpiredGenerationsCauseAJoinOnlyInABacklog(t *testing.T) {
 	s, _ := openCountedStore(t)
 	maxCount := s.config.MaxSortedRunCount
 	addSortedRuns(t, s, maxCount+2, maxCount+2)
-	requireEqual(t, s.NewJoin(1) != nil, true)
-	requireEqual(t, s.NewJoin(2) != nil, false)
-	requireEqual(t, s.NewJoin(addSortedRuns(t, s, 1, 1)) != nil, true)
+	requireEqual(t, s.newJoin(1) != nil, true)
+	requireEqual(t, s.newJoin(2) != nil, false)
+	requireEqual(t, s.newJoin(addSortedRuns(t, s, 1, 1)) != nil, true)
 }
 
 func TestJoinsBoundTheGenerationsAndRewriteLittle(t *testing.T) {
@@ -189,7 +189,7 @@ func TestJoinsBoundTheGenerationsAndRewriteLittle(t *testing.T) {
 	for at := hlc.Timestamp(1); at <= flushCount; at++ {
 		s.AddVersion([]byte("a"), Version{Timestamp: at})
 		testkit.RequireNoError(t, s.FlushNow())
-		if merge := s.NewJoin(0); merge != nil {
+		if merge := s.newJoin(0); merge != nil {
 			rewrittenBytes += sumSizes(merge.inputs)
 			runMerge(t, merge)
 		}

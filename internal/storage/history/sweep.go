@@ -21,13 +21,13 @@ type Sweep struct {
 	UnlimitedKeys [][]byte
 }
 
-// NewSweep returns a sweep of the versions that have expired both at threshold and at that of their Limit,
+// newSweep returns a sweep of the versions that have expired both at threshold and at that of their Limit,
 // or nil if there are none. limits is in key order.
-func (s *Store) NewSweep(threshold hlc.Timestamp, limits []Limit) *Sweep {
-	if threshold = s.limitSweep(threshold); s.GetNextExpiry() > threshold {
+func (s *Store) newSweep(threshold hlc.Timestamp, limits []Limit) *Sweep {
+	if threshold = s.limitSweep(threshold); s.getNextExpiry() > threshold {
 		return nil
 	}
-	return &Sweep{store: s, threshold: threshold, limits: limits, nextEntry: encodeIndexKey(s.GetNextExpiry(), nil)}
+	return &Sweep{store: s, threshold: threshold, limits: limits, nextEntry: encodeIndexKey(s.getNextExpiry(), nil)}
 }
 
 // WriteNext runs one step. It blocks, and may run on any goroutine. It can fail with engine.ErrNoSpace.

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -118,40 +119,27 @@ func (r *concurrentRun) startFlush() {
 	})
 }
 
+// startMerge starts an expiry, or else a join if one is needed.
 func (r *concurrentRun) startMerge(flushedThrough hlc.Timestamp) {
-	versions, finish := r.store.versions, func() { r.isMerging = false }
-	if r.isMerging = true; r.random.IntN(4) != 0 {
-		r.runMerge(versions.NewJoin(0), finish)
-		return
+	var plan *history.ExpiryPlan
+	if r.random.IntN(4) == 0 {
+		threshold := max(hlc.Timestamp(r.threshold.Load()), flushedThrough-hlc.Timestamp(r.random.IntN(3000)))
+		r.threshold.Store(int64(threshold))
+		plan = &history.ExpiryPlan{Threshold: threshold, Limits: []history.Limit{{Threshold: threshold}}, OnFinish: func([][]byte) {}}
 	}
-	threshold := max(hlc.Timestamp(r.threshold.Load()), flushedThrough-hlc.Timestamp(r.random.IntN(3000)))
-	r.threshold.Store(int64(threshold))
-	limits := []history.Limit{{Threshold: threshold}}
-	r.runMerge(versions.NewExpiry(threshold, limits), func() { r.runSweep(versions.NewSweep(threshold, limits), finish) })
+	history.NewMaintainer(r.store.versions, r, history.MaintainerConfig{MergeStepBytes: 1 << 40}).StartWork(plan)
 }
 
-func (r *concurrentRun) runMerge(merge *history.Merge, next func()) {
-	if merge == nil || merge.IsComplete() {
-		next()
-		return
-	}
-	r.runInBackground(func() error { _, err := merge.WriteNext(1 << 40); return err }, func() {
-		merge.Publish()
-		r.runInBackground(merge.RemoveInputs, func() { r.runMerge(merge, next) })
-	})
+func (r *concurrentRun) GetConditions() history.Conditions {
+	return history.Conditions{Retention: time.Hour}
 }
 
-func (r *concurrentRun) runSweep(sweep *history.Sweep, next func()) {
-	if sweep == nil {
-		next()
-		return
-	}
-	var isDone bool
-	r.runInBackground(func() (err error) { isDone, err = sweep.WriteNext(); return err }, func() {
-		if sweep.Publish(); isDone {
-			sweep = nil
-		}
-		r.runSweep(sweep, next)
+// RunInBackground runs the steps of merges and sweeps.
+func (r *concurrentRun) RunInBackground(_ string, work func() error, finish func()) {
+	r.isMerging = true
+	r.runInBackground(work, func() {
+		r.isMerging = false
+		finish()
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -16,6 +15,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/storage/engine"
 	"github.com/tidemark-db/tidemark/internal/storage/engine/pebbleengine"
 	"github.com/tidemark-db/tidemark/internal/storage/history"
+	"github.com/tidemark-db/tidemark/internal/storage/history/historytest"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
@@ -74,13 +74,7 @@ func openVersions(t reporter, storage engine.Engine) *history.Store {
 
 // collectGarbage removes every version that no read at or above threshold needs. The batch must be committed.
 func collectGarbage(t reporter, store *Store, threshold hlc.Timestamp) {
-	testkit.RequireNoError(t, store.versions.FlushNow())
-	if merge := store.versions.NewExpiry(hlc.MaxTimestamp, []history.Limit{{Threshold: threshold}}); merge != nil {
-		_, err := merge.WriteNext(math.MaxInt64)
-		testkit.RequireNoError(t, err)
-		merge.Publish()
-		testkit.RequireNoError(t, merge.RemoveInputs())
-	}
+	testkit.RequireNoError(t, historytest.CollectVersions(store.versions, hlc.MaxTimestamp, []history.Limit{{Threshold: threshold}}))
 }
 
 func formatKey(index int) []byte { return fmt.Appendf(nil, "shipment/%010d", index) }

@@ -4,6 +4,7 @@ package memengine
 import (
 	"bytes"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -47,8 +48,17 @@ func (e *Engine) NewIngestion() engine.Ingestion { return &ingestion{engine: e} 
 // NewOptionalIngestion implements engine.Engine.
 func (e *Engine) NewOptionalIngestion() engine.Ingestion { return e.NewIngestion() }
 
-// EstimateTableBytes implements engine.Engine. There are no tables.
-func (e *Engine) EstimateTableBytes(_, _ []byte) (int64, error) { return 0, nil }
+// EstimateTableBytes implements engine.Engine. There are no tables, so it adds up the keys and values.
+func (e *Engine) EstimateTableBytes(first, last []byte) (sizeBytes int64, _ error) {
+	iterator, err := e.NewIterator(first, slices.Concat(last, []byte{0}))
+	if err != nil {
+		return 0, err
+	}
+	for isValid := iterator.SeekGE(first); isValid; isValid = iterator.Next() {
+		sizeBytes += int64(len(iterator.Key()) + len(iterator.Value()))
+	}
+	return sizeBytes, iterator.Close()
+}
 
 // GetFreeBytes implements engine.Engine.
 func (e *Engine) GetFreeBytes() int64 { return math.MaxInt64 - e.usedBytes.Load() }
