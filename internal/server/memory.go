@@ -50,8 +50,12 @@ const minBacklogBytes = 8 << 20
 // minBaseFlushBufferBytes is the write buffer from which store.Config.FlushesToBase is set. A smaller one fills no table.
 const minBaseFlushBufferBytes = 16 << 20
 
-// maxBufferBytes bounds the log that a restart replays.
-const maxBufferBytes = 128 << 20
+// maxBufferBytes bounds the log that a restart replays, to about 4 s. A larger buffer would save joins (journal/write-amplification.md).
+const maxBufferBytes = 512 << 20
+
+// The log, the ballast and a merge's slice are each a multiple of the write buffer.
+// So it exceeds smallDiskBufferBytes only up to a diskShareDivisor-th of the disk.
+const smallDiskBufferBytes, diskShareDivisor = 128 << 20, 512
 
 // Beyond largeEngineBytes, the block cache grows only enough for the indexes and filters of data of several times the budget.
 const largeEngineBytes = 256 << 20
@@ -103,6 +107,12 @@ func planMemory(totalBytes int64) memoryPlan {
 		watchCount:        int(totalBytes / memoryBytesPerWatch),
 		backlogBytes:      int(max(totalBytes/64, minBacklogBytes)),
 	}
+}
+
+// fitToDisk returns the plan for a file system of diskBytes. The Go heap gets the memory of a smaller write buffer.
+func (p memoryPlan) fitToDisk(diskBytes uint64) memoryPlan {
+	p.bufferBytes = min(p.bufferBytes, max(int64(diskBytes/diskShareDivisor), smallDiskBufferBytes))
+	return p
 }
 
 func (p memoryPlan) newCacheLoan(cache resizableCache) cacheLoan {

@@ -65,7 +65,7 @@ func (p *process) applyMemoryPlan(plan memoryPlan, r *runningNode, front *fronte
 			PendingBytes: plan.pendingBytes, MinWindowBytes: plan.minWindowBytes, IncomingSnapshotBytes: plan.intakeBytes,
 		})
 	})
-	r.node.Store.GetFeed().LimitMemory(int(plan.bufferBytes))
+	r.node.Store.GetFeed().LimitMemory(int(min(plan.bufferBytes, p.memory.bufferBytes)))
 	r.node.LimitQueues(plan.inboxBytes, plan.intakeBytes)
 	r.transport.SetBacklogBytes(plan.backlogBytes)
 	r.gateway.SetGatewayLimits(plan.gatewayBytes, plan.watchCount)

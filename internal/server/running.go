@@ -211,6 +211,7 @@ func (p *process) newNodeConfig(nodeID meta.NodeID) node.Config {
 	config.Store.RetainedLogBytes, config.Store.CopiedRecordBytes = p.memory.retainedLogBytes, p.memory.copiedRecordBytes
 	config.Store.IncomingSnapshotBytes, config.IntakeBytes = p.memory.intakeBytes, p.memory.intakeBytes
 	config.InboxBytes = p.memory.inboxBytes
+	config.Store.CheckpointBytes = max(config.Store.CheckpointBytes, p.memory.bufferBytes)
 	config.Store.FlushesToBase = p.memory.bufferBytes >= minBaseFlushBufferBytes
 	config.System.Versions = p.versions
 	config.System.RandomSeed = rand.Uint64()

@@ -120,6 +120,11 @@ func newProcess(config Config) (*process, error) {
 	if p.directory, err = datadir.Open(config.DataDirectory, config.Region); err != nil {
 		return nil, err
 	}
+	space, err := p.directory.MeasureSpace()
+	if err != nil {
+		return nil, errors.Join(err, p.directory.Close())
+	}
+	p.memory = p.memory.fitToDisk(space.TotalBytes)
 	p.guardFiles()
 	p.versions = p.newVersionTracker()
 	if config.HasFaultInjection {

@@ -19,6 +19,9 @@ import (
 // minBallastBytes lets the engine rewrite one table beside the log.
 const minBallastBytes = 32 << 20
 
+// firstLevelFactor times --memory is an eighth of the data on a node of the recommended proportions.
+const firstLevelFactor = 2
+
 // guardFiles reserves enough space for the checkpoint of both write buffers.
 func (p *process) guardFiles() {
 	p.guardedFS = diskspace.Wrap(p.fs, diskspace.Config{
@@ -41,16 +44,17 @@ func (p *process) openStorage(onFatalError func(error)) (*storage, error) {
 		return nil, err
 	}
 	opened.engine, err = pebbleengine.Open(pebbleengine.Config{
-		FS:           p.fs,
-		Directory:    p.directory.GetEnginePath(),
-		MustExist:    p.directory.GetIdentity().NodeID != 0,
-		MemoryBytes:  p.memory.engineBytes,
-		IndexBytes:   p.memory.indexBytes,
-		DiskBytes:    space.TotalBytes,
-		MaxOpenFiles: p.descriptors.engineFileCount,
-		Logger:       p.config.Logger,
-		OnFatalError: onFatalError,
-		ExitProcess:  p.exitAfterEngineFailure,
+		FS:              p.fs,
+		Directory:       p.directory.GetEnginePath(),
+		MustExist:       p.directory.GetIdentity().NodeID != 0,
+		MemoryBytes:     p.memory.engineBytes,
+		IndexBytes:      p.memory.indexBytes,
+		FirstLevelBytes: firstLevelFactor * p.memory.totalBytes,
+		DiskBytes:       space.TotalBytes,
+		MaxOpenFiles:    p.descriptors.engineFileCount,
+		Logger:          p.config.Logger,
+		OnFatalError:    onFatalError,
+		ExitProcess:     p.exitAfterEngineFailure,
 	})
 	if err != nil {
 		return nil, err

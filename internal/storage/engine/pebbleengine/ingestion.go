@@ -19,8 +19,6 @@ import (
 const (
 	// stagingName is the subdirectory that holds tables until they are ingested. Open empties it.
 	stagingName = "staging"
-	// versionBlockBytes is four times Pebble's default, because most versions are written and never read.
-	versionBlockBytes = 16 << 10
 	// Keys that differ only at their end take their whole length in the index. So a table with a key above
 	// maxShortKeyBytes has blocks of at least minKeysPerBlock times its length, in the index too.
 	maxShortKeyBytes = 256
@@ -132,6 +130,8 @@ type tableWriter struct {
 	ingestion *ingestion
 	table     *sstable.Writer // nil between tables
 	freeBytes int
+	// limitKey is nil, or the lowest key that belongs in the next table.
+	limitKey []byte
 	// maxKeyBytes is the longest key that suits the blocks of the table. It never decreases.
 	maxKeyBytes int
 	// deletedEnd is the end of the last deleted range. A table cannot end before it.
@@ -181,12 +181,16 @@ func (w *tableWriter) DeleteRange(lower, upper []byte) {
 
 // prepareTable reports whether table can take an entry for key.
 func (w *tableWriter) prepareTable(key []byte, valueBytes int) bool {
-	if (w.freeBytes <= 0 || len(key) > w.maxKeyBytes) && bytes.Compare(key, w.deletedEnd) >= 0 {
+	isFull := w.freeBytes <= 0 || w.limitKey != nil && bytes.Compare(key, w.limitKey) >= 0
+	if (isFull || len(key) > w.maxKeyBytes) && bytes.Compare(key, w.deletedEnd) >= 0 {
 		w.closeTable()
 	}
 	if w.table == nil && w.ingestion.err == nil {
 		w.maxKeyBytes = max(w.maxKeyBytes, maxShortKeyBytes, len(key)+len(key)/4)
 		w.createTable(engine.HasVersions(key[0]))
+		if key[0] == engine.PrefixBase && w.ingestion.purpose == engine.PurposeMerge {
+			w.alignTable(key)
+		}
 	}
 	w.freeBytes -= len(key) + valueBytes
 	if key[0] >= rewritableSpan.Start[0] && key[0] < rewritableSpan.End[0] {
@@ -207,9 +211,7 @@ func (w *tableWriter) createTable(hasVersions bool) {
 	options := e.options.MakeWriterOptions(0, e.db.TableFormat())
 	// Pebble would keep older versions in value blocks, each of which holds a 32 KiB buffer until its table is finished.
 	options.DisableValueBlocks = true
-	if w.freeBytes = e.getTableBytes(); hasVersions {
-		options.BlockSize = versionBlockBytes
-	}
+	w.freeBytes, w.limitKey = e.getTableBytes(), nil
 	if hasVersions && !i.hasFullCompression {
 		options.Compression = newCompressionProfile(minSavedVersionPercent)
 	}

@@ -5,10 +5,14 @@ import (
 	"maps"
 	"testing"
 
+	"github.com/tidemark-db/tidemark/internal/storage/engine"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
-// The rows of newTwoLevelFixture exceed maxBaseLevelBytes, so Pebble compacts level 0 into level 5.
+// firstLevelBytes is that of openEngine.
+const firstLevelBytes = engine.MaxTableBytes
+
+// The rows of newTwoLevelFixture exceed firstLevelBytes, so Pebble compacts level 0 into level 5.
 const twoLevelRowCount, twoLevelValueBytes = 6000, 4 << 10
 
 // newTwoLevelFixture has all rows in level 6, and newer values of the first overwrittenCount in level 5.
@@ -83,12 +87,12 @@ func TestShortenedValuesFreeTheirSpaceAfterARestart(t *testing.T) {
 func TestKnownIssueFewOverwritesStartACompactionOfTheLastLevel(t *testing.T) {
 	f := newTwoLevelFixture(t, 4000)
 	if metrics := f.db.Metrics(); metrics.Compact.Count+metrics.Compact.NumInProgress != 0 {
-		t.Fatalf("level 5 has exceeded maxBaseLevelBytes during the setup:\n%s", metrics)
+		t.Fatalf("level 5 has exceeded firstLevelBytes during the setup:\n%s", metrics)
 	}
 	f.compactFewOverwrites(twoLevelRowCount / 60)
 	var violation error
-	if readBytes := f.db.Metrics().Total().TableBytesRead; readBytes > 2*maxBaseLevelBytes {
-		violation = fmt.Errorf("after 360 overwrites, compactions have read %d bytes, expected about %d", readBytes, maxBaseLevelBytes)
+	if readBytes := f.db.Metrics().Total().TableBytesRead; readBytes > 2*firstLevelBytes {
+		violation = fmt.Errorf("after 360 overwrites, compactions have read %d bytes, expected about %d", readBytes, firstLevelBytes)
 	}
 	testkit.RequireKnownIssue(t, violation)
 }

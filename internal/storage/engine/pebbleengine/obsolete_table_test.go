@@ -32,7 +32,7 @@ func TestObsoleteTableKeepsItsDescriptorUntilItsLastReaderEnds(t *testing.T) {
 	lower, upper := []byte{engine.PrefixHistory}, []byte{engine.PrefixHistory + 1}
 	ingestTables(t, e, func(w engine.TableWriter) {
 		for index := range rowCount {
-			w.Set(append([]byte{engine.PrefixHistory}, formatKey(index)...), make([]byte, versionBlockBytes))
+			w.Set(append([]byte{engine.PrefixHistory}, formatKey(index)...), make([]byte, 16<<10))
 		}
 	})
 	iterator, err := e.NewIterator(lower, upper)

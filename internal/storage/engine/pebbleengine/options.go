@@ -3,6 +3,7 @@ package pebbleengine
 import (
 	"fmt"
 	"log/slog"
+	"math"
 	"runtime"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -23,17 +24,19 @@ const (
 	memTableBytes = 256 << 10
 	// Pebble stalls only memtable writes at stallSublevelCount. The overload that the engine reports bounds the ingestions.
 	stallSublevelCount    = 200
-	overloadSublevelCount = 30
+	overloadSublevelCount = 40
 	// overloadFillFactor is the part of level 0 that no compaction has taken yet, as a multiple of what starts one.
 	overloadFillFactor = 2
-	// maxLevelZeroFileCount starts compactions of files that barely overlap, as those of ascending keys do.
-	// Each can add a sublevel, which every read has to visit.
-	maxLevelZeroFileCount = 128
-	// maxBaseLevelBytes bounds the level below level 0. Each compaction of scattered keys rewrites all of it, however few they are.
-	maxBaseLevelBytes = engine.MaxTableBytes
+	// compactionDepth overlapping tables of level 0 start a compaction. Each compaction rewrites the first level below them.
+	compactionDepth = 16
+	// maxFirstLevelShareDivisor bounds the first level, and so the scratch space of any compaction of level 0, to a share of the disk.
+	maxFirstLevelShareDivisor = 12
+	// levelMultiplier is so high that Pebble adds no level above firstLevel, whatever the size of the data.
+	levelMultiplier = 1 << 20
 	// Compression is a quarter of the cost of a flush. Versions are temporary, so it must save more of them.
 	minSavedPercent, minSavedVersionPercent = 12, 25
-	filterPolicy                            = bloom.FilterPolicy(10)
+	// A lookup passes the filters of up to compactionDepth tables, but rarely needs that of the last level.
+	filterPolicy, lastLevelFilterPolicy = bloom.FilterPolicy(16), bloom.FilterPolicy(10)
 	// maxPebbleFileCount is enough for compactions and long scans. All other descriptors are for tableFiles.
 	maxPebbleFileCount = 2048
 	// Pebble takes minPebbleFileCount descriptors whatever its limit.
@@ -53,6 +56,9 @@ type Config struct {
 	IndexBytes int64
 	// DiskBytes is the size of the file system, or zero if it is unknown.
 	DiskBytes uint64
+	// FirstLevelBytes is the size from which Pebble moves the level below level 0 to the last one. A small disk lowers it.
+	// It is at least engine.MaxTableBytes. Data below that size has no such level.
+	FirstLevelBytes int64
 	// MaxOpenFiles bounds the file descriptors of tables. Zero selects a default.
 	MaxOpenFiles int
 	Logger       *slog.Logger
@@ -74,10 +80,10 @@ func (e *Engine) newOptions() *pebble.Options {
 		DisableWAL:                 true,
 		Cache:                      pebble.NewCache(e.config.MemoryBytes),
 		MemTableSize:               memTableBytes,
-		L0CompactionThreshold:      12,
-		L0CompactionFileThreshold:  maxLevelZeroFileCount,
+		L0CompactionThreshold:      2 * compactionDepth,
+		L0CompactionFileThreshold:  math.MaxInt32,
 		L0StopWritesThreshold:      stallSublevelCount,
-		LBaseMaxBytes:              maxBaseLevelBytes,
+		LBaseMaxBytes:              chooseFirstLevelBytes(e.config),
 		MaxOpenFiles:               min(max(e.config.MaxOpenFiles/8, minPebbleFileCount), maxPebbleFileCount),
 		CompactionConcurrencyRange: func() (int, int) { return 1, max(1, min(4, runtime.GOMAXPROCS(0)/2)) },
 		Logger:                     logger{e},
@@ -113,10 +119,20 @@ func (e *Engine) newOptions() *pebble.Options {
 	options.TargetFileSizes[0] /= 2
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return newCompressionProfile(minSavedPercent) }
 	options.Levels[0].FilterPolicy = filterPolicy // the other levels inherit both
+	options.Levels[lastLevel].FilterPolicy = lastLevelFilterPolicy
+	options.Experimental.LevelMultiplier = levelMultiplier
 	// A compaction cannot fit its blocks to its keys. Its index blocks hold several of the longest, until a rewrite replaces them.
 	options.Levels[1].IndexBlockSize = 8 * meta.MaxKeyBytes
 	options.EnsureDefaults()
 	return options
+}
+
+func chooseFirstLevelBytes(config Config) int64 {
+	sizeBytes := config.FirstLevelBytes
+	if config.DiskBytes > 0 {
+		sizeBytes = min(sizeBytes, int64(config.DiskBytes/maxFirstLevelShareDivisor))
+	}
+	return max(sizeBytes, engine.MaxTableBytes)
 }
 
 // newCompressionProfile uses Snappy only where it saves minPercent of a sample of the blocks.

@@ -21,7 +21,7 @@ const (
 	// maxPause bounds the time for which past work delays a writer.
 	maxPause = time.Second
 	// urgentSublevelCount ends the pauses of compactions, well before the backlog is an overload.
-	urgentSublevelCount = 20
+	urgentSublevelCount = 28
 	// So do urgentPinnedBytes of removed tables. A compaction keeps all tables that existed at its start.
 	urgentPinnedBytes = 16 * engine.MaxTableBytes
 )

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -207,27 +208,34 @@ func flushAscendingKeys(e *Engine, flushIndex int) error {
 	return writeKeys(e, flushIndex*10, (flushIndex+1)*10+1)
 }
 
-func TestOverloadEndsAfterAscendingKeys(t *testing.T) {
-	const flushCount = 3 * maxLevelZeroFileCount / 2
+func TestSublevelsOfAscendingKeysAreCompacted(t *testing.T) {
+	const flushCount = 2 * overloadSublevelCount
 	e, _ := openEngine(t, vfs.NewMem())
 	testkit.RequireNoError(t, writeKeys(e, 0, flushCount*10+1)) // keeps the later tables in level 0
-	var highestSublevelCount int32
 	for flushIndex := range flushCount {
 		testkit.RequireNoError(t, flushAscendingKeys(e, flushIndex))
-		testkit.WaitUntil(t, testTimeout, "the engine accepts writes", func() bool { return !e.IsOverloaded() })
-		highestSublevelCount = max(highestSublevelCount, e.db.Metrics().Levels[0].Sublevels)
 	}
-	if highestSublevelCount < overloadSublevelCount || highestSublevelCount >= flushCount {
-		t.Errorf("level 0 had up to %d sublevels, expected at least %d and fewer than %d", highestSublevelCount, overloadSublevelCount, flushCount)
-	}
+	testkit.WaitUntil(t, testTimeout, "level 0 has few sublevels, and the engine accepts writes", func() bool {
+		return e.db.Metrics().Levels[0].Sublevels < urgentSublevelCount && !e.IsOverloaded()
+	})
 	testkit.RequireNoError(t, e.Close())
 }
 
+// Pebble may leave any number of sublevels alone, so writes that waited for it would wait forever.
+func TestIdleBacklogIsNoOverload(t *testing.T) {
+	var metrics pebble.Metrics
+	metrics.Levels[0].Sublevels, metrics.Levels[0].FillFactor = overloadSublevelCount, overloadFillFactor
+	if new(Engine).isBehind(&metrics) {
+		t.Error("a backlog without a compaction counts as an overload")
+	}
+}
+
 func TestOnlyABacklogOfCompactionsIsAnOverload(t *testing.T) {
+	const flushCount = 2 * overloadSublevelCount
 	released := make(chan struct{})
 	e, _ := openEngine(t, blockingFS{FS: vfs.NewMem(), released: released})
-	testkit.RequireNoError(t, writeKeys(e, 0, maxLevelZeroFileCount*10+1)) // keeps the later tables in level 0
-	for flushIndex := range maxLevelZeroFileCount {
+	testkit.RequireNoError(t, writeKeys(e, 0, flushCount*10+1)) // keeps the later tables in level 0
+	for flushIndex := range flushCount {
 		testkit.RequireNoError(t, flushAscendingKeys(e, flushIndex))
 	}
 	testkit.WaitUntil(t, testTimeout, "a compaction runs", func() bool { return e.db.Metrics().Compact.NumInProgress > 0 })

@@ -40,7 +40,8 @@ var rewritableSpan = pebble.KeyRange{Start: []byte{engine.PrefixRequest}, End: [
 // tableSpan is the part of a table in rewritableSpan.
 type tableSpan struct {
 	pebble.KeyRange
-	info *pebble.SSTableInfo
+	info  *pebble.SSTableInfo
+	level int
 	// sizedDeletionBytes is the space of the rows that the table deletes, and excisedBytes its share of the unused part of its file.
 	sizedDeletionBytes, excisedBytes uint64
 }
@@ -102,8 +103,12 @@ func (e *Engine) rewriteNextSpan() (time.Duration, error) {
 			span.End = e.listSliceEnds(span, tables)[0] // It may free little, and must not delay a span that frees more.
 		}
 	}
+	var hasMoved bool
+	if span.Start == nil && err == nil {
+		hasMoved, err = e.shrinkUpperLevels()
+	}
 	switch {
-	case err != nil:
+	case err != nil || hasMoved:
 		return 0, err
 	case span.Start != nil:
 		return 0, e.rewriteSpan(span, tables)
@@ -125,28 +130,37 @@ func (e *Engine) listTables() (tables []tableSpan, err error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, level := range levels {
-		for index := range level {
-			info := &level[index]
-			end := info.Largest.UserKey
-			if !info.Largest.IsExclusiveSentinel() {
-				end = append(bytes.Clone(end), 0)
-			}
-			span := pebble.KeyRange{
-				Start: slices.MaxFunc([][]byte{info.Smallest.UserKey, rewritableSpan.Start}, bytes.Compare),
-				End:   slices.MinFunc([][]byte{end, rewritableSpan.End}, bytes.Compare),
-			}
-			if bytes.Compare(span.Start, span.End) < 0 {
-				tables = append(tables, tableSpan{KeyRange: span, info: info})
-			}
-		}
-	}
-	slices.SortFunc(tables, func(a, b tableSpan) int { return bytes.Compare(a.Start, b.Start) })
+	tables = selectRewritableTables(levels)
 	if err := e.loadProperties(tables); err != nil {
 		return nil, err
 	}
 	e.measureSizedDeletions(tables)
 	return tables, e.measureExcisedBytes(tables, levels)
+}
+
+// selectRewritableTables sorts its result by Start.
+func selectRewritableTables(levels [][]pebble.SSTableInfo) (tables []tableSpan) {
+	for levelNumber, level := range levels {
+		for index := range level {
+			bounds := getTableBounds(&level[index])
+			span := pebble.KeyRange{
+				Start: slices.MaxFunc([][]byte{bounds.Start, rewritableSpan.Start}, bytes.Compare),
+				End:   slices.MinFunc([][]byte{bounds.End, rewritableSpan.End}, bytes.Compare),
+			}
+			if bytes.Compare(span.Start, span.End) < 0 {
+				tables = append(tables, tableSpan{KeyRange: span, info: &level[index], level: levelNumber})
+			}
+		}
+	}
+	slices.SortFunc(tables, func(a, b tableSpan) int { return bytes.Compare(a.Start, b.Start) })
+	return tables
+}
+
+func getTableBounds(info *pebble.SSTableInfo) pebble.KeyRange {
+	if info.Largest.IsExclusiveSentinel() {
+		return pebble.KeyRange{Start: info.Smallest.UserKey, End: info.Largest.UserKey}
+	}
+	return pebble.KeyRange{Start: info.Smallest.UserKey, End: slices.Concat(info.Largest.UserKey, []byte{0})}
 }
 
 // listOverlaps yields the indexes of all ordered pairs of overlapping tables, which include each table with itself.

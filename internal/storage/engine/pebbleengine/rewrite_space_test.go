@@ -21,14 +21,24 @@ type spaceFixture struct {
 
 func newSpaceFixture(t *testing.T) *spaceFixture {
 	t.Helper()
-	t.Parallel()
 	e, _ := openEngine(t, vfs.NewMem())
-	close(e.closing)
-	e.monitor.Wait()
-	e.closing = make(chan struct{})
-	e.pacer.closing = e.closing
+	return newSpaceFixtureOf(t, e)
+}
+
+func newSpaceFixtureOf(t *testing.T, e *Engine) *spaceFixture {
+	t.Helper()
+	f := &spaceFixture{Engine: e, t: t, rows: map[string][]byte{}}
+	f.stopBackgroundWork()
+	t.Parallel()
 	t.Cleanup(func() { testkit.RequireNoError(t, e.Close()) })
-	return &spaceFixture{Engine: e, t: t, rows: map[string][]byte{}}
+	return f
+}
+
+func (f *spaceFixture) stopBackgroundWork() {
+	close(f.closing)
+	f.monitor.Wait()
+	f.closing = make(chan struct{})
+	f.pacer.closing = f.closing
 }
 
 // changeRows puts every step-th row in [start, end), or deletes it if valueBytes is zero.
@@ -55,6 +65,8 @@ func (f *spaceFixture) finishRewrites() {
 		testkit.RequireNoError(f.t, err)
 		return delay < 0 || delay == maxRewriteDelay
 	})
+	// This replaces followCompactions, and releases the inputs of compactions.
+	testkit.RequireNoError(f.t, f.applyChange(func() error { return nil }))
 }
 
 // checkSpace compares the rows with the model, and waits until the table files take at most maxBytes.

@@ -29,7 +29,9 @@ type visibleState struct {
 	// root is never positioned, and Clone only reads it.
 	root *pebble.Iterator
 	// levels is ordered from the newest to the oldest.
-	levels         []level
+	levels []level
+	// sublevelCount of them form level 0.
+	sublevelCount  int
 	referenceCount atomic.Int64
 }
 
@@ -95,6 +97,10 @@ func (e *Engine) publishState() error {
 		return cmp.Or(err, root.Close())
 	}
 	state := &visibleState{root: root, levels: e.files.buildLevels(tables)}
+	state.sublevelCount = len(state.levels)
+	for _, level := range tables[1:] {
+		state.sublevelCount -= min(len(level), 1)
+	}
 	state.referenceCount.Store(1)
 	previous := e.visibility.current.Swap(state)
 	e.files.closeObsoleteFiles()

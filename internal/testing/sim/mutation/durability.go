@@ -54,10 +54,10 @@ var durabilityMutations = []Mutation{
 		newEdit("storage/datadir/directory.go", "atomicfile.CreateDirectory(", "os.MkdirAll(")),
 	newMutation("A node starts on the system log of its former ID", inPackage("cluster/system", "TestSystemLogOfAFormerNodeIDIsAStaleDisk"),
 		newEdit("cluster/system/recovery.go", "owner != 0 && owner != nodeID", "false")),
-	newMutation("The engine refuses writes for a backlog that no compaction works on", inPackage("storage/engine/pebbleengine", "TestOverloadEndsAfterAscendingKeys"),
+	newMutation("The engine refuses writes for a backlog that no compaction works on", inPackage("storage/engine/pebbleengine", "TestIdleBacklogIsNoOverload"),
 		newEdit("storage/engine/pebbleengine/pebbleengine.go", "metrics.Compact.NumInProgress > 0 && hasBacklog", "hasBacklog || levelZero.Sublevels >= overloadSublevelCount")),
 	newMutation("The engine refuses ascending keys during every compaction", inPackage("storage/engine/pebbleengine", "TestOnlyABacklogOfCompactionsIsAnOverload"),
 		newEdit("storage/engine/pebbleengine/pebbleengine.go", " && levelZero.FillFactor >= overloadFillFactor", "")),
-	newMutation("Ascending keys add hundreds of sublevels", inPackage("storage/engine/pebbleengine", "TestOverloadEndsAfterAscendingKeys"),
-		newEdit("storage/engine/pebbleengine/options.go", " maxLevelZeroFileCount,\n", " 1000,\n")),
+	newMutation("Ascending keys add hundreds of sublevels", inPackage("storage/engine/pebbleengine", "TestSublevelsOfAscendingKeysAreCompacted"),
+		newEdit("storage/engine/pebbleengine/upper_levels.go", "len(sublevels) < urgentSublevelCount", "true")),
 }
