@@ -62,6 +62,7 @@ func (p *process) openStorage(onFatalError func(error)) (*storage, error) {
 	if opened.storeLog, err = raftlog.Open(p.fs, p.directory.GetLogPath()); err != nil {
 		return nil, errors.Join(err, opened.engine.Close())
 	}
+	opened.storeLog.OnSync = opened.engine.RecordLogSync
 	if opened.systemLog, err = raftlog.Open(p.fs, p.directory.GetSystemLogPath()); err != nil {
 		return nil, errors.Join(err, opened.engine.Close(), opened.storeLog.Close())
 	}

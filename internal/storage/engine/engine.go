@@ -85,8 +85,8 @@ type Engine interface {
 
 // Ingestion collects tables, which take effect together. One goroutine uses it and its writers at a time.
 type Ingestion interface {
-	// SetDeferrable makes the writers pause, so that more urgent work gets the disk and the processors,
-	// except while isUrgent returns true. It precedes their first change.
+	// SetDeferrable makes the writers pause, so that more urgent work gets the disk and the processors.
+	// While isUrgent returns true, they yield only to a slow log. It precedes their first change.
 	SetDeferrable(isUrgent func() bool)
 	// SetPurpose precedes the first change.
 	SetPurpose(purpose Purpose)

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -25,6 +26,9 @@ var errNotWritable = errors.New("the Raft log is closed or has not been replayed
 
 // Log implements nodelog.Log in one directory, which the caller has locked. It is safe for concurrent use.
 type Log struct {
+	// OnSync, unless it is nil, gets the duration of each group commit on the writer's goroutine. Set it before the first Sync.
+	OnSync func(time.Duration)
+
 	fs             vfs.FS
 	directory      string
 	segmentsAtOpen []uint64
@@ -134,8 +138,11 @@ func (l *Log) runWriter() {
 	var failure error // final: a retried fdatasync can report success for pages that the kernel has dropped
 	for l.swapGroup(&work) {
 		if failure == nil {
+			startedAt := time.Now()
 			if err := l.writeGroup(&work); err != nil {
 				failure = fmt.Errorf("write Raft log in %s: %w", l.directory, err)
+			} else if l.OnSync != nil {
+				l.OnSync(time.Since(startedAt))
 			}
 		}
 		counter := l.GetCounter()

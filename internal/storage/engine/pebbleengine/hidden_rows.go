@@ -76,7 +76,7 @@ func (e *Engine) updateSamples(tables []tableSpan) (isComplete bool, err error) 
 	slices.SortStableFunc(outdated, func(a, b int) int {
 		return cmp.Compare(samples[tables[a].info.FileNum].overlapSequence, samples[tables[b].info.FileNum].overlapSequence)
 	})
-	defer e.pacer.chargeWork(time.Now())
+	defer e.pacer.chargeWork(time.Now(), priorityDeferrable)
 	for _, index := range outdated[:min(len(outdated), maxSampledTableCount)] {
 		sample, err := e.measureHiddenBytes(tables[index])
 		// A compaction may have removed the file since.

@@ -29,8 +29,8 @@ type ingestion struct {
 	engine   *Engine
 	category vfs.DiskWriteCategory
 	purpose  engine.Purpose
-	// isUrgent is nil if the caller paces the writes.
-	isUrgent           func() bool
+	// getPriority is nil if the caller paces the writes.
+	getPriority        func() priority
 	hasFullCompression bool
 	writers            []*tableWriter
 	tableSet
@@ -46,7 +46,7 @@ type tableSet struct {
 
 // NewIngestion implements engine.Engine.
 func (e *Engine) NewIngestion() engine.Ingestion {
-	return &ingestion{engine: e, category: vfs.WriteCategoryUnspecified, isUrgent: func() bool { return true }}
+	return &ingestion{engine: e, category: vfs.WriteCategoryUnspecified, getPriority: func() priority { return priorityRequired }}
 }
 
 // NewOptionalIngestion implements engine.Engine.
@@ -54,7 +54,9 @@ func (e *Engine) NewOptionalIngestion() engine.Ingestion {
 	return &ingestion{engine: e, category: diskspace.CategoryOptional, purpose: engine.PurposeMerge}
 }
 
-func (i *ingestion) SetDeferrable(isUrgent func() bool) { i.isUrgent = isUrgent }
+func (i *ingestion) SetDeferrable(isUrgent func() bool) {
+	i.getPriority = func() priority { return selectPriority(isUrgent()) }
+}
 
 func (i *ingestion) SetPurpose(purpose engine.Purpose) { i.purpose = purpose }
 
@@ -218,8 +220,8 @@ func (w *tableWriter) createTable(hasVersions bool) {
 	options.BlockSize = max(options.BlockSize, minKeysPerBlock*w.maxKeyBytes)
 	options.IndexBlockSize = max(options.IndexBlockSize, 2*minKeysPerBlock*w.maxKeyBytes)
 	file = countedFile{file, &e.writtenBytes[i.purpose]}
-	if i.isUrgent != nil {
-		file = e.pacer.paceTable(file, i.isUrgent)
+	if i.getPriority != nil {
+		file = e.pacer.paceTable(file, i.getPriority)
 	}
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: e.options.BytesPerSync})
 	w.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)

@@ -16,8 +16,12 @@ import (
 const (
 	// chunkBytes is how much of a table is handed to the disk at a time. A sync of the log waits for at most one chunk per writer.
 	chunkBytes = 1 << 20
-	// busyShareDivisor is the reciprocal of the share of the time that all writers of tables may take together.
-	busyShareDivisor = 2
+	// A log whose syncs take slowSyncDuration on average is slow. That is half of what can degrade a node.
+	// The average covers about syncAveragingPeriod, and is void after maxPause without a sync.
+	slowSyncDuration, syncAveragingPeriod = 20 * time.Millisecond, 200 * time.Millisecond
+	// Deferrable writers pause once all writers together take a busyShareDivisor-th of the time.
+	// A slow log lowers that share, and that of urgent writers, by up to maxSlowdown.
+	busyShareDivisor, maxSlowdown = 2, 4
 	// maxPause bounds the time for which past work delays a writer.
 	maxPause = time.Second
 	// urgentSublevelCount ends the pauses of compactions, well before the backlog is an overload.
@@ -26,28 +30,88 @@ const (
 	urgentPinnedBytes = 16 * engine.MaxTableBytes
 )
 
-// pacer keeps the writers of tables from filling the disk's queue, or taking the processors, whatever their speed.
+// priority decides when a writer of tables pauses.
+type priority int
+
+const (
+	// priorityDeferrable gets what the other writers leave of a share of the time.
+	priorityDeferrable priority = iota
+	// priorityUrgent pauses only while the log is slow. All such writers together then take at most the time of one.
+	priorityUrgent
+	// priorityRequired never pauses. A checkpoint writes as much as the log, and writes would wait for a slower one.
+	priorityRequired
+)
+
+func selectPriority(isUrgent bool) priority {
+	if isUrgent {
+		return priorityUrgent
+	}
+	return priorityDeferrable
+}
+
+// pacer keeps the writers of tables from delaying the log's syncs, or taking the processors, whatever their speed.
 //
 // Each writer is charged the elapsed time of its chunks, which includes its reads, its computation and its wait for the disk.
-// A checkpoint never pauses, so merges and compactions get what it leaves. It is safe for concurrent use.
-// journal/background-pacing.md has the measurements.
+// It is safe for concurrent use. journal/background-pacing.md has the measurements.
 type pacer struct {
 	// closing ends all pauses.
 	closing <-chan struct{}
 
 	mutex sync.Mutex
-	// paidAt is when the work so far will be within its share of the time.
+	// allWork is charged by every writer, and urgentWork by those of priorityUrgent while the log is slow.
+	allWork, urgentWork timeAccount
+	meanSyncDuration    time.Duration
+	lastSyncAt          time.Time
+}
+
+// timeAccount limits work to a share of the time.
+type timeAccount struct {
+	// paidAt is when the work so far will be within its share.
 	paidAt time.Time
 }
 
-// chargeWork records work that has lasted from startedAt until now, and returns the pause that should follow it.
-func (p *pacer) chargeWork(startedAt time.Time) time.Duration {
+// chargeWork records work from startedAt until now, and returns the pause that keeps it to a divisor-th of the time.
+func (a *timeAccount) chargeWork(startedAt, now time.Time, divisor float64) time.Duration {
+	cost := time.Duration(divisor * float64(now.Sub(startedAt)))
+	pause := min(max(a.paidAt.Sub(now), startedAt.Sub(now))+cost, maxPause)
+	a.paidAt = now.Add(pause)
+	return pause
+}
+
+// RecordLogSync takes the duration of each sync of the log that shares the engine's disk. It is safe for concurrent use.
+func (e *Engine) RecordLogSync(duration time.Duration) { e.pacer.recordSync(duration) }
+
+func (p *pacer) recordSync(duration time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()
-	pause := min(max(p.paidAt.Sub(now), startedAt.Sub(now))+busyShareDivisor*now.Sub(startedAt), maxPause)
-	p.paidAt = now.Add(pause)
-	return pause
+	weight := min(float64(now.Sub(p.lastSyncAt))/float64(syncAveragingPeriod), 1)
+	p.meanSyncDuration += time.Duration(weight * float64(duration-p.meanSyncDuration))
+	p.lastSyncAt = now
+}
+
+// getSlowdownLocked returns 1 for a log that is not slow.
+func (p *pacer) getSlowdownLocked(now time.Time) float64 {
+	if now.Sub(p.lastSyncAt) > maxPause {
+		return 1
+	}
+	return min(max(float64(p.meanSyncDuration)/float64(slowSyncDuration), 1), maxSlowdown)
+}
+
+// chargeWork records work that has lasted from startedAt until now, and returns the pause that should follow it.
+func (p *pacer) chargeWork(startedAt time.Time, workPriority priority) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := time.Now()
+	slowdown := p.getSlowdownLocked(now)
+	pause := p.allWork.chargeWork(startedAt, now, busyShareDivisor*slowdown)
+	switch {
+	case workPriority == priorityDeferrable:
+		return pause
+	case workPriority == priorityUrgent && slowdown > 1:
+		return p.urgentWork.chargeWork(startedAt, now, slowdown)
+	}
+	return 0
 }
 
 // sleepFor returns false if the engine closes first.
@@ -60,26 +124,30 @@ func (p *pacer) sleepFor(duration time.Duration) bool {
 	}
 }
 
-// paceTable returns a file whose writer, a long task, pauses between chunks, except while isUrgent returns true.
-func (p *pacer) paceTable(file vfs.File, isUrgent func() bool) vfs.File {
-	return &pacedTable{File: file, pacer: p, isUrgent: isUrgent, resumedAt: time.Now()}
+// paceTable returns a file whose writer, a long task, pauses between chunks as its current priority requires.
+func (p *pacer) paceTable(file vfs.File, getPriority func() priority) vfs.File {
+	return &pacedTable{File: file, pacer: p, getPriority: getPriority, resumedAt: time.Now()}
 }
 
 type pacedTable struct {
 	vfs.File
-	pacer     *pacer
-	isUrgent  func() bool
-	resumedAt time.Time
+	pacer       *pacer
+	getPriority func() priority
+	resumedAt   time.Time
+	// hasPaused is true if a pause has followed the last chunk.
+	hasPaused bool
 }
 
 // SyncTo starts the write of a chunk, after it has waited for that of the previous one.
 func (t *pacedTable) SyncTo(length int64) (isFullSync bool, err error) {
-	isUrgent := t.isUrgent()
-	if isFullSync, err = t.File.SyncTo(length); !isUrgent && !isFullSync && err == nil {
+	workPriority := t.getPriority()
+	isFullSync, err = t.File.SyncTo(length)
+	if (workPriority == priorityDeferrable || t.hasPaused) && !isFullSync && err == nil {
 		// The pause would hide the disk's time.
 		isFullSync, err = t.File.SyncTo(length)
 	}
-	if pause := t.pacer.chargeWork(t.resumedAt); !isUrgent {
+	pause := t.pacer.chargeWork(t.resumedAt, workPriority)
+	if t.hasPaused = pause > 0; t.hasPaused {
 		processors.PauseLongTask(pause, func() { t.pacer.sleepFor(pause) })
 	}
 	t.resumedAt = time.Now()
@@ -88,9 +156,11 @@ func (t *pacedTable) SyncTo(length int64) (isFullSync bool, err error) {
 
 // Close charges the last chunk, and the sync of the file.
 func (t *pacedTable) Close() error {
-	defer t.pacer.chargeWork(t.resumedAt)
+	defer t.pacer.chargeWork(t.resumedAt, t.getPriority())
 	return t.File.Close()
 }
+
+func (e *Engine) getCompactionPriority() priority { return selectPriority(e.isCompactionUrgent.Load()) }
 
 func isCompactionUrgent(metrics *pebble.Metrics) bool {
 	isPinning := metrics.Compact.NumInProgress > 0 && metrics.Table.ZombieSize >= urgentPinnedBytes
@@ -110,7 +180,7 @@ func (fs pacingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	}
 	processors.StartLongTask()
 	file = countedFile{file, &fs.engine.writtenBytes[engine.PurposeCompaction]}
-	return compactionTable{fs.engine.pacer.paceTable(file, fs.engine.isCompactionUrgent.Load), sync.OnceFunc(processors.EndLongTask)}, nil
+	return compactionTable{fs.engine.pacer.paceTable(file, fs.engine.getCompactionPriority), sync.OnceFunc(processors.EndLongTask)}, nil
 }
 
 // Remove takes several milliseconds for a table.

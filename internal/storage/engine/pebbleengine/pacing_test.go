@@ -1,6 +1,7 @@
 package pebbleengine
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -22,45 +23,59 @@ func (t slowTable) SyncTo(int64) (isFullSync bool, err error) {
 	return true, nil
 }
 
-// measureBusyShares returns the shares of the time that the deferrable writers, and the urgent ones, wait for the disk.
-func measureBusyShares(chunkDuration time.Duration, deferrableCount, urgentCount int) (deferrableShare, urgentShare float64) {
-	const duration = 20 * time.Second
+// measureBusyShares returns the share of the time for which the writers of each priority wait for the disk.
+// The log's syncs take syncDuration.
+func measureBusyShares(chunkDuration, syncDuration time.Duration, writerCounts [3]int) (shares [3]float64) {
+	const duration = 60 * time.Second
 	var p pacer
 	var writers sync.WaitGroup
-	var deferrableChunkCount, urgentChunkCount atomic.Int64
-	for index := range deferrableCount + urgentCount {
-		isUrgent, chunkCount := index < urgentCount, &deferrableChunkCount
-		if isUrgent {
-			chunkCount = &urgentChunkCount
+	var chunkCounts [3]atomic.Int64
+	startedAt := time.Now()
+	writers.Go(func() {
+		for ; time.Since(startedAt) < duration; time.Sleep(syncDuration) {
+			p.recordSync(syncDuration)
 		}
-		writers.Go(func() {
-			table := p.paceTable(slowTable{chunkDuration: chunkDuration}, func() bool { return isUrgent })
-			for startedAt := time.Now(); time.Since(startedAt) < duration; chunkCount.Add(1) {
-				_, _ = table.SyncTo(0)
-			}
-		})
+	})
+	for workPriority, writerCount := range writerCounts {
+		for range writerCount {
+			writers.Go(func() {
+				table := p.paceTable(slowTable{chunkDuration: chunkDuration}, func() priority { return priority(workPriority) })
+				for ; time.Since(startedAt) < duration; chunkCounts[workPriority].Add(1) {
+					_, _ = table.SyncTo(0)
+				}
+			})
+		}
 	}
 	writers.Wait()
-	chunkShare := float64(chunkDuration) / float64(duration)
-	return chunkShare * float64(deferrableChunkCount.Load()), chunkShare * float64(urgentChunkCount.Load())
+	for index := range shares {
+		shares[index] = float64(chunkDuration) / float64(duration) * float64(chunkCounts[index].Load())
+	}
+	return shares
 }
 
-func TestDeferrableWritersShareWhatUrgentOnesLeave(t *testing.T) {
+func TestWritersOfTablesShareTheTimeByPriority(t *testing.T) {
+	const chunk, fastSync = 10 * time.Millisecond, slowSyncDuration / 4
+	// Both arrays are in the order deferrable, urgent, required.
 	for name, test := range map[string]struct {
-		chunkDuration                time.Duration
-		deferrableCount, urgentCount int
-		minShare, maxShare           float64
+		chunkDuration, syncDuration time.Duration
+		writerCounts                [3]int
+		expectedShares              [3]float64
 	}{
-		"fast disk":           {2 * time.Millisecond, 1, 0, 0.49, 0.51},
-		"slow disk":           {100 * time.Millisecond, 1, 0, 0.49, 0.51},
-		"five writers":        {10 * time.Millisecond, 5, 0, 0.49, 0.51},
-		"beside a checkpoint": {10 * time.Millisecond, 1, 1, 0.005, 0.02},
+		"fast disk":                {2 * time.Millisecond, fastSync, [3]int{1, 0, 0}, [3]float64{0.5, 0, 0}},
+		"slow disk":                {100 * time.Millisecond, fastSync, [3]int{1, 0, 0}, [3]float64{0.5, 0, 0}},
+		"five writers":             {chunk, fastSync, [3]int{5, 0, 0}, [3]float64{0.5, 0, 0}},
+		"beside a checkpoint":      {chunk, fastSync, [3]int{1, 0, 1}, [3]float64{0.01, 0, 1}},
+		"urgent writers":           {chunk, fastSync, [3]int{0, 3, 1}, [3]float64{0, 3, 1}},
+		"slow log":                 {chunk, 2 * slowSyncDuration, [3]int{1, 0, 0}, [3]float64{0.25, 0, 0}},
+		"urgent beside a slow log": {chunk, 2 * slowSyncDuration, [3]int{0, 3, 1}, [3]float64{0, 0.5, 1}},
+		"very slow log":            {chunk, 20 * slowSyncDuration, [3]int{0, 3, 1}, [3]float64{0, 1.0 / maxSlowdown, 1}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			deferrableShare, urgentShare := measureBusyShares(test.chunkDuration, test.deferrableCount, test.urgentCount)
-			if deferrableShare < test.minShare || deferrableShare > test.maxShare || urgentShare < 0.99*float64(test.urgentCount) {
-				t.Errorf("%s: deferrable writers were busy for %.3f of the time, expected %v to %v; urgent ones for %.3f, expected %d",
-					name, deferrableShare, test.minShare, test.maxShare, urgentShare, test.urgentCount)
+			shares := measureBusyShares(test.chunkDuration, test.syncDuration, test.writerCounts)
+			for index, expectedShare := range test.expectedShares {
+				if math.Abs(shares[index]-expectedShare) > min(0.01, expectedShare/2) {
+					t.Errorf("%s: the writers were busy for %.3f of the time, expected %.3f", name, shares, test.expectedShares)
+				}
 			}
 		})
 	}

@@ -243,11 +243,8 @@ func (e *Engine) rewriteSpan(span pebble.KeyRange, tables []tableSpan) error {
 		if err := e.rewriteSlice(pebble.KeyRange{Start: start, End: end}); err != nil {
 			return err
 		}
-		pause := e.pacer.chargeWork(startTime)
-		if e.isDiskLow.Load() {
-			pause = time.Millisecond // It lets a waiting ingestion take commitMutex.
-		}
-		if !e.pacer.sleepFor(pause) {
+		// The shortest pause lets a waiting ingestion take commitMutex.
+		if !e.pacer.sleepFor(max(e.pacer.chargeWork(startTime, selectPriority(e.isDiskLow.Load())), time.Millisecond)) {
 			return nil
 		}
 		start = end
