@@ -153,5 +153,6 @@ func (f *Flush) Publish() {
 		sortedRuns = slices.Concat([]*sortedRun{f.written}, sortedRuns)
 	}
 	s.publishLayers([]*bufferPair{s.active}, sortedRuns)
+	s.baseBlocks.Store(&baseBlocks{layers: s.layers.Load(), blocks: f.base.blockWriter.blocks})
 	releaseBuffers([]*bufferPair{f.sealed})
 }

@@ -34,8 +34,9 @@ type baseFlush struct {
 	index      indexBatch
 	lastExpiry hlc.Timestamp
 	// tables has the versions of each table, and bounds one element per series.
-	tables [][]position
-	bounds seriesBounds
+	tables      [][]position
+	bounds      seriesBounds
+	blockWriter timestampBlockWriter
 }
 
 func (f *Flush) planBaseFlush() {
@@ -127,12 +128,14 @@ func (f *Flush) addSeries(versions *bufferLayer, series, remaining []position) [
 				b.index.addChange(indexChange{engineKey: encodeIndexKey(v.ExpiresAt, r.getKey())})
 			}
 			sizeBytes += GetVersionSize(r.getKey(), v.Value)
+			b.blockWriter.addVersion(r.getKey(), v.Timestamp, true)
 			bound.Timestamp, b.lastExpiry = max(bound.Timestamp, v.Timestamp), max(b.lastExpiry, v.ExpiresAt)
 		}
 		series = series[count:]
 	}
 	if bound.Timestamp != 0 {
 		b.bounds, b.tables = append(b.bounds, bound), append(b.tables, taken)
+		b.blockWriter.endSeries(bound.End)
 	}
 	return remaining
 }

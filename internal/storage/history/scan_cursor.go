@@ -43,7 +43,13 @@ func (s *Store) OpenScanCursor(span meta.Span, at hlc.Timestamp) (*ScanCursor, e
 
 // RestrictToTimestamp limits the cursor to MoveToRow at its own timestamp, so that it can skip the sorted runs and blocks
 // that have only newer versions. It precedes the first seek.
-func (c *ScanCursor) RestrictToTimestamp() { c.maxReadTimestamp = c.minReadTimestamp }
+func (c *ScanCursor) RestrictToTimestamp() {
+	c.maxReadTimestamp = c.minReadTimestamp
+	if flushed := c.store.baseBlocks.Load(); flushed != nil && flushed.layers == c.layerSet {
+		base := &c.layers[len(c.layers)-1]
+		*base = skippingBaseLayer{*base, flushed.blocks}
+	}
+}
 
 // HasSortedRunAbove reports whether a sorted run that may have keys in span has only versions above timestamp.
 // It reads no table, and is safe for concurrent use.

@@ -119,14 +119,8 @@ func (g *sortedRun) openSource(v *view, span meta.Span) source {
 	if first := g.intervals[0].first; bytes.Compare(span.Start, first) < 0 {
 		span.Start = first
 	}
-	stored, isOpen := g.tableLayer.openSource(v, span).(bidirectionalSource)
-	if !isOpen {
-		return nil
-	}
-	return v.skipNewerBlocks(stored, g.newest, g.getTimestampBlocks)
+	return v.skipNewerTableBlocks(g.tableLayer.openSource(v, span), g.newest, g.timestampBlocks)
 }
-
-func (g *sortedRun) getTimestampBlocks() timestampBlocks { return g.timestampBlocks }
 
 func (g *sortedRun) isEmpty() bool {
 	return len(g.intervals) == 0 && g.fences.tree == nil && g.tombstones == nil

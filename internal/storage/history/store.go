@@ -82,6 +82,7 @@ type Store struct {
 	// baseBounds holds the spans that stages have written to the base, each with its highest timestamp.
 	baseBounds   atomic.Pointer[tombstoneTree]
 	seriesBounds atomic.Pointer[seriesBounds]
+	baseBlocks   atomic.Pointer[baseBlocks]
 }
 
 // layerSet is immutable. Both lists are ordered from the newest to the oldest.

@@ -2,9 +2,11 @@ package history
 
 import (
 	"bytes"
+	"math"
 	"sort"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
 const (
@@ -55,6 +57,11 @@ func (w *timestampBlockWriter) addVersion(key []byte, timestamp hlc.Timestamp, i
 	w.versionCount++
 }
 
+// endSeries adds a block from end up to the next version, which is never skipped because the layer may have other keys there.
+func (w *timestampBlockWriter) endSeries(end []byte) {
+	w.blocks, w.versionCount = append(w.blocks, timestampBlock{firstKey: end}), math.MaxInt
+}
+
 // joinBlocks halves their number.
 func (w *timestampBlockWriter) joinBlocks() {
 	count := len(w.blocks)
@@ -87,6 +94,35 @@ func (v *view) skipNewerBlocks(stored bidirectionalSource, newest hlc.Timestamp,
 		return stored
 	}
 	return &blockSkippingSource{bidirectionalSource: stored, view: v, getBlocks: getBlocks}
+}
+
+// baseBlocks covers the series that the last flush has written to the base. It holds only for the layers that this flush has published,
+// because any later change may add older keys within a series.
+type baseBlocks struct {
+	layers *layerSet
+	blocks timestampBlocks
+}
+
+// skippingBaseLayer is the base with its baseBlocks.
+type skippingBaseLayer struct {
+	layer
+	blocks timestampBlocks
+}
+
+func (l skippingBaseLayer) openSource(v *view, span meta.Span) source {
+	return v.skipNewerTableBlocks(l.layer.openSource(v, span), hlc.MaxTimestamp, l.blocks)
+}
+
+func (l skippingBaseLayer) openDescendingSources(v *view, span meta.Span) []descendingSource {
+	return listDescendingTableSource(l.openSource(v, span))
+}
+
+// skipNewerTableBlocks is skipNewerBlocks for a source of a tableLayer, which may be nil.
+func (v *view) skipNewerTableBlocks(stored source, newest hlc.Timestamp, blocks timestampBlocks) source {
+	if stored == nil || len(blocks) == 0 || !v.isAboveReads(newest) {
+		return stored
+	}
+	return v.skipNewerBlocks(stored.(bidirectionalSource), newest, func() timestampBlocks { return blocks })
 }
 
 // findSkippedBlock returns the index of the block of current if the source should skip it, and otherwise -1.

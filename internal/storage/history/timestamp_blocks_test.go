@@ -45,17 +45,18 @@ func TestScanReadsNoSortedRunAboveItsTimestamp(t *testing.T) {
 func TestScansSkipBlocksOfNewerKeys(t *testing.T) {
 	// Two logs get appends, so a series of newer keys lies between older ones, and another at the end.
 	const eventCount, secondLogStart, maxMoveCount = 5000, 100_000, 600
-	for _, isFlushed := range []bool{false, true} {
+	for _, destination := range []string{"write buffer", "sorted run", "base"} {
 		storage := &countingEngine{Engine: memengine.New()}
-		s, err := Open(storage, Config{BufferBytes: 1 << 18, MaxSortedRunCount: 32})
+		s, err := Open(storage, Config{BufferBytes: 1 << 18, MaxSortedRunCount: 32, CanFlushToBase: func() bool { return destination == "base" }})
 		testkit.RequireNoError(t, err)
 		for index := 1; index <= eventCount; index++ {
 			s.AddVersion(formatEventKey(index), Version{Timestamp: hlc.Timestamp(index)})
 			s.AddVersion(formatEventKey(secondLogStart+index), Version{Timestamp: hlc.Timestamp(index)})
 		}
-		if s.Commit(); isFlushed {
+		if s.Commit(); destination != "write buffer" {
 			testkit.RequireNoError(t, s.FlushNow())
 		}
+		requireEqual(t, s.GetStats().SortedRunCount > 0, destination == "sorted run")
 		for at := 1; at <= eventCount; at += 37 {
 			storage.moveCount = 0
 			requireEqual(t, countRowsAt(t, s, hlc.Timestamp(at)), 2*at)
@@ -63,10 +64,33 @@ func TestScansSkipBlocksOfNewerKeys(t *testing.T) {
 			testkit.RequireNoError(t, err)
 			requireEqual(t, string(start), string(formatEventKey(secondLogStart+at)))
 			if at < eventCount/2 && !hasNewerBlocks || storage.moveCount > 2*at+2*maxMoveCount {
-				t.Fatalf("at timestamp %d: %d moves, hasNewerBlocks is %t", at, storage.moveCount, hasNewerBlocks)
+				t.Fatalf("%s at timestamp %d: %d moves, hasNewerBlocks is %t", destination, at, storage.moveCount, hasNewerBlocks)
 			}
 		}
 	}
+}
+
+func TestScanFindsOlderKeysBetweenTheSeriesOfTheBase(t *testing.T) {
+	const seriesLength = 1000
+	s, err := Open(memengine.New(), Config{BufferBytes: 1 << 16, MaxSortedRunCount: 32, CanFlushToBase: func() bool { return true }})
+	testkit.RequireNoError(t, err)
+	flushKeys := func(timestamp hlc.Timestamp, starts ...int) {
+		for _, start := range starts {
+			for index := range seriesLength {
+				s.AddVersion(formatEventKey(start+index), Version{Timestamp: timestamp})
+			}
+		}
+		testkit.RequireNoError(t, s.FlushNow())
+	}
+	flushKeys(1, seriesLength, 3*seriesLength)
+	flushKeys(2, 0, 2*seriesLength)
+	requireEqual(t, s.GetStats().SortedRunCount, 0)
+	requireEqual(t, countRowsAt(t, s, 1), 2*seriesLength)
+	// A lagging range adds an older key within a newer series, and a merge moves it to the base.
+	s.AddVersion(append(formatEventKey(seriesLength/2), 'x'), Version{Timestamp: 1})
+	testkit.RequireNoError(t, s.FlushNow())
+	runMerge(t, s.newExpiry(1, nil))
+	requireEqual(t, countRowsAt(t, s, 1), 2*seriesLength+1)
 }
 
 func TestScanThatOmitsNewerVersionsRecordsNoGap(t *testing.T) {

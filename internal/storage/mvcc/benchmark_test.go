@@ -158,3 +158,37 @@ func BenchmarkColdStart(b *testing.B) {
 		b.ReportMetric(float64(store.GetCacheStats().EngineReadCount), "misses/op")
 	}
 }
+
+// BenchmarkLatestRows reads the last ten rows of a log, at a timestamp before its last 60,000 appends.
+func BenchmarkLatestRows(b *testing.B) {
+	const eventCount, newerCount = 200_000, 60_000
+	for _, destination := range []string{"buffer", "sorted_run", "base"} {
+		b.Run(destination, func(b *testing.B) {
+			versions, err := history.Open(openPebbleIn(b, vfs.Default, b.TempDir(), 64<<20), history.Config{
+				BufferBytes: 128 << 20, MaxSortedRunCount: 32, CanFlushToBase: func() bool { return destination == "base" },
+			})
+			testkit.RequireNoError(b, err)
+			store := newCachedStore(b, versions, 256<<20)
+			batch, value := store.NewBatch(), make([]byte, 128)
+			read := meta.Read{RowLimit: 10, IsReverse: true}
+			readLatest := func(at hlc.Timestamp) {
+				var rows rowList
+				_, _, err := store.ReadSpan(&read, at, &rows)
+				testkit.RequireNoError(b, err)
+				requireEqual(b, rows[0].timestamp, at)
+			}
+			for index := 1; index <= eventCount; index++ {
+				if batch.Put(formatKey(index), value, hlc.Timestamp(index)); index%1000 == 0 {
+					batch.Commit()
+					readLatest(hlc.Timestamp(index))
+				}
+			}
+			if destination != "buffer" {
+				testkit.RequireNoError(b, versions.FlushNow())
+			}
+			for b.Loop() {
+				readLatest(eventCount - newerCount)
+			}
+		})
+	}
+}
