@@ -130,6 +130,7 @@ type DeleteRangeRequest = router.DeleteRangeRequest
 // Error is a rejection or a failure, with the fields Code, Message and Timestamp. Timestamp is the replica's closed
 // timestamp for ErrNotClosed, the key's current version for ErrConditionFailed, the oldest readable timestamp for
 // ErrHistoryCollected, and for ErrOutcomeUnknown the expiration above which the write cannot commit, or zero.
+// ErrOverloaded has the Reason, such as "memory", and in RetryAfter the time to wait before a retry.
 type Error = router.Error
 
 // GetResult is the answer to a read of one key.

@@ -80,7 +80,7 @@ func (p *process) startFrontend(seedAddresses []string) (*frontend, error) {
 	}
 	identity := p.directory.GetIdentity()
 	f := &frontend{guard: p.guard, impairment: p.getImpairment(), registry: newRegistry(p.config.Version, p.guard)}
-	f.registry.MustRegister(denialCollector{p.guard})
+	f.registry.MustRegister(denialCollector{p.guard}, refusalCollector{})
 	f.names = f.newNameMonitor(append(slices.Clip(seedAddresses), p.config.AdvertiseAddress), storedView, p.config.Logger)
 	connectionLimits := p.descriptors.connections
 	connectionLimits.Registerer = f.registry

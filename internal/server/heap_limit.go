@@ -216,7 +216,7 @@ func limitWrite[Result any](l *heapLimiter, done func(Result, *meta.Error), star
 	if l.writeAllowance.Add(-1) < 0 {
 		l.held.recheckShortage()
 		var none Result
-		finish(none, meta.NewError(meta.CodeOverloaded, "the node limits its rate of writes, because it has nearly reached --memory"))
+		finish(none, meta.NewOverloadedError(meta.ReasonMemory, "the node limits its rate of writes, because it has nearly reached --memory"))
 		return
 	}
 	start(finish)

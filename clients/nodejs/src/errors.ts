@@ -29,11 +29,17 @@ export interface Failure {
   message: string;
   timestamp?: bigint;
   key?: Buffer;
+  reason?: string;
+  retryAfter?: { seconds: bigint; nanos: number } | undefined;
 }
 
 /** A refused or failed call. A write that throws any code but outcome_unknown never takes effect. */
 export class TidemarkError extends Error {
   override name = this.constructor.name;
+  /** For overloaded, the resource that is short. */
+  reason = "";
+  /** For overloaded, the time to wait before a retry. */
+  retryAfterMs = 0;
 
   constructor(
     readonly code: ErrorCode,
@@ -58,10 +64,13 @@ export class OutcomeUnknownError extends TidemarkError {
   requestId = "";
 }
 
-export function createError({ code, message, timestamp, key }: Failure): TidemarkError {
+export function createError({ code, message, timestamp, key, reason, retryAfter }: Failure): TidemarkError {
   if (code === "condition_failed") return new ConditionFailedError(code, message, timestamp, key);
   if (code === "outcome_unknown") return new OutcomeUnknownError(code, message, timestamp);
-  return new TidemarkError(code as ErrorCode, message, timestamp);
+  const error = new TidemarkError(code as ErrorCode, message, timestamp);
+  error.reason = reason ?? "";
+  if (retryAfter) error.retryAfterMs = Number(retryAfter.seconds) * 1e3 + retryAfter.nanos / 1e6;
+  return error;
 }
 
 export function createUnavailable(message: string): Failure {

@@ -230,6 +230,18 @@ await test("a delayed write cannot overwrite the next", async (t) => {
   assert.equal((await writer.get("fenced")).value?.toString(), "new");
 });
 
+await test("overloaded has its reason and retry delay", async (t) => {
+  const error = { code: "overloaded", message: "", reason: "memory", retryAfter: { seconds: 1n, nanos: 500_000_000 } };
+  interceptStreams(t, (stream) =>
+    stream.prependListener("data", (response: { replies: { put?: unknown; error?: unknown }[] }) => {
+      for (const reply of response.replies) if (reply.put) Object.assign(reply, { put: undefined, error });
+    }),
+  );
+  const writer = await connectForTest(t, plaintextAddresses);
+  const expected = { code: "overloaded", reason: "memory", retryAfterMs: 1500 };
+  await assert.rejects(writer.put("overloaded", "value", { timeoutMs: 2000 }), expected);
+});
+
 await test("a retried write without a request ID is fenced by its expiration", async (t) => {
   const errors: { code: string; message: string; timestamp: bigint }[] = [];
   interceptStreams(t, (stream) =>

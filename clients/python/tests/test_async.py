@@ -89,3 +89,16 @@ def test_retried_write_without_a_request_id_is_fenced_by_its_expiration(monkeypa
             assert await client.put("expiring", "new") >= expiration
 
     asyncio.run(run_test())
+
+
+def test_overloaded_has_its_reason_and_retry_delay(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def run_test() -> None:
+        async with await connect_client() as client:
+            await client.put("refused", "first")
+            refusal = types_pb2.Error(code="overloaded", reason="memory", retry_after={"nanos": 500_000_000})
+            monkeypatch.setattr(Gateway, "send_calls", lambda self, calls: self._handle_error(calls[0], refusal))
+            with pytest.raises(TidemarkError) as raised:
+                await client.put("refused", "second", timeout=0.3)
+            assert (raised.value.code, raised.value.reason, raised.value.retry_after) == ("overloaded", "memory", 0.5)
+
+    asyncio.run(run_test())

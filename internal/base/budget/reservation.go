@@ -8,7 +8,7 @@ import (
 )
 
 // ErrExhausted is returned for a request whose Reservation cannot grow.
-var ErrExhausted = meta.NewError(meta.CodeOverloaded, "the request or its reply exceeds this connection's share of the node's --memory")
+var ErrExhausted = meta.NewOverloadedError(meta.ReasonMemory, "the request or its reply exceeds this connection's share of the node's --memory")
 
 // Reservation is the memory of one request, from its first byte to the last byte of its reply.
 // It is safe for concurrent use. Only ReserveSpare waits.

@@ -2,6 +2,7 @@ package meta
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 )
@@ -50,10 +51,12 @@ type Error struct {
 	// CodeConditionFailed, the threshold for CodeHistoryCollected and the clock for CodeWriteExpired.
 	// For CodeOutcomeUnknown it is the expiration above which the write cannot commit, or zero if that is not known.
 	// For CodeTimestampRefused it is nonzero only if the error is recorded under the write's Nonce or RequestID.
-	// For CodeOverloaded it is hlc.MaxTimestamp if a lower rate would not help, because a disk is low. Users do not see that.
 	Timestamp hlc.Timestamp
 	// Key is the conflicting key for the CodeConditionFailed of a commit.
 	Key []byte
+	// Reason and RetryAfter are for CodeOverloaded: which resource is short, and how long to wait before a retry.
+	Reason     Reason
+	RetryAfter time.Duration
 	// Ranges holds what the node knows of the ranges concerned, for the router's cache.
 	Ranges []RangeInfo
 }

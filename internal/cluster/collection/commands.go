@@ -75,7 +75,7 @@ func (o CreateHold) applyTo(s *State) error {
 
 func (s *State) addHold(hold Hold, limit int) error {
 	if len(s.holds) >= limit {
-		return meta.NewError(meta.CodeOverloaded, "the cluster has %d history holds, which is the limit", len(s.holds))
+		return meta.NewOverloadedError(meta.ReasonLimit, "the cluster has %d history holds, which is the limit", len(s.holds))
 	}
 	s.holds = append(s.holds, hold)
 	return nil

@@ -32,7 +32,7 @@ type pendingCommand struct {
 // enqueueCommand calls done once: right after the command has applied, with its rejection if any, or with a failure.
 func (p *proposals) enqueueCommand(c encodableCommand, done func(error)) {
 	if p.pendingBytes > maxPendingBytes {
-		done(meta.NewError(meta.CodeOverloaded, "the system group has %d bytes of unapplied commands", p.pendingBytes))
+		done(meta.NewOverloadedError(meta.ReasonWrites, "the system group has %d bytes of unapplied commands", p.pendingBytes))
 		return
 	}
 	if len(p.entries) == 0 || len(p.entries[len(p.entries)-1]) >= entryBytes {

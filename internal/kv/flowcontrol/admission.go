@@ -165,5 +165,5 @@ func (a *Admission) UpdateLimit(now hlc.Instant, maxBytes int64) {
 
 // NewOverloadedError returns the answer to a request that ReserveBytes has rejected. It is safe for concurrent use.
 func (a *Admission) NewOverloadedError(nodeID meta.NodeID) *meta.Error {
-	return meta.NewError(meta.CodeOverloaded, "node %d has reached its limit of %d bytes of requests in progress", nodeID, min(a.limitBytes.Load(), a.smallLimitBytes.Load()))
+	return meta.NewOverloadedError(meta.ReasonWrites, "node %d has reached its limit of %d bytes of requests in progress", nodeID, min(a.limitBytes.Load(), a.smallLimitBytes.Load()))
 }

@@ -263,7 +263,7 @@ func (c *call) handleReply(frame dataprotocol.Frame) {
 
 func (c *call) handleError(requestErr *Error) {
 	if requestErr.Code == meta.CodeRateExceeded {
-		c.operation.failCall(&Error{Code: meta.CodeOverloaded, Message: requestErr.Message, Timestamp: hlc.MaxTimestamp})
+		c.operation.failCall(meta.NewOverloadedError(meta.ReasonRate, "%s", requestErr.Message))
 		return
 	}
 	c.handleFailure(requestErr, false)

@@ -177,7 +177,7 @@ func (c *commitCall) waitForRetry() *Error {
 		return errAttemptsAborted
 	case cause == nil:
 		return nil
-	case !c.retry.IsAmbiguous && cause.Code == meta.CodeOverloaded && (now > c.getOverloadDeadline() || cause.Timestamp != 0):
+	case !c.retry.IsAmbiguous && cause.Code == meta.CodeOverloaded && (now > c.getOverloadDeadline() || !cause.IsCapacityError()):
 		// The commitWindow limits these retries. The retry budget would fail the backlog of a failover.
 		return cause
 	}

@@ -116,7 +116,7 @@ func (c *commitCall) acquireWindows(parts []transaction.Part) ([]*node, *Error) 
 		}
 		if isRefused {
 			releaseWindows(nodes[:i], false)
-			return nil, meta.NewError(meta.CodeOverloaded, "node %d has no capacity for further commits of this client", leaseholder.id)
+			return nil, meta.NewOverloadedError(meta.ReasonTransactions, "node %d has no capacity for further commits of this client", leaseholder.id)
 		}
 	}
 	return nodes, nil

@@ -63,7 +63,7 @@ func (c *revocationTest) cancelCommit(t *testing.T, keys ...string) router.Times
 }
 
 func TestCanceledCommitFencesItsKeysUntilItsOutcomeIsKnown(t *testing.T) {
-	refusal := &meta.Error{Code: meta.CodeOverloaded, Message: "low disk", Timestamp: hlc.MaxTimestamp}
+	refusal := meta.NewOverloadedError(meta.ReasonDiskSpace, "low disk")
 	for name, testCase := range map[string]struct {
 		secondKey, delayedStep string
 		reply                  *meta.Error
@@ -127,7 +127,7 @@ func TestRefusalOfACanceledCommitKeepsTheFenceOfAnEarlierAttempt(t *testing.T) {
 				return errLeaderChanged
 			}
 			time.Sleep(lateReplyDelay)
-			return &meta.Error{Code: meta.CodeOverloaded, Message: "low disk", Timestamp: hlc.MaxTimestamp}
+			return meta.NewOverloadedError(meta.ReasonDiskSpace, "low disk")
 		})
 		expiration := test.cancelCommit(t, "a")
 		expectEqual(t, "the next write commits above the expiration", putKey(t, test.db, "a", "next") > expiration, !test.isAdmitted)

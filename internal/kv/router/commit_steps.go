@@ -154,7 +154,7 @@ func (s *stepCall) failCall(cause *Error) {
 	if isUnanswered && s.entry != nil && !isCanceled {
 		s.client.commits.failedRanges.Store(s.entry.RangeID, nil)
 	}
-	if cause.Code == meta.CodeOverloaded && cause.Timestamp == 0 && s.target != nil {
+	if cause.IsCapacityError() && s.target != nil {
 		s.target.commitWindow.RecordRefusal(s.startedAt, s.client.time.ReadMonotonic())
 	}
 	if s.retry.IsAmbiguous {

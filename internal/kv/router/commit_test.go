@@ -120,7 +120,7 @@ func TestCommitPreparesNothingWhileARangeIsUnavailable(t *testing.T) {
 
 func TestRefusedCommitAbortsItsOtherParts(t *testing.T) {
 	runCommitTest(t, func(t *testing.T, test *commitTest) {
-		test.delayStep("prepare z", time.Millisecond, &meta.Error{Code: meta.CodeOverloaded, Message: "low disk", Timestamp: hlc.MaxTimestamp})
+		test.delayStep("prepare z", time.Millisecond, meta.NewOverloadedError(meta.ReasonDiskSpace, "low disk"))
 		_, err := test.commitKeys(t.Context())
 		expectError(t, err, router.ErrOverloaded)
 		expectEqual(t, "steps", test.takeSteps(), "abort a, prepare a, prepare z")

@@ -26,8 +26,9 @@ const maxBatchBytes = 256 << 10
 
 // These are shared, because they are returned at the highest rates.
 var (
-	errQueueFull   = meta.NewError(meta.CodeOverloaded, "the node has too many unanswered requests of this client")
-	errNodeStalled = meta.NewError(meta.CodeUnavailable, "the node has stopped answering")
+	errQueueFull       = meta.NewOverloadedError(meta.ReasonReads, "the node has too many unanswered reads of this client")
+	errTooManyRequests = meta.NewOverloadedError(meta.ReasonWrites, "the node has too many unanswered requests of this client")
+	errNodeStalled     = meta.NewError(meta.CodeUnavailable, "the node has stopped answering")
 )
 
 // attempt is one request on a connection. Exactly one of handleReply and handleFailure is called.
@@ -198,8 +199,10 @@ func (c *connection) admitLocked(isRead bool) *Error {
 	case c.health.idleDuration >= pingInterval:
 		// The queue is full because the node has stopped, so another replica may well have capacity.
 		return errNodeStalled
+	case !isRead:
+		return errTooManyRequests
 	}
-	c.health.reads.hasRefusedRead = c.health.reads.hasRefusedRead || isRead
+	c.health.reads.hasRefusedRead = true
 	return errQueueFull
 }
 

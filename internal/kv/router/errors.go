@@ -12,6 +12,7 @@ import (
 // Error is a rejection or a failure, with the fields Code, Message and Timestamp. Timestamp is the replica's closed
 // timestamp for ErrNotClosed, the key's current version for ErrConditionFailed, the oldest readable timestamp for
 // ErrHistoryCollected, and for ErrOutcomeUnknown the expiration above which the write cannot commit, or zero.
+// ErrOverloaded has the Reason, such as "memory", and in RetryAfter the time to wait before a retry.
 type Error = meta.Error
 
 // Code is the name of an error's class, such as "not_closed".
@@ -42,10 +43,9 @@ func exportError(requestErr *Error) error {
 	if requestErr == nil {
 		return nil
 	}
-	if requestErr.Code == meta.CodeOverloaded {
-		return &Error{Code: requestErr.Code, Message: requestErr.Message}
-	}
-	return &Error{Code: requestErr.Code, Message: requestErr.Message, Timestamp: requestErr.Timestamp, Key: requestErr.Key}
+	exported := *requestErr
+	exported.Ranges = nil
+	return &exported
 }
 
 // addContextError makes errors.Is also match the error of a context that has ended.

@@ -9,7 +9,7 @@ import (
 // reports the size of a large reply. The gateway reserves that much of the caller's memory, and repeats the read on a separate
 // connection. A caller that does not take its replies therefore causes no further transfer, and small replies wait for none.
 
-var errPartTooLarge = meta.NewError(meta.CodeOverloaded, "the rows of a speculative part exceed twice its byte limit")
+var errPartTooLarge = meta.NewOverloadedError(meta.ReasonMemory, "the rows of a speculative part exceed twice its byte limit")
 
 // fetchLargeReply handles a KindReplySize frame as handleSuccess does.
 func (r *readCall) fetchLargeReply(frame dataprotocol.Frame) error {

@@ -49,5 +49,5 @@ func (c *Client) reserveFrom(account memoryAccount, byteCount int) *Error {
 	case account != c.memory:
 		return budget.ErrExhausted
 	}
-	return meta.NewError(meta.CodeOverloaded, "calls in progress hold %d bytes, and %d more exceed the limit", c.memory.GetUsedBytes(), byteCount)
+	return meta.NewOverloadedError(meta.ReasonMemory, "calls in progress hold %d bytes, and %d more exceed the limit", c.memory.GetUsedBytes(), byteCount)
 }

@@ -15,7 +15,7 @@ const (
 	maxCapacityWait = 600 * time.Millisecond
 )
 
-var errReplicasOverloaded = meta.NewError(meta.CodeOverloaded, "no replica on the route has capacity for the read")
+var errReplicasOverloaded = meta.NewOverloadedError(meta.ReasonReads, "no replica on the route has capacity for the read")
 
 // pauseOrRefuseRead follows a round in which no replica had capacity. A stall of a node or of its disk leaves a queue
 // that is gone soon after, so the read asks again. In a lasting overload the budget is spent, and reads fail at once.
@@ -47,5 +47,5 @@ func (c *call) getPauseDeadline() hlc.Instant {
 }
 
 func (c *call) newRefusedReadError() *Error {
-	return meta.NewError(meta.CodeOverloaded, "the leaseholder, node %d, has no capacity for the read, and no follower can serve it: %s", c.entry.Leaseholder, c.retry.LastError.Message)
+	return meta.NewOverloadedError(meta.ReasonReads, "the leaseholder, node %d, has no capacity for the read, and no follower can serve it: %s", c.entry.Leaseholder, c.retry.LastError.Message)
 }

@@ -20,7 +20,7 @@ const (
 	maxSmallScanRows = 100
 )
 
-var errTooManyScans = meta.NewError(meta.CodeOverloaded, "this client has too many scans in progress")
+var errTooManyScans = meta.NewOverloadedError(meta.ReasonReads, "this client has too many scans in progress")
 
 // scanLimiter bounds the concurrent scans of one scanGroup, and lowers the bound while the cluster refuses some. A scan fails if
 // any of its ranges does, so without a limit nearly all would fail late, after their other ranges had been read in vain.

@@ -29,7 +29,7 @@ func (c *Client) GetWatchCount() int { return int(c.watches.servedCount.Load()) 
 func (c *Client) ServeWatch(ctx context.Context, request WatchRequest, send func(WatchBatch) error) error {
 	defer c.watches.servedCount.Add(-1)
 	if maxCount := c.watches.maxServedCount.Load(); c.watches.servedCount.Add(1) > maxCount {
-		return meta.NewError(meta.CodeOverloaded, "node %d serves its limit of %d watches", c.homeNodeID, maxCount)
+		return meta.NewOverloadedError(meta.ReasonLimit, "node %d serves its limit of %d watches", c.homeNodeID, maxCount)
 	}
 	// A source can wait for a disk that does not answer. The keepalives end before that wait, so that the client moves to another node.
 	var sources sync.WaitGroup

@@ -29,7 +29,7 @@ const (
 	maxSmallWriteBytes = 16<<10 - 512
 )
 
-var errWriteShed = meta.NewError(meta.CodeOverloaded, "nodes refuse this client's writes, and it has no budget left to retry this one")
+var errWriteShed = meta.NewOverloadedError(meta.ReasonWrites, "nodes refuse this client's writes, and it has no budget left to retry this one")
 
 // sheddingState is shared by a client's connections, except that a gateway's bulk connections have their own.
 type sheddingState struct {
@@ -198,7 +198,7 @@ func (t *writeThrottle) recordSlowNodeRefusal(write *writeCall, frame dataprotoc
 		return
 	}
 	if cause, err := dataprotocol.DecodeError(frame.Body); err == nil && meta.IsSlowNodeError(cause) {
-		write.refusal = meta.NewError(meta.CodeOverloaded, "%s", cause.Message)
+		write.refusal = meta.NewOverloadedError(meta.ReasonWrites, "%s", cause.Message)
 		t.refusal, t.refusedAt = write.refusal, now
 	}
 }
@@ -208,7 +208,7 @@ func decodeCapacityError(frame dataprotocol.Frame) *Error {
 	if frame.Kind != dataprotocol.KindError {
 		return nil
 	}
-	if requestErr, err := dataprotocol.DecodeError(frame.Body); err == nil && requestErr.Code == meta.CodeOverloaded && requestErr.Timestamp == 0 {
+	if requestErr, err := dataprotocol.DecodeError(frame.Body); err == nil && requestErr.IsCapacityError() {
 		return requestErr
 	}
 	return nil

@@ -114,7 +114,7 @@ func TestClientThatDoesNotSlowDownIsRefusedAtOnce(t *testing.T) {
 }
 
 func TestWriteToARangeWithoutDiskSpaceIsNotThrottled(t *testing.T) {
-	runWithRefusingLeaseholder(t, &meta.Error{Code: meta.CodeOverloaded, Message: "the disk is low", Timestamp: hlc.MaxTimestamp}, time.Hour, func(t *testing.T, l *refusingLeaseholder) {
+	runWithRefusingLeaseholder(t, meta.NewOverloadedError(meta.ReasonDiskSpace, "the disk is low"), time.Hour, func(t *testing.T, l *refusingLeaseholder) {
 		l.startWrites(t, 1)(router.ErrOverloaded)
 	})
 }

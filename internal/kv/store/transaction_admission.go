@@ -132,9 +132,9 @@ func (lm *lockManager) checkStep(r *localReplica, step *pendingStep) *meta.Error
 	case lm.clock.IsBeyondBound(step.Part.ReadTimestamp):
 		return lm.newBeyondBoundError("read_timestamp", step.Part.ReadTimestamp)
 	case step.Kind == meta.StepPrepare && lm.window.IsFull():
-		return meta.NewError(meta.CodeOverloaded, "node %d has reached its limit of %d undecided parts of transactions", lm.config.NodeID, lm.window.GetSize())
+		return meta.NewOverloadedError(meta.ReasonTransactions, "node %d has reached its limit of %d undecided parts of transactions", lm.config.NodeID, lm.window.GetSize())
 	case step.Kind == meta.StepPrepare && r.leader.locks.preparedBytes >= maxPreparedBytes:
-		return meta.NewError(meta.CodeOverloaded, "range %d has %d bytes of undecided transactions", r.getRangeID(), r.leader.locks.preparedBytes)
+		return meta.NewOverloadedError(meta.ReasonTransactions, "range %d has %d bytes of undecided transactions", r.getRangeID(), r.leader.locks.preparedBytes)
 	}
 	for i := range step.Participants {
 		if participant := &step.Participants[i]; i != step.ID.Index && lm.isUnavailable(participant) {

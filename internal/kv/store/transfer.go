@@ -59,7 +59,7 @@ func (ls *leaseManager) tryTransfer(r *localReplica, key []byte, target meta.Nod
 	case target == ls.config.NodeID:
 		done(nil)
 	case ls.peers.isDiskLow(target):
-		done(meta.NewError(meta.CodeOverloaded, "node %d cannot take the lease of range %d: its disk is nearly full", target, r.getRangeID()))
+		done(meta.NewOverloadedError(meta.ReasonDiskSpace, "node %d cannot take the lease of range %d: its disk is nearly full", target, r.getRangeID()))
 	case follower == nil || ls.peers.GetPeer(target).Status.IsDegraded:
 		done(meta.NewError(meta.CodeUnavailable, "node %d cannot take the lease of range %d: it is %s", target, r.getRangeID(), describeIneligibility(ls.peers.GetPeer(target))))
 	default:

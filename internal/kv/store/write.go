@@ -195,16 +195,14 @@ func (wt *writer) refuseWrite(pending *pendingWrite, requestErr *meta.Error) {
 // checkCapacity lets deletes through where it refuses puts for lack of space, since they free it.
 func (wt *writer) checkCapacity(r *localReplica, pending *pendingWrite) *meta.Error {
 	if wt.flow.isEngineBehind() {
-		return wt.health.newCapacityError(meta.NewError(meta.CodeOverloaded, "the storage of node %d is behind on compactions", wt.config.NodeID))
+		return wt.health.newCapacityError(meta.NewOverloadedError(meta.ReasonStorage, "the storage of node %d is behind on compactions", wt.config.NodeID))
 	}
 	if pending.write.IsRangeDelete && !wt.flow.hasRangeTombstoneCapacity() {
-		return meta.NewError(meta.CodeOverloaded, "node %d has no memory for further deleted intervals until earlier ones pass the retention "+
+		return meta.NewOverloadedError(meta.ReasonLimit, "node %d has no memory for further deleted intervals until earlier ones pass the retention "+
 			"and every hold, such as that of a backup; see 'tidemark hold list'", wt.config.NodeID)
 	}
 	if descriptor := r.state.Descriptor; !wt.peers.hasQuorumWithSpace(descriptor) && new(pending.convertToStamped(0)).HasPut() {
-		requestErr := meta.NewError(meta.CodeOverloaded, "node %d is low on disk space, and range %d has no quorum without it", wt.peers.findLowDisk(descriptor), r.getRangeID())
-		requestErr.Timestamp = hlc.MaxTimestamp
-		return requestErr
+		return meta.NewOverloadedError(meta.ReasonDiskSpace, "node %d is low on disk space, and range %d has no quorum without it", wt.peers.findLowDisk(descriptor), r.getRangeID())
 	}
 	return nil
 }
@@ -251,7 +249,7 @@ func (wt *writer) serveWaiting(r *localReplica) {
 	for len(waiting.writes) > 0 && (isGrowthSlow || isExpired(max(waiting.writes[0].admittedAt, waiting.throttledAt))) {
 		requestErr := wt.availability.newUnavailableError(r)
 		if waiting.deferredAt > waiting.writes[0].admittedAt && wt.availability.isWritable(r) {
-			requestErr = meta.NewError(meta.CodeOverloaded, "node %d is behind on locking the keys of commits", wt.config.NodeID)
+			requestErr = meta.NewOverloadedError(meta.ReasonTransactions, "node %d is behind on locking the keys of commits", wt.config.NodeID)
 		}
 		wt.results.finishWrite(&waiting.writes[0], 0, requestErr)
 		waiting.writes = waiting.writes[1:]

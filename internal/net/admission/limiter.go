@@ -176,7 +176,7 @@ func (l *Limiter) claimSlot(conn *Conn) *meta.Error {
 		idle := l.findIdleLocked()
 		if idle == nil {
 			l.droppedCount.WithLabelValues(reasonLimit).Inc()
-			return meta.NewError(meta.CodeOverloaded, "the node has %d active client connections, the most that its --memory and ulimit -n permit", l.clients.Len())
+			return meta.NewOverloadedError(meta.ReasonConnections, "the node has %d active client connections, the most that its --memory and ulimit -n permit", l.clients.Len())
 		}
 		l.dropLocked(idle, reasonIdle)
 	}

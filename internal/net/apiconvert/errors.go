@@ -7,9 +7,11 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/refusals"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
@@ -40,18 +42,34 @@ func ToUserError(err error) *meta.Error {
 	if _, isPublic := statuses[requestErr.Code]; !isPublic {
 		return &meta.Error{Code: meta.CodeUnavailable, Message: requestErr.Error()}
 	}
+	if requestErr.Code == meta.CodeOverloaded && requestErr.Reason == "" {
+		return meta.NewOverloadedError(meta.ReasonUnknown, "%s", requestErr.Message)
+	}
 	return requestErr
 }
 
 // GetHTTPStatus returns the HTTP status of a code that users see.
 func GetHTTPStatus(code meta.Code) int { return statuses[code].httpStatus }
 
-// EncodeError converts a non-nil error.
+// EncodeError converts a non-nil error, and counts it if it is a refusal.
 func EncodeError(err error) *tidemarkv1.Error {
 	requestErr := ToUserError(err)
-	return &tidemarkv1.Error{
+	refusals.CountError(requestErr)
+	encoded := &tidemarkv1.Error{
 		Code: string(requestErr.Code), Message: strings.ToValidUTF8(requestErr.Message, "?"), Timestamp: int64(requestErr.Timestamp),
-		Key: requestErr.Key,
+		Key: requestErr.Key, Reason: string(requestErr.Reason),
+	}
+	if requestErr.RetryAfter != 0 {
+		encoded.RetryAfter = durationpb.New(requestErr.RetryAfter)
+	}
+	return encoded
+}
+
+// DecodeError is the inverse of EncodeError.
+func DecodeError(encoded *tidemarkv1.Error) *meta.Error {
+	return &meta.Error{
+		Code: meta.Code(encoded.GetCode()), Message: encoded.GetMessage(), Timestamp: hlc.Timestamp(encoded.GetTimestamp()),
+		Key: encoded.GetKey(), Reason: meta.Reason(encoded.GetReason()), RetryAfter: encoded.GetRetryAfter().AsDuration(),
 	}
 }
 
@@ -75,10 +93,7 @@ func FromStatus(err error) *meta.Error {
 	failure := status.Convert(err)
 	for _, detail := range failure.Details() {
 		if encoded, isError := detail.(*tidemarkv1.Error); isError {
-			return &meta.Error{
-				Code: meta.Code(encoded.GetCode()), Message: encoded.GetMessage(),
-				Timestamp: hlc.Timestamp(encoded.GetTimestamp()), Key: encoded.GetKey(),
-			}
+			return DecodeError(encoded)
 		}
 	}
 	code := meta.CodeUnavailable

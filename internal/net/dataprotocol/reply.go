@@ -64,27 +64,6 @@ func DecodeReplySize(body []byte) (byteCount int, err error) {
 	return byteCount, decoder.Finish()
 }
 
-// AppendError appends a KindError frame.
-func AppendError(buffer []byte, callID CallID, requestErr *meta.Error) []byte {
-	start := len(buffer)
-	buffer = wire.AppendBytes(beginFrame(buffer, KindError, callID), requestErr.Code)
-	buffer = appendTimestamp(wire.AppendBytes(buffer, requestErr.Message), requestErr.Timestamp)
-	return endFrame(appendRanges(wire.AppendBytes(buffer, requestErr.Key), requestErr.Ranges), start)
-}
-
-// DecodeError decodes the body of a KindError frame. The result does not alias body.
-func DecodeError(body []byte) (*meta.Error, error) {
-	decoder := wire.NewDecoder(body)
-	requestErr := &meta.Error{
-		Code:      meta.Code(decoder.ReadString()),
-		Message:   decoder.ReadString(),
-		Timestamp: readTimestamp(decoder),
-		Key:       append([]byte(nil), decoder.ReadBytes()...),
-		Ranges:    readRanges(decoder),
-	}
-	return requestErr, decoder.Finish()
-}
-
 // rowsLengthBytes is the size of the length that precedes the rows of a KindRows frame.
 const rowsLengthBytes = 4
 

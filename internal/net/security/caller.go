@@ -137,7 +137,7 @@ func (c *Caller) ChargeRange(rangeID meta.RangeID) *meta.Error {
 }
 
 func (c *Caller) denyRate() *meta.Error {
-	return c.recordDenial(meta.NewError(meta.CodeOverloaded, "%s has exceeded its rate of %d keys per second", c.Name, c.identity.limits.Rate))
+	return c.recordDenial(meta.NewOverloadedError(meta.ReasonRate, "%s has exceeded its rate of %d keys per second", c.Name, c.identity.limits.Rate))
 }
 
 // CanRead reports whether CheckKeys and ChargeRate would admit a get. It has no effect, so RecordRead must follow the get.

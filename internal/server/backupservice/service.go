@@ -94,7 +94,7 @@ func (s *Service) useArchive(ctx context.Context, source *controlv1.BackupSource
 	case errors.Is(err, objectstore.ErrUnavailable) || ctx.Err() != nil:
 		return meta.NewError(meta.CodeUnavailable, "node %d: %v", s.config.NodeID, err)
 	case diskspace.IsNoSpace(err):
-		return meta.NewError(meta.CodeOverloaded, "node %d: %v", s.config.NodeID, err)
+		return meta.NewOverloadedError(meta.ReasonDiskSpace, "node %d: %v", s.config.NodeID, err)
 	default:
 		return meta.NewError(meta.CodeInvalidArgument, "node %d: %v", s.config.NodeID, err)
 	}

@@ -16,7 +16,7 @@ const (
 	minLargeReadQueue = 256
 )
 
-var errLargeReadsCongested = meta.NewError(meta.CodeOverloaded, "the large reads of this connection would wait for more than %s", maxLargeReadDelay)
+var errLargeReadsCongested = meta.NewOverloadedError(meta.ReasonReads, "the large reads of this connection would wait for more than %s", maxLargeReadDelay)
 
 // largeReadQueue holds the large reads of one connection. It is safe for concurrent use.
 type largeReadQueue struct {

@@ -33,7 +33,7 @@ func maskReply(scope *security.Scope, frame dataprotocol.Frame) []byte {
 	case dataprotocol.KindError:
 		if requestErr, _ := dataprotocol.DecodeError(frame.Body); len(requestErr.Ranges) > 0 {
 			requestErr.Ranges = scope.MaskRanges(requestErr.Ranges)
-			return dataprotocol.AppendError(nil, frame.CallID, requestErr)
+			return dataprotocol.ReencodeError(nil, frame.CallID, requestErr)
 		}
 	case dataprotocol.KindVote:
 		if vote, _ := dataprotocol.DecodeVote(frame.Body); len(vote.Ranges) > 0 || vote.Failure != nil {

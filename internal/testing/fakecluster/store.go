@@ -186,7 +186,7 @@ func (s store) closeTimestamp(read *meta.Read) (hlc.Timestamp, *meta.Error) {
 	switch clock := s.time.ReadWall(); {
 	case requestErr != nil:
 	case s.refusesClosing.Load():
-		requestErr = meta.NewError(meta.CodeOverloaded, "too many reads wait for their timestamp")
+		requestErr = meta.NewOverloadedError(meta.ReasonReads, "too many reads wait for their timestamp")
 	case read.Mode == meta.ReadStrong:
 		timestamp = max(clock, s.cluster.lowerBounds[read.RangeID])
 	case timestamp > max(clock.Add(maxClockOffset), s.cluster.lowerBounds[read.RangeID]):

@@ -78,6 +78,9 @@ func reportError(command *cobra.Command, err error) int {
 		command.PrintErrln(getConnectHint(failure))
 	}
 	if requestErr, isRequestError := errors.AsType[*meta.Error](err); isRequestError && exitCodes[requestErr.Code] != 0 {
+		if requestErr.Reason != "" {
+			command.PrintErrf("Reason: %s. Retry after %s.\n", escapeText(string(requestErr.Reason)), requestErr.RetryAfter)
+		}
 		return exitCodes[requestErr.Code]
 	}
 	if errors.Is(err, system.ErrDecommissioned) || errors.Is(err, system.ErrDiverged) || errors.Is(err, system.ErrDuplicateNode) {

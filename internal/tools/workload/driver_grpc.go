@@ -86,10 +86,6 @@ func decodeServedBy(replica *tidemarkv1.ServedBy) client.ServedBy {
 	return client.ServedBy{Region: meta.Region(replica.GetRegion()), Role: client.Role(replica.GetRole()), IsFirstAttempt: replica.GetIsFirstAttempt()}
 }
 
-func decodeError(failure *tidemarkv1.Error) *meta.Error {
-	return &meta.Error{Code: meta.Code(failure.GetCode()), Message: failure.GetMessage(), Key: failure.GetKey()}
-}
-
 func addGRPCPage(answer *ReadAnswer, page grpcPage) {
 	var servedBy []client.ServedBy
 	for _, replica := range page.GetServedBy() {
@@ -122,7 +118,7 @@ func (d *grpcDriver) StartWrite(call *WriteCall) {
 		for i, result := range response.GetResults() {
 			call.Results[i] = client.WriteResult{Timestamp: hlc.Timestamp(result.GetTimestamp())}
 			if failure := result.GetError(); failure != nil {
-				call.Results[i].Err = decodeError(failure)
+				call.Results[i].Err = apiconvert.DecodeError(failure)
 			}
 		}
 	}()

@@ -232,7 +232,7 @@ func (c *pipelineClient) deliverReply(s *pipelineStream, reply *tidemarkv1.Reply
 	c.mutex.Unlock()
 	var err error
 	if failure := reply.GetError(); failure != nil {
-		err = apiconvert.ToStatus(decodeError(failure))
+		err = apiconvert.ToStatus(apiconvert.DecodeError(failure))
 	}
 	call.done(index, reply, err)
 	return nil

@@ -91,7 +91,12 @@ type Error struct {
 	// the write commits at or below it, or never. Pass it as min_timestamp of the key's next write through another node.
 	Timestamp int64 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// The conflicting key, for the condition_failed of a commit.
-	Key           []byte `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	Key []byte `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	// For overloaded, the resource that is short: reads, writes, transactions, memory, storage, disk_space,
+	// connections, rate, limit or unknown. Later releases may add others.
+	Reason string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	// For overloaded, the time to wait before a retry.
+	RetryAfter    *durationpb.Duration `protobuf:"bytes,6,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -150,6 +155,20 @@ func (x *Error) GetTimestamp() int64 {
 func (x *Error) GetKey() []byte {
 	if x != nil {
 		return x.Key
+	}
+	return nil
+}
+
+func (x *Error) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Error) GetRetryAfter() *durationpb.Duration {
+	if x != nil {
+		return x.RetryAfter
 	}
 	return nil
 }
@@ -853,12 +872,15 @@ var File_tidemark_v1_types_proto protoreflect.FileDescriptor
 
 const file_tidemark_v1_types_proto_rawDesc = "" +
 	"\n" +
-	"\x17tidemark/v1/types.proto\x12\vtidemark.v1\x1a\x1egoogle/protobuf/duration.proto\"e\n" +
+	"\x17tidemark/v1/types.proto\x12\vtidemark.v1\x1a\x1egoogle/protobuf/duration.proto\"\xb9\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x03R\ttimestamp\x12\x10\n" +
-	"\x03key\x18\x04 \x01(\fR\x03key\"\xb3\x02\n" +
+	"\x03key\x18\x04 \x01(\fR\x03key\x12\x16\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\x12:\n" +
+	"\vretry_after\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"retryAfter\"\xb3\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
@@ -965,20 +987,21 @@ var file_tidemark_v1_types_proto_goTypes = []any{
 	(*durationpb.Duration)(nil), // 10: google.protobuf.Duration
 }
 var file_tidemark_v1_types_proto_depIdxs = []int32{
-	0,  // 0: tidemark.v1.Node.membership:type_name -> tidemark.v1.Membership
-	3,  // 1: tidemark.v1.Range.replicas:type_name -> tidemark.v1.Replica
-	10, // 2: tidemark.v1.RoundTrip.duration:type_name -> google.protobuf.Duration
-	2,  // 3: tidemark.v1.Topology.nodes:type_name -> tidemark.v1.Node
-	5,  // 4: tidemark.v1.Topology.simulated_round_trips:type_name -> tidemark.v1.RoundTrip
-	10, // 5: tidemark.v1.Topology.excess_clock_offset:type_name -> google.protobuf.Duration
-	7,  // 6: tidemark.v1.Topology.restarts:type_name -> tidemark.v1.TimeRestart
-	7,  // 7: tidemark.v1.Topology.unrecorded_restarts:type_name -> tidemark.v1.TimeRestart
-	10, // 8: tidemark.v1.Hold.ttl:type_name -> google.protobuf.Duration
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	10, // 0: tidemark.v1.Error.retry_after:type_name -> google.protobuf.Duration
+	0,  // 1: tidemark.v1.Node.membership:type_name -> tidemark.v1.Membership
+	3,  // 2: tidemark.v1.Range.replicas:type_name -> tidemark.v1.Replica
+	10, // 3: tidemark.v1.RoundTrip.duration:type_name -> google.protobuf.Duration
+	2,  // 4: tidemark.v1.Topology.nodes:type_name -> tidemark.v1.Node
+	5,  // 5: tidemark.v1.Topology.simulated_round_trips:type_name -> tidemark.v1.RoundTrip
+	10, // 6: tidemark.v1.Topology.excess_clock_offset:type_name -> google.protobuf.Duration
+	7,  // 7: tidemark.v1.Topology.restarts:type_name -> tidemark.v1.TimeRestart
+	7,  // 8: tidemark.v1.Topology.unrecorded_restarts:type_name -> tidemark.v1.TimeRestart
+	10, // 9: tidemark.v1.Hold.ttl:type_name -> google.protobuf.Duration
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_tidemark_v1_types_proto_init() }

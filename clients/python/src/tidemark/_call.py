@@ -3,7 +3,7 @@
 import asyncio
 from dataclasses import dataclass
 
-from ._errors import OutcomeUnknownError, TidemarkError, create_error, is_recorded_error
+from ._errors import OutcomeUnknownError, TidemarkError, copy_error, create_error, is_recorded_error
 from ._messages import ReadPlan
 from .v1 import kv_pb2
 
@@ -42,7 +42,7 @@ class Call:
         if self.is_ambiguous and not is_recorded_error(cause) and cause.code != "outcome_unknown":
             error = create_error("outcome_unknown", f"the write may or may not take effect: {cause.message}")
         else:
-            error = create_error(cause.code, cause.message, cause.timestamp, cause.key)
+            error = copy_error(cause)
         if isinstance(error, OutcomeUnknownError):
             error.request_id = self.request_id
             # The expiration of the last attempt does not bound the earlier ones. Without a request ID, those failed.

@@ -19,7 +19,11 @@ class TidemarkError(Exception):
     timestamp is the closed timestamp for not_closed, the key's version for condition_failed,
     the oldest readable timestamp for history_collected, and the write's expiration (or zero) for outcome_unknown.
     key is the conflicting key for the condition_failed of a commit.
+    For overloaded, reason names the resource that is short, and retry_after is the seconds to wait before a retry.
     """
+
+    reason: str = ""
+    retry_after: float = 0.0
 
     def __init__(self, code: str, message: str, timestamp: int = 0, key: bytes = b"") -> None:
         super().__init__(code, message, timestamp, key)
@@ -46,6 +50,19 @@ def create_error(code: str, message: str, timestamp: int = 0, key: bytes = b"") 
     return _ERROR_CLASSES.get(code, TidemarkError)(code, message, timestamp, key)
 
 
+def copy_error(cause: TidemarkError) -> TidemarkError:
+    """Returns a new exception for a cause that several calls share."""
+    error = create_error(cause.code, cause.message, cause.timestamp, cause.key)
+    error.reason, error.retry_after = cause.reason, cause.retry_after
+    return error
+
+
+def decode_error(detail: types_pb2.Error) -> TidemarkError:
+    error = create_error(detail.code, detail.message, detail.timestamp, detail.key)
+    error.reason, error.retry_after = detail.reason, detail.retry_after.ToNanoseconds() / 1e9
+    return error
+
+
 def is_recorded_error(error: BaseException) -> bool:
     """Returns whether the replicas store error as the result of the write's request ID."""
     return isinstance(error, TidemarkError) and (
@@ -58,7 +75,8 @@ def convert_rpc_error(address: str, error: grpc.aio.AioRpcError) -> TidemarkErro
     details = error.details() or error.code().name
     if match := re.fullmatch(r"([a-z]+_[a-z_]+|unavailable|overloaded|unauthenticated): (.*)", details, re.DOTALL):
         detail = _decode_error_detail((error.trailing_metadata() or {}).get("grpc-status-details-bin") or b"")
-        return create_error(match[1], match[2], detail.timestamp, detail.key)
+        detail.code, detail.message = match[1], match[2]
+        return decode_error(detail)
     return TidemarkError("unavailable", f"{address}: {details}")
 
 

@@ -16,7 +16,7 @@ from google.protobuf.message import Message
 from ._call import Call
 from ._channel import MAX_STREAMS_PER_CONNECTION, WatchChannels, open_channel
 from ._cluster_clock import ClusterClock
-from ._errors import DENIAL_CODES, TidemarkError, convert_rpc_error, create_error
+from ._errors import DENIAL_CODES, TidemarkError, convert_rpc_error, copy_error, decode_error
 from ._messages import ReadPlan, encode_duration
 from ._receive_timeout import ReceiveTimeout
 from ._types import TLS
@@ -355,7 +355,7 @@ class Gateway:
         finally:
             del self._probes[request.id]
         if self.closed.done():
-            raise TidemarkError(self.closed.result().code, self.closed.result().message)
+            raise copy_error(self.closed.result())
         if not reply.done():
             raise TidemarkError("unavailable", f"{self.address} did not answer within {timeout_seconds:.1f} s")
         return reply.result()
@@ -441,7 +441,7 @@ class Gateway:
             call.may_be_in_flight |= error.timestamp != 0
         if error.code in ("outcome_unknown", "unavailable", "not_closed"):
             self._start_probe()  # The node may be partitioned from its cluster.
-        self._owner.retry_call(call, self.address, create_error(error.code, error.message, error.timestamp, error.key))
+        self._owner.retry_call(call, self.address, decode_error(error))
 
     def _abandon_calls(self, call_ids: Iterable[int], error: TidemarkError, is_refused: bool = False) -> None:
         for call_id in call_ids:

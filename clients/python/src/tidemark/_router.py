@@ -12,7 +12,7 @@ from google.protobuf.message import Message
 
 from ._call import Call
 from ._cluster_clock import ClusterClock
-from ._errors import DENIAL_CODES, TidemarkError
+from ._errors import DENIAL_CODES, TidemarkError, copy_error
 from ._gateway import DIRECTORY_TIMEOUT_SECONDS, HANDSHAKE_ROUND_TRIPS, TICK_SECONDS, Gateway, Response
 from ._messages import check_timeout, create_argument_error
 from ._ranges import RangeCache
@@ -159,7 +159,7 @@ class Router:
         if error := self.clock.rollback.get_error() or self._get_denial():
             raise error
         if not self._ranked and self._refusal and time.monotonic() >= self._refusal[0] + self.timeout:
-            raise TidemarkError(self._refusal[1].code, self._refusal[1].message)
+            raise copy_error(self._refusal[1])
         candidates = random.sample(list(self._preferred.values()), len(self._preferred)) + self._ranked
         if len(failure_times) == _MAX_REGION_ATTEMPTS:  # The whole region may be cut off.
             candidates.sort(key=lambda gateway: gateway.node.region == self._region)

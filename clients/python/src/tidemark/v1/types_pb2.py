@@ -25,7 +25,7 @@ _sym_db = _symbol_database.Default()
 from google.protobuf import duration_pb2 as google_dot_protobuf_dot_duration__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17tidemark/v1/types.proto\x12\x0btidemark.v1\x1a\x1egoogle/protobuf/duration.proto\"F\n\x05\x45rror\x12\x0c\n\x04\x63ode\x18\x01 \x01(\t\x12\x0f\n\x07message\x18\x02 \x01(\t\x12\x11\n\ttimestamp\x18\x03 \x01(\x03\x12\x0b\n\x03key\x18\x04 \x01(\x0c\"\xd4\x01\n\x04Node\x12\n\n\x02id\x18\x01 \x01(\r\x12\x0e\n\x06region\x18\x02 \x01(\t\x12\x0f\n\x07\x61\x64\x64ress\x18\x03 \x01(\t\x12\x14\n\x0chttp_address\x18\x04 \x01(\t\x12+\n\nmembership\x18\x05 \x01(\x0e\x32\x17.tidemark.v1.Membership\x12\r\n\x05\x65poch\x18\x06 \x01(\x04\x12\x0f\n\x07is_live\x18\x07 \x01(\x08\x12\x18\n\x10is_system_member\x18\x08 \x01(\x08\x12\x0c\n\x04zone\x18\t \x01(\t\x12\x14\n\x0cis_read_only\x18\n \x01(\x08\"X\n\x07Replica\x12\x0f\n\x07node_id\x18\x01 \x01(\r\x12\x12\n\nis_learner\x18\x02 \x01(\x08\x12\x12\n\nreplica_id\x18\x03 \x01(\x04\x12\x14\n\x0cis_non_voter\x18\x04 \x01(\x08\"\x9e\x01\n\x05Range\x12\x10\n\x08range_id\x18\x01 \x01(\x04\x12\x12\n\ngeneration\x18\x02 \x01(\x04\x12\r\n\x05start\x18\x03 \x01(\x0c\x12\x0b\n\x03\x65nd\x18\x04 \x01(\x0c\x12&\n\x08replicas\x18\x05 \x03(\x0b\x32\x14.tidemark.v1.Replica\x12\x13\n\x0bleaseholder\x18\x06 \x01(\r\x12\x16\n\x0elease_sequence\x18\x07 \x01(\x04\"e\n\tRoundTrip\x12\x14\n\x0c\x66irst_region\x18\x01 \x01(\t\x12\x15\n\rsecond_region\x18\x02 \x01(\t\x12+\n\x08\x64uration\x18\x03 \x01(\x0b\x32\x19.google.protobuf.Duration\"\xe4\x03\n\x08Topology\x12\x12\n\ncluster_id\x18\x01 \x01(\t\x12\x0f\n\x07node_id\x18\x02 \x01(\r\x12\r\n\x05\x63lock\x18\x03 \x01(\x03\x12 \n\x05nodes\x18\x04 \x03(\x0b\x32\x11.tidemark.v1.Node\x12\x35\n\x15simulated_round_trips\x18\x05 \x03(\x0b\x32\x16.tidemark.v1.RoundTrip\x12\x36\n\x13\x65xcess_clock_offset\x18\x06 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x12\n\ngeneration\x18\x07 \x01(\r\x12\x19\n\x11time_of_day_floor\x18\x08 \x01(\x03\x12\x11\n\tage_clock\x18\t \x01(\x03\x12\x11\n\tage_floor\x18\n \x01(\x03\x12\x1a\n\x12is_clock_estimated\x18\r \x01(\x08\x12\x16\n\x0e\x61ge_expiration\x18\x0e \x01(\x03\x12*\n\x08restarts\x18\x0f \x03(\x0b\x32\x18.tidemark.v1.TimeRestart\x12\x35\n\x13unrecorded_restarts\x18\x10 \x03(\x0b\x32\x18.tidemark.v1.TimeRestartJ\x04\x08\x0b\x10\x0cJ\x04\x08\x0c\x10\rR\x0bpause_floorR\x0epause_duration\"4\n\x0bTimeRestart\x12\x11\n\tage_floor\x18\x01 \x01(\x03\x12\x12\n\nstep_start\x18\x02 \x01(\x03\"(\n\x0cVersionRange\x12\x0b\n\x03min\x18\x01 \x01(\r\x12\x0b\n\x03max\x18\x02 \x01(\r\"p\n\x04Hold\x12\n\n\x02id\x18\x01 \x01(\x04\x12\x11\n\ttimestamp\x18\x02 \x01(\x03\x12&\n\x03ttl\x18\x03 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\r\n\x05label\x18\x04 \x01(\t\x12\x12\n\nis_partial\x18\x05 \x01(\x08*\x90\x01\n\nMembership\x12\x1a\n\x16MEMBERSHIP_UNSPECIFIED\x10\x00\x12\x15\n\x11MEMBERSHIP_ACTIVE\x10\x01\x12\x17\n\x13MEMBERSHIP_DRAINING\x10\x02\x12\x1e\n\x1aMEMBERSHIP_DECOMMISSIONING\x10\x03\x12\x16\n\x12MEMBERSHIP_REMOVED\x10\x04\x42>Z<github.com/tidemark-db/tidemark/proto/tidemark/v1;tidemarkv1b\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17tidemark/v1/types.proto\x12\x0btidemark.v1\x1a\x1egoogle/protobuf/duration.proto\"\x86\x01\n\x05\x45rror\x12\x0c\n\x04\x63ode\x18\x01 \x01(\t\x12\x0f\n\x07message\x18\x02 \x01(\t\x12\x11\n\ttimestamp\x18\x03 \x01(\x03\x12\x0b\n\x03key\x18\x04 \x01(\x0c\x12\x0e\n\x06reason\x18\x05 \x01(\t\x12.\n\x0bretry_after\x18\x06 \x01(\x0b\x32\x19.google.protobuf.Duration\"\xd4\x01\n\x04Node\x12\n\n\x02id\x18\x01 \x01(\r\x12\x0e\n\x06region\x18\x02 \x01(\t\x12\x0f\n\x07\x61\x64\x64ress\x18\x03 \x01(\t\x12\x14\n\x0chttp_address\x18\x04 \x01(\t\x12+\n\nmembership\x18\x05 \x01(\x0e\x32\x17.tidemark.v1.Membership\x12\r\n\x05\x65poch\x18\x06 \x01(\x04\x12\x0f\n\x07is_live\x18\x07 \x01(\x08\x12\x18\n\x10is_system_member\x18\x08 \x01(\x08\x12\x0c\n\x04zone\x18\t \x01(\t\x12\x14\n\x0cis_read_only\x18\n \x01(\x08\"X\n\x07Replica\x12\x0f\n\x07node_id\x18\x01 \x01(\r\x12\x12\n\nis_learner\x18\x02 \x01(\x08\x12\x12\n\nreplica_id\x18\x03 \x01(\x04\x12\x14\n\x0cis_non_voter\x18\x04 \x01(\x08\"\x9e\x01\n\x05Range\x12\x10\n\x08range_id\x18\x01 \x01(\x04\x12\x12\n\ngeneration\x18\x02 \x01(\x04\x12\r\n\x05start\x18\x03 \x01(\x0c\x12\x0b\n\x03\x65nd\x18\x04 \x01(\x0c\x12&\n\x08replicas\x18\x05 \x03(\x0b\x32\x14.tidemark.v1.Replica\x12\x13\n\x0bleaseholder\x18\x06 \x01(\r\x12\x16\n\x0elease_sequence\x18\x07 \x01(\x04\"e\n\tRoundTrip\x12\x14\n\x0c\x66irst_region\x18\x01 \x01(\t\x12\x15\n\rsecond_region\x18\x02 \x01(\t\x12+\n\x08\x64uration\x18\x03 \x01(\x0b\x32\x19.google.protobuf.Duration\"\xe4\x03\n\x08Topology\x12\x12\n\ncluster_id\x18\x01 \x01(\t\x12\x0f\n\x07node_id\x18\x02 \x01(\r\x12\r\n\x05\x63lock\x18\x03 \x01(\x03\x12 \n\x05nodes\x18\x04 \x03(\x0b\x32\x11.tidemark.v1.Node\x12\x35\n\x15simulated_round_trips\x18\x05 \x03(\x0b\x32\x16.tidemark.v1.RoundTrip\x12\x36\n\x13\x65xcess_clock_offset\x18\x06 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x12\n\ngeneration\x18\x07 \x01(\r\x12\x19\n\x11time_of_day_floor\x18\x08 \x01(\x03\x12\x11\n\tage_clock\x18\t \x01(\x03\x12\x11\n\tage_floor\x18\n \x01(\x03\x12\x1a\n\x12is_clock_estimated\x18\r \x01(\x08\x12\x16\n\x0e\x61ge_expiration\x18\x0e \x01(\x03\x12*\n\x08restarts\x18\x0f \x03(\x0b\x32\x18.tidemark.v1.TimeRestart\x12\x35\n\x13unrecorded_restarts\x18\x10 \x03(\x0b\x32\x18.tidemark.v1.TimeRestartJ\x04\x08\x0b\x10\x0cJ\x04\x08\x0c\x10\rR\x0bpause_floorR\x0epause_duration\"4\n\x0bTimeRestart\x12\x11\n\tage_floor\x18\x01 \x01(\x03\x12\x12\n\nstep_start\x18\x02 \x01(\x03\"(\n\x0cVersionRange\x12\x0b\n\x03min\x18\x01 \x01(\r\x12\x0b\n\x03max\x18\x02 \x01(\r\"p\n\x04Hold\x12\n\n\x02id\x18\x01 \x01(\x04\x12\x11\n\ttimestamp\x18\x02 \x01(\x03\x12&\n\x03ttl\x18\x03 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\r\n\x05label\x18\x04 \x01(\t\x12\x12\n\nis_partial\x18\x05 \x01(\x08*\x90\x01\n\nMembership\x12\x1a\n\x16MEMBERSHIP_UNSPECIFIED\x10\x00\x12\x15\n\x11MEMBERSHIP_ACTIVE\x10\x01\x12\x17\n\x13MEMBERSHIP_DRAINING\x10\x02\x12\x1e\n\x1aMEMBERSHIP_DECOMMISSIONING\x10\x03\x12\x16\n\x12MEMBERSHIP_REMOVED\x10\x04\x42>Z<github.com/tidemark-db/tidemark/proto/tidemark/v1;tidemarkv1b\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -33,24 +33,24 @@ _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'tidemark.v1.types_pb2', _gl
 if not _descriptor._USE_C_DESCRIPTORS:
   _globals['DESCRIPTOR']._loaded_options = None
   _globals['DESCRIPTOR']._serialized_options = b'Z<github.com/tidemark-db/tidemark/proto/tidemark/v1;tidemarkv1'
-  _globals['_MEMBERSHIP']._serialized_start=1411
-  _globals['_MEMBERSHIP']._serialized_end=1555
-  _globals['_ERROR']._serialized_start=72
-  _globals['_ERROR']._serialized_end=142
-  _globals['_NODE']._serialized_start=145
-  _globals['_NODE']._serialized_end=357
-  _globals['_REPLICA']._serialized_start=359
-  _globals['_REPLICA']._serialized_end=447
-  _globals['_RANGE']._serialized_start=450
-  _globals['_RANGE']._serialized_end=608
-  _globals['_ROUNDTRIP']._serialized_start=610
-  _globals['_ROUNDTRIP']._serialized_end=711
-  _globals['_TOPOLOGY']._serialized_start=714
-  _globals['_TOPOLOGY']._serialized_end=1198
-  _globals['_TIMERESTART']._serialized_start=1200
-  _globals['_TIMERESTART']._serialized_end=1252
-  _globals['_VERSIONRANGE']._serialized_start=1254
-  _globals['_VERSIONRANGE']._serialized_end=1294
-  _globals['_HOLD']._serialized_start=1296
-  _globals['_HOLD']._serialized_end=1408
+  _globals['_MEMBERSHIP']._serialized_start=1476
+  _globals['_MEMBERSHIP']._serialized_end=1620
+  _globals['_ERROR']._serialized_start=73
+  _globals['_ERROR']._serialized_end=207
+  _globals['_NODE']._serialized_start=210
+  _globals['_NODE']._serialized_end=422
+  _globals['_REPLICA']._serialized_start=424
+  _globals['_REPLICA']._serialized_end=512
+  _globals['_RANGE']._serialized_start=515
+  _globals['_RANGE']._serialized_end=673
+  _globals['_ROUNDTRIP']._serialized_start=675
+  _globals['_ROUNDTRIP']._serialized_end=776
+  _globals['_TOPOLOGY']._serialized_start=779
+  _globals['_TOPOLOGY']._serialized_end=1263
+  _globals['_TIMERESTART']._serialized_start=1265
+  _globals['_TIMERESTART']._serialized_end=1317
+  _globals['_VERSIONRANGE']._serialized_start=1319
+  _globals['_VERSIONRANGE']._serialized_end=1359
+  _globals['_HOLD']._serialized_start=1361
+  _globals['_HOLD']._serialized_end=1473
 # @@protoc_insertion_point(module_scope)

@@ -21,16 +21,20 @@ MEMBERSHIP_DECOMMISSIONING: Membership
 MEMBERSHIP_REMOVED: Membership
 
 class Error(_message.Message):
-    __slots__ = ("code", "message", "timestamp", "key")
+    __slots__ = ("code", "message", "timestamp", "key", "reason", "retry_after")
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
+    REASON_FIELD_NUMBER: _ClassVar[int]
+    RETRY_AFTER_FIELD_NUMBER: _ClassVar[int]
     code: str
     message: str
     timestamp: int
     key: bytes
-    def __init__(self, code: _Optional[str] = ..., message: _Optional[str] = ..., timestamp: _Optional[int] = ..., key: _Optional[bytes] = ...) -> None: ...
+    reason: str
+    retry_after: _duration_pb2.Duration
+    def __init__(self, code: _Optional[str] = ..., message: _Optional[str] = ..., timestamp: _Optional[int] = ..., key: _Optional[bytes] = ..., reason: _Optional[str] = ..., retry_after: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ...) -> None: ...
 
 class Node(_message.Message):
     __slots__ = ("id", "region", "address", "http_address", "membership", "epoch", "is_live", "is_system_member", "zone", "is_read_only")

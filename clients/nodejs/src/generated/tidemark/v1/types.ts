@@ -23,6 +23,8 @@ export interface Error {
   message: string;
   timestamp: bigint;
   key: Buffer;
+  reason: string;
+  retryAfter?: Duration | undefined;
 }
 
 export interface Node {
@@ -97,7 +99,7 @@ export interface Hold {
 }
 
 function createBaseError(): Error {
-  return { code: "", message: "", timestamp: 0n, key: Buffer.alloc(0) };
+  return { code: "", message: "", timestamp: 0n, key: Buffer.alloc(0), reason: "", retryAfter: undefined };
 }
 
 export const Error: MessageFns<Error> = {
@@ -116,6 +118,12 @@ export const Error: MessageFns<Error> = {
     }
     if (message.key.length !== 0) {
       writer.uint32(34).bytes(message.key);
+    }
+    if (message.reason !== "") {
+      writer.uint32(42).string(message.reason);
+    }
+    if (message.retryAfter !== undefined) {
+      Duration.encode(message.retryAfter, writer.uint32(50).fork()).join();
     }
     return writer;
   },
@@ -163,6 +171,22 @@ export const Error: MessageFns<Error> = {
             }
 
             message.key = Buffer.from(reader.bytes());
+            continue;
+          }
+          case 5: {
+            if (tag !== 42) {
+              break;
+            }
+
+            message.reason = reader.string();
+            continue;
+          }
+          case 6: {
+            if (tag !== 50) {
+              break;
+            }
+
+            message.retryAfter = Duration.decode(reader, reader.uint32());
             continue;
           }
         }
