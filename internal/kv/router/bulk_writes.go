@@ -4,11 +4,9 @@ import "context"
 
 // A node divides its capacity among connections, and all callers of a gateway share the gateway's. So the writes of callers that
 // have many in progress use a separate connection, where only they are throttled and refused.
-const (
-	bulkConnectionIndex = maxConnectionsPerNode + 1
-	// minBulkBytes is well below the lowest share of a connection.
-	minBulkBytes = 256 << 10
-)
+
+// minBulkBytes is well below the lowest share of a connection.
+const minBulkBytes = 256 << 10
 
 // isBulkCaller reports whether a gateway's caller has over minBulkBytes of requests in progress, apart from the first of writes.
 func (c *Client) isBulkCaller(ctx context.Context, writes []Write) bool {

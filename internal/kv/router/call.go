@@ -10,7 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 	"github.com/tidemark-db/tidemark/internal/kv/rangecache"
 	"github.com/tidemark-db/tidemark/internal/kv/retrypolicy"
-	"github.com/tidemark-db/tidemark/internal/kv/routepolicy"
+	"github.com/tidemark-db/tidemark/internal/kv/router/connection"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 )
 
@@ -29,8 +29,8 @@ type operation interface {
 	prepareAttempt() *Error
 	// runInline appends the reply frame if the gateway's own node can answer at once.
 	runInline(local LocalNode) ([]byte, bool)
-	// appendRequest runs under the connection's mutex.
-	appendRequest(buffer []byte, callID dataprotocol.CallID) []byte
+	// AppendRequest runs under the connection's mutex.
+	AppendRequest(buffer []byte, callID dataprotocol.CallID) []byte
 	// handleSuccess ends the call, unless it returns an error because frame is malformed.
 	handleSuccess(frame dataprotocol.Frame) error
 	// failCall ends the call.
@@ -70,7 +70,7 @@ type call struct {
 	callerCanceled <-chan struct{}
 
 	entry        *rangecache.Entry
-	target       *node
+	target       *connection.Node
 	attemptCount int
 	roundCount   int
 	// fetchFailureCount counts the requests of the call that the directory did not answer.
@@ -85,9 +85,15 @@ type call struct {
 	// largeReplyBytes is reserved for a reply whose size a replica has reported, or zero.
 	largeReplyBytes int
 	isHedged        bool
-	// detached is nil unless an attempt of a write has been left to an unresponsive node.
-	detached *detachedAttempt
 }
+
+// A connection finds these by type assertions.
+var (
+	_ connection.WriteAttempt       = (*call)(nil)
+	_ connection.LeaseholderAttempt = (*call)(nil)
+	_ connection.HedgeableAttempt   = (*call)(nil)
+	_ connection.HedgeableAttempt   = (*batchedGet)(nil)
+)
 
 // hasCutOffTimeout reports whether cutOffTimeout replaces the longer timeouts of callers.
 func (c *Client) hasCutOffTimeout() bool {
@@ -130,56 +136,56 @@ func (c *call) dispatchAttempt(now hlc.Instant) {
 	if c.countAttempt(); c.tryRejoinAttempt() {
 		return
 	}
-	if c.target.isInProcess {
+	if c.target.IsInProcess {
 		if frame, isAnswered := c.operation.runInline(c.client.gateway.Local); isAnswered {
-			c.handleReply(dataprotocol.ParseFrame(frame))
+			c.HandleReply(dataprotocol.ParseFrame(frame))
 			return
 		}
 	}
 	conn := c.chooseConnection()
 	if c.measurement.needsSample {
-		conn.requestPing()
+		conn.RequestPing()
 	}
-	if err := conn.sendRequest(c.newSlot(c, now)); err == errNoClusterTime {
-		c.waitForClockSample(now)
+	if err := conn.SendRequest(c.newRequest(c, now)); err == connection.ErrNoClusterTime {
+		c.WaitForClockSample(now)
 	} else if err != nil {
-		c.handleFailure(err, false)
+		c.HandleFailure(err, false)
 	}
 }
 
-// newSlot returns the slot of an attempt that is sent now.
-func (c *call) newSlot(pending attempt, now hlc.Instant) slot {
-	kind := kindShortRead
+// newRequest returns the request of an attempt that is sent now.
+func (c *call) newRequest(pending connection.Attempt, now hlc.Instant) connection.Request {
+	kind := connection.KindShortRead
 	switch {
 	case c.isStep:
-		kind = kindStep
+		kind = connection.KindStep
 	case c.IsWrite():
-		kind = kindWrite
+		kind = connection.KindWrite
 	case c.read == nil || c.PrefersLeaseholder() || c.Route == RouteLocal || c.largeReplyBytes > 0:
-		kind = kindPinnedRead
+		kind = connection.KindPinnedRead
 	case !c.ExpectsClosed(&c.retry) || c.read.request.IsLarge():
-		kind = kindLongRead
+		kind = connection.KindLongRead
 	}
-	return slot{call: pending, expiresAt: c.deadline, timing: routepolicy.Attempt{SentAt: now}, kind: kind, hasProgressTimeout: c.hasProgressTimeout}
+	return connection.NewRequest(pending, kind, now, c.deadline, c.hasProgressTimeout)
 }
 
 func (c *call) countAttempt() {
 	c.attemptCount++
-	c.retry.Round.AddNode(c.target.id)
+	c.retry.Round.AddNode(c.target.ID)
 }
 
-func (c *call) prefetchState() { prefetch.LoadObject(c) }
+func (c *call) PrefetchState() { prefetch.LoadObject(c) }
 
-func (c *call) canRepeat() bool { return c.IsRepeatable() }
+func (c *call) CanRepeat() bool { return c.IsRepeatable() }
 
-func (c *call) getWeight() int { return 1 + c.extraWeight }
+func (c *call) GetWeight() int { return 1 + c.extraWeight }
 
-func (c *call) appendRequest(buffer []byte, callID dataprotocol.CallID) []byte {
-	return c.operation.appendRequest(buffer, callID)
+func (c *call) AppendRequest(buffer []byte, callID dataprotocol.CallID) []byte {
+	return c.operation.AppendRequest(buffer, callID)
 }
 
-// isAbandoned reports whether nobody waits for the call's outcome any more.
-func (c *call) isAbandoned() bool {
+// IsAbandoned reports whether nobody waits for the call's outcome any more.
+func (c *call) IsAbandoned() bool {
 	return isClosed(c.canceled) || c.isStep && isClosed(c.callerCanceled) || c.hedge.hasLost()
 }
 
@@ -198,12 +204,12 @@ func (c *call) retryAttempt() {
 	switch now := c.client.time.ReadMonotonic(); {
 	case c.client.lifetime.Err() != nil:
 		c.operation.failCall(c.client.getStopError())
-	case now < c.deadline && !c.isAbandoned():
+	case now < c.deadline && !c.IsAbandoned():
 		c.dispatchAttempt(now)
 	default:
 		if c.PrefersLeaseholder() && now >= c.deadline {
 			// A former leaseholder may be too slow to redirect any call in time.
-			c.client.directory.refreshRange(c.key, now)
+			c.client.directory.RefreshRange(c.key, now)
 		}
 		c.failWithLastError(now)
 	}
@@ -234,7 +240,7 @@ func (c *call) failWithLastError(now hlc.Instant) {
 	c.operation.failCall(cause)
 }
 
-func (c *call) handleReply(frame dataprotocol.Frame) {
+func (c *call) HandleReply(frame dataprotocol.Frame) {
 	if requestErr := c.measurement.checkClock(c.client); requestErr == errClockCorrected || requestErr == errDowntimeUnknown {
 		c.operation.failCall(requestErr)
 		return
@@ -246,7 +252,7 @@ func (c *call) handleReply(frame dataprotocol.Frame) {
 	var err error
 	if frame.Kind != dataprotocol.KindError {
 		if c.roundCount > 0 {
-			c.client.budget.RecordRecovery()
+			c.client.nodes.Budget.RecordRecovery()
 		}
 		if err = c.operation.handleSuccess(frame); err == nil {
 			return
@@ -258,7 +264,7 @@ func (c *call) handleReply(frame dataprotocol.Frame) {
 			return
 		}
 	}
-	c.handleFailure(meta.NewError(meta.CodeUnavailable, "reply of node %d: %v", c.target.id, err), true)
+	c.HandleFailure(meta.NewError(meta.CodeUnavailable, "reply of node %d: %v", c.target.ID, err), true)
 }
 
 func (c *call) handleError(requestErr *Error) {
@@ -266,22 +272,22 @@ func (c *call) handleError(requestErr *Error) {
 		c.operation.failCall(meta.NewOverloadedError(meta.ReasonRate, "%s", requestErr.Message))
 		return
 	}
-	c.handleFailure(requestErr, false)
+	c.HandleFailure(requestErr, false)
 }
 
-// handleFailure learns what it can from a failed attempt, and carries out the policy's decision.
-func (c *call) handleFailure(requestErr *Error, wasSent bool) {
+// HandleFailure learns what it can from a failed attempt, and carries out the policy's decision.
+func (c *call) HandleFailure(requestErr *Error, wasSent bool) {
 	c.client.ranges.Update(requestErr.Ranges...)
 	var action retrypolicy.Action
 	c.retry, action = c.DecideRetry(c.retry, retrypolicy.Failure{
 		Cause:                    requestErr,
 		IsUnanswered:             wasSent,
-		IsFromLeaseholder:        c.target.id == c.entry.Leaseholder,
-		IsFromReplica:            slices.Contains(c.entry.GetReplicas(), c.target.id),
-		IsFromCurrentLeaseholder: c.target.id == c.client.findRange(c.key, c.Route).Leaseholder,
+		IsFromLeaseholder:        c.target.ID == c.entry.Leaseholder,
+		IsFromReplica:            slices.Contains(c.entry.GetReplicas(), c.target.ID),
+		IsFromCurrentLeaseholder: c.target.ID == c.client.findRange(c.key, c.Route).Leaseholder,
 		IsFromOtherRegion:        isRemote(c.target),
 		IsRedirect:               requestErr.Code == meta.CodeOverloaded && c.isRedirectedWrite(requestErr),
-		IsChargedToCaller:        c.isChargedToCaller && c.target.isInProcess,
+		IsChargedToCaller:        c.isChargedToCaller && c.target.IsInProcess,
 	})
 	if action == retrypolicy.ActionFail || action == retrypolicy.ActionShed && !c.tryShed(requestErr) {
 		c.operation.failCall(requestErr)
@@ -293,10 +299,8 @@ func (c *call) handleFailure(requestErr *Error, wasSent bool) {
 // tryShed reports whether the budget lets a read that was refused as overloaded ask a further replica.
 func (c *call) tryShed(requestErr *Error) bool {
 	now := c.client.time.ReadMonotonic()
-	if c.target.policy.RecordOverload(); !isRemote(c.target) {
-		c.client.congestion.RecordLocalOverload(now)
-	}
-	return requestErr == errQueueFull || c.client.budget.TryHedge(now)
+	c.target.RecordOverload(now)
+	return requestErr == connection.ErrQueueFull || c.client.nodes.Budget.TryHedge(now)
 }
 
 // endRound ends the call if retries cannot succeed, and otherwise pauses.
@@ -305,7 +309,7 @@ func (c *call) endRound(now hlc.Instant) {
 		c.pauseOrRefuseRead(now)
 		return
 	}
-	c.client.directory.refreshRange(c.key, now)
+	c.client.directory.RefreshRange(c.key, now)
 	if c.isSingleRound || (c.IsRestricted() || !c.client.waitsWhenCutOff()) && c.shouldFailEarly(now) {
 		c.failWithLastError(now)
 		return

@@ -13,7 +13,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/rangecache"
-	"github.com/tidemark-db/tidemark/internal/kv/routepolicy"
+	"github.com/tidemark-db/tidemark/internal/kv/router/connection"
+	"github.com/tidemark-db/tidemark/internal/kv/router/directory"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
 // Defaults of Config.
@@ -50,7 +52,6 @@ type Client struct {
 	gateway *GatewayConfig
 	// dialAddress is unused in a gateway.
 	dialAddress Dialer
-	dials       dialMeter
 	// resolvesNames is true if dialAddress uses package resolver.
 	resolvesNames bool
 	// homeNodeID is the gateway's node, or the one that answered Dial.
@@ -58,20 +59,14 @@ type Client struct {
 	// replicaSeed spreads clients over replicas that are equally near.
 	replicaSeed uint64
 
-	ranges     *rangecache.Cache
-	nodes      nodeTable
-	directory  directory
-	monitor    monitor
-	waiting    waitingCalls
-	congestion routepolicy.Congestion
-	budget     routepolicy.Budget
-	gatherer   gatherer
-	scans      scanLimiters
-	commits    commitState
-	watches    watchState
-	memory     *budget.Budget
-	// isHedgingForced is false except in tests.
-	isHedgingForced atomic.Bool
+	ranges    *rangecache.Cache
+	nodes     *connection.Pool
+	directory *directory.Directory
+	waiting   waitingCalls
+	scans     scanLimiters
+	commits   commitState
+	watches   watchState
+	memory    *budget.Budget
 	// clock follows the pongs of all nodes.
 	clock *hlc.ClusterClock
 	// timeRequestedAt is the hlc.Instant of the last ping of requestTimeFromPeer.
@@ -115,16 +110,16 @@ func DialWithDialer(ctx context.Context, config Config, dialer Dialer) (*Client,
 			return nil, meta.NewError(meta.CodeInvalidArgument, "address %q is not host:port", address)
 		}
 	}
-	c := newClient(config, hlc.NewSystemSource())
+	c := newClient(config, hlc.NewSystemSource(), nil)
 	if c.resolvesNames = dialer == nil; c.resolvesNames {
 		dialer = dialAddress
 	}
-	c.dialAddress = c.dials.wrapDialer(dialer)
+	c.dialAddress = dialer
 	callCtx, cancel := c.applyTimeout(ctx)
 	defer cancel()
 	err := c.resolveSeeds(callCtx)
 	if err == nil {
-		err = c.directory.joinCluster(callCtx)
+		err = c.joinCluster(callCtx)
 	}
 	if err != nil {
 		c.Close()
@@ -134,7 +129,8 @@ func DialWithDialer(ctx context.Context, config Config, dialer Dialer) (*Client,
 	return c, nil
 }
 
-func newClient(config Config, source hlc.Source) *Client {
+// newClient takes the Directory service of a gateway's node, or nil.
+func newClient(config Config, source hlc.Source, local *directory.Local) *Client {
 	config.Timeout = min(cmp.Or(config.Timeout, DefaultTimeout), maxTimeout)
 	c := &Client{
 		config:      config,
@@ -145,9 +141,14 @@ func newClient(config Config, source hlc.Source) *Client {
 		memory:      budget.New(cmp.Or(config.MaxPendingBytes, DefaultMaxPendingBytes)),
 	}
 	c.lifetime, c.endLifetime = context.WithCancelCause(context.Background())
-	c.nodes.initializeTable(c)
-	c.directory.initializeDirectory(c)
-	c.monitor.client, c.waiting.client = c, c
+	c.nodes = connection.NewPool(connection.Config{
+		Time: source, Lifetime: c.lifetime, Token: config.Token, Dial: c.dialStream, HandlePong: c.handlePong,
+		RefreshTopology: func(now hlc.Instant) { c.directory.RefreshTopology(now) }, PrefetchAddresses: c.prefetchAddresses,
+	})
+	c.directory = directory.New(directory.Config{
+		Time: source, Lifetime: c.lifetime, Token: config.Token, Addresses: config.Addresses, Nodes: c.nodes, Ranges: c.ranges, Local: local,
+	})
+	c.waiting.client = c
 	c.readCalls.New = newGetCall
 	c.getBatches.New = newGetBatch
 	c.writeCalls.New = newWriteCall
@@ -158,8 +159,14 @@ func newClient(config Config, source hlc.Source) *Client {
 func (c *Client) Close() {
 	c.commits.waitForDecisions()
 	c.endLifetime(errClientClosed)
-	c.directory.closeEndpoints()
+	c.directory.CloseConnections()
 }
+
+// GetTopology implements client.Client.GetTopology.
+func (c *Client) GetTopology() *tidemarkv1.Topology { return c.nodes.GetTopology() }
+
+// ReplaceConnections makes further calls to a node open new connections. Only Tidemark's server uses it.
+func (c *Client) ReplaceConnections(nodeID NodeID) { c.nodes.ReplaceConnections(nodeID) }
 
 // GetRegion implements client.Client.GetRegion.
 func (c *Client) GetRegion() Region { return c.config.Region }
@@ -172,6 +179,13 @@ func WithTimeout(ctx context.Context, timeout time.Duration) context.Context {
 	return context.WithValue(ctx, timeoutKey{}, timeout)
 }
 
+type progressTimeoutKey struct{}
+
+// WithProgressTimeout is WithTimeout for pages of a scan and gets of many keys, whose requests do not expire while large replies arrive at the client.
+func WithProgressTimeout(ctx context.Context, timeout time.Duration) context.Context {
+	return context.WithValue(WithTimeout(ctx, timeout), progressTimeoutKey{}, true)
+}
+
 // getDeadline returns the instant at which a blocking call ends.
 func (c *Client) getDeadline(ctx context.Context, now hlc.Instant) hlc.Instant {
 	return now.Add(c.GetTimeout(ctx, 0))
@@ -179,7 +193,7 @@ func (c *Client) getDeadline(ctx context.Context, now hlc.Instant) hlc.Instant {
 
 // applyTimeout returns a context with the deadline of a blocking call, for requests to the directory.
 func (c *Client) applyTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(context.WithValue(ctx, repeatCountKey{}, blockingRepeatCount), c.GetTimeout(ctx, 0))
+	return context.WithTimeout(directory.WithRepeats(ctx), c.GetTimeout(ctx, 0))
 }
 
 // GetTimeout returns how long a blocking call may take in all, if it has already taken elapsed.

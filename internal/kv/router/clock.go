@@ -6,6 +6,8 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/router/connection"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 )
 
 // maxStalenessWait is the longest time for which a read retries until its timestamp reaches the MinStalenessTimestamp.
@@ -34,10 +36,10 @@ func (c *Client) WaitForClusterTime(ctx context.Context) (Timestamp, *Error) {
 			return reading.Time, nil
 		}
 		if now >= deadline || ctx.Err() != nil {
-			return 0, errNoClusterTime
+			return 0, connection.ErrNoClusterTime
 		}
 		c.requestTimeFromPeer(now)
-		time.Sleep(maxCheckInterval)
+		time.Sleep(connection.MaxCheckInterval)
 	}
 }
 
@@ -178,24 +180,33 @@ func (m *stalenessMeasurement) isWaitingForEstimate(client *Client, now hlc.Inst
 	return m.needsSample && m.isBound && !client.getReading(now).IsSynchronized()
 }
 
-// requestTimeFromPeer pings one other node per pingInterval if a gateway has no time at all, as after a reboot without a majority.
+// requestTimeFromPeer pings one other node per connection.PingInterval if a gateway has no time at all, as after a reboot without a majority.
 // A read of its own replica would ask no other node.
 func (c *Client) requestTimeFromPeer(now hlc.Instant) {
 	requestedAt := c.timeRequestedAt.Load()
-	if c.gateway == nil || now.Sub(hlc.Instant(requestedAt)) < pingInterval || c.getReading(now).IsTrusted() ||
+	if c.gateway == nil || now.Sub(hlc.Instant(requestedAt)) < connection.PingInterval || c.getReading(now).IsTrusted() ||
 		!c.timeRequestedAt.CompareAndSwap(requestedAt, int64(now)) {
 		return
 	}
-	var peer *node
-	for _, member := range *c.nodes.byID.Load() { // The order is random.
-		if member.isInProcess {
+	var peer *connection.Node
+	for _, member := range c.nodes.ListNodes() {
+		if member.IsInProcess {
 			continue
 		}
-		if peer = member; member.outage.Load() == nil {
+		if peer = member; member.GetOutage() == nil {
 			break
 		}
 	}
 	if peer != nil {
-		peer.getConnection().requestPing()
+		peer.GetConnection().RequestPing()
 	}
+}
+
+// handlePong implements connection.Config.HandlePong.
+func (c *Client) handlePong(pong dataprotocol.Pong, sentAt, now hlc.Instant) {
+	c.detectRollback(pong.Reading, pong.IsRecorded)
+	if !c.clock.GetReading(now).IsSynchronized() {
+		c.pauses.recordFirstPong(pong.Reading, sentAt)
+	}
+	c.clock.Synchronize(hlc.Sample{Reading: pong.Reading, SentAt: sentAt}, now)
 }

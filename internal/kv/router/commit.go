@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/retrypolicy"
+	"github.com/tidemark-db/tidemark/internal/kv/router/connection"
 	"github.com/tidemark-db/tidemark/internal/kv/transaction"
 )
 
@@ -107,7 +108,7 @@ func (c *commitCall) waitForEarlierWrites() *Error {
 
 func (c *commitCall) runAttempts(parts []transaction.Part) (Timestamp, *Error) {
 	for {
-		var leaseholders []*node
+		var leaseholders []*connection.Node
 		err := c.reservePartitionMemory(parts)
 		if err == nil {
 			leaseholders, err = c.acquireWindows(parts)
@@ -178,10 +179,10 @@ func (c *commitCall) waitForRetry() *Error {
 	case cause == nil:
 		return nil
 	case !c.retry.IsAmbiguous && cause.Code == meta.CodeOverloaded && (now > c.getOverloadDeadline() || !cause.IsCapacityError()):
-		// The commitWindow limits these retries. The retry budget would fail the backlog of a failover.
+		// The CommitWindow limits these retries. The retry budget would fail the backlog of a failover.
 		return cause
 	}
-	backoff := min(max(elapsed/4, minCheckInterval), maxBackoff)
+	backoff := min(max(elapsed/4, connection.MinCheckInterval), maxBackoff)
 	if c.waitUntil(now.Add(backoff/2+rand.N(backoff/2)), nil) {
 		if cause.Code != meta.CodeOverloaded {
 			c.availableAt = c.client.time.ReadMonotonic()
@@ -217,9 +218,9 @@ func (c *commitCall) planAttempt() ([]transaction.Part, *Error) {
 		c.refusal, err = err, nil
 	}
 	now = c.client.time.ReadMonotonic()
-	for ; err == nil && c.needsClockSample(now); now = c.client.time.ReadMonotonic() {
+	for ; err == nil && c.NeedsClockSample(now); now = c.client.time.ReadMonotonic() {
 		if !c.waitForClock(now) {
-			err = errNoClusterTime
+			err = connection.ErrNoClusterTime
 		}
 	}
 	return parts, err
@@ -275,17 +276,17 @@ func (c *commitCall) findParts(read *multiRead) ([]transaction.Part, *Error) {
 		if err == nil || err.Code != meta.CodeRangeMismatch {
 			return parts, err
 		}
-		if !c.waitUntil(c.client.time.ReadMonotonic().Add(minCheckInterval), nil) {
+		if !c.waitUntil(c.client.time.ReadMonotonic().Add(connection.MinCheckInterval), nil) {
 			return nil, meta.NewError(meta.CodeUnavailable, "%s", err.Message)
 		}
 	}
 }
 
-// waitForClock is one round of waitForClockSample. It returns false if the call must end.
+// waitForClock is one round of WaitForClockSample. It returns false if the call must end.
 func (c *commitCall) waitForClock(now hlc.Instant) bool {
 	c.entry = c.client.findRange(c.key, c.Route)
 	c.requestClockSample(now)
-	return c.waitUntil(now.Add(minCheckInterval), nil)
+	return c.waitUntil(now.Add(connection.MinCheckInterval), nil)
 }
 
 func (c *commitCall) updateFences(timestamp Timestamp, err *Error) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/router/connection"
 	"github.com/tidemark-db/tidemark/internal/kv/transaction"
 )
 
@@ -28,7 +29,7 @@ func (c *Client) listProbes(parts []transaction.Part) (probes []*rangeProbe) {
 	for i := range parts {
 		info := parts[i].Range
 		_, hasFailed := c.commits.failedRanges.Load(info.Descriptor.RangeID)
-		if !hasFailed && !c.dependsOnNodes(info, (*node).isDown) {
+		if !hasFailed && !c.dependsOnNodes(info, c.isDown) {
 			continue
 		}
 		probe, isRunning := c.commits.probes.LoadOrStore(info.Descriptor.RangeID, &rangeProbe{rangeID: info.Descriptor.RangeID, finished: make(chan struct{})})
@@ -96,35 +97,35 @@ func (c *commitCall) getOverloadDeadline() hlc.Instant {
 }
 
 // acquireWindows returns the leaseholders of parts, with a slot in the window of each. It takes them in the order of their IDs.
-func (c *commitCall) acquireWindows(parts []transaction.Part) ([]*node, *Error) {
-	nodes := make([]*node, 0, len(parts))
+func (c *commitCall) acquireWindows(parts []transaction.Part) ([]*connection.Node, *Error) {
+	nodes := make([]*connection.Node, 0, len(parts))
 	for i := range parts {
-		if leaseholder := c.client.nodes.findNode(parts[i].Range.Leaseholder); leaseholder != nil && !slices.Contains(nodes, leaseholder) {
+		if leaseholder := c.client.nodes.FindNode(parts[i].Range.Leaseholder); leaseholder != nil && !slices.Contains(nodes, leaseholder) {
 			nodes = append(nodes, leaseholder)
 		}
 	}
-	slices.SortFunc(nodes, func(a, b *node) int { return cmp.Compare(a.id, b.id) })
+	slices.SortFunc(nodes, func(a, b *connection.Node) int { return cmp.Compare(a.ID, b.ID) })
 	deadline := c.deadline
 	if !c.retry.IsAmbiguous {
 		deadline = c.getOverloadDeadline()
 	}
 	for i, leaseholder := range nodes {
-		waiter, isRefused := leaseholder.commitWindow.Acquire(c.client.time.ReadMonotonic())
+		waiter, isRefused := leaseholder.CommitWindow.Acquire(c.client.time.ReadMonotonic())
 		if waiter != nil && !c.waitForSignal(deadline, waiter.Granted) {
-			leaseholder.commitWindow.Cancel(waiter)
+			leaseholder.CommitWindow.Cancel(waiter)
 			isRefused = true
 		}
 		if isRefused {
 			releaseWindows(nodes[:i], false)
-			return nil, meta.NewOverloadedError(meta.ReasonTransactions, "node %d has no capacity for further commits of this client", leaseholder.id)
+			return nil, meta.NewOverloadedError(meta.ReasonTransactions, "node %d has no capacity for further commits of this client", leaseholder.ID)
 		}
 	}
 	return nodes, nil
 }
 
-func releaseWindows(nodes []*node, isAnswered bool) {
+func releaseWindows(nodes []*connection.Node, isAnswered bool) {
 	for _, leaseholder := range nodes {
-		leaseholder.commitWindow.Release(isAnswered)
+		leaseholder.CommitWindow.Release(isAnswered)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/router/connection"
 	"github.com/tidemark-db/tidemark/internal/kv/transaction"
 )
 
@@ -15,10 +16,10 @@ const voteTimeout = meta.RecoveryDelay / 2
 
 // startVoteTimer must precede the first send of a meta.StepPrepare.
 func (s *stepCall) startVoteTimer() {
-	timeout := voteTimeout + time.Duration(s.request.Part.GetSizeBytes())*uploadTimePerByte
+	timeout := voteTimeout + time.Duration(s.request.Part.GetSizeBytes())*connection.UploadTimePerByte
 	timeout += s.request.GetStartDelay(s.client.getReading(s.startedAt).Time)
-	if leaseholder := s.client.nodes.findNode(s.client.findRange(s.key, s.Route).Leaseholder); leaseholder != nil {
-		timeout += leaseholder.getRoundTrip()
+	if leaseholder := s.client.nodes.FindNode(s.client.findRange(s.key, s.Route).Leaseholder); leaseholder != nil {
+		timeout += leaseholder.GetRoundTrip()
 	}
 	s.voteTimer = time.AfterFunc(timeout, func() {
 		s.client.commits.overdueRanges.LoadOrStore(s.getParticipantRangeID(), make(chan struct{}))
@@ -52,8 +53,8 @@ func (c *commitCall) waitForOverdueAnswers(parts []transaction.Part) *Error {
 		if isOverdue && !c.waitForSignal(c.deadline, ended.(chan struct{})) {
 			return newRangeTimeoutError(info.Descriptor.RangeID)
 		}
-		for c.client.dependsOnNodes(info, (*node).isDownOrOverdue) && !c.client.dependsOnNodes(info, (*node).isDown) {
-			if !c.waitUntil(c.client.time.ReadMonotonic().Add(maxCheckInterval), nil) {
+		for c.client.dependsOnNodes(info, c.client.isDownOrOverdue) && !c.client.dependsOnNodes(info, c.client.isDown) {
+			if !c.waitUntil(c.client.time.ReadMonotonic().Add(connection.MaxCheckInterval), nil) {
 				return newRangeTimeoutError(info.Descriptor.RangeID)
 			}
 		}
@@ -62,14 +63,14 @@ func (c *commitCall) waitForOverdueAnswers(parts []transaction.Part) *Error {
 }
 
 // dependsOnNodes reports whether isSelected holds for the leaseholder of info, or for so many voters that the others are no majority.
-func (c *Client) dependsOnNodes(info meta.RangeInfo, isSelected func(*node) bool) bool {
+func (c *Client) dependsOnNodes(info meta.RangeInfo, isSelected func(*connection.Node) bool) bool {
 	voterCount, selectedCount := 0, 0
 	for _, member := range info.Descriptor.Replicas {
 		if !member.IsVoter() {
 			continue
 		}
 		voterCount++
-		if voter := c.nodes.findNode(member.NodeID); voter != nil && isSelected(voter) {
+		if voter := c.nodes.FindNode(member.NodeID); voter != nil && isSelected(voter) {
 			if selectedCount++; member.NodeID == info.Leaseholder {
 				return true
 			}
@@ -78,20 +79,13 @@ func (c *Client) dependsOnNodes(info meta.RangeInfo, isSelected func(*node) bool
 	return 2*selectedCount >= voterCount
 }
 
-// isDown also probes a node that is down, because commits send nothing else to a follower.
-func (n *node) isDown() bool {
-	if n.outage.Load() == nil {
+// isDown also probes a node that is down.
+func (c *Client) isDown(n *connection.Node) bool {
+	if n.GetOutage() == nil {
 		return false
 	}
-	n.startProbe(n.client.time.ReadMonotonic())
+	n.StartProbe(c.time.ReadMonotonic())
 	return true
 }
 
-func (n *node) isDownOrOverdue() bool {
-	for i := range n.connections {
-		if conn := n.connections[i].Load(); conn != nil && conn.health.isOverdue.Load() {
-			return true
-		}
-	}
-	return n.isDown()
-}
+func (c *Client) isDownOrOverdue(n *connection.Node) bool { return n.IsOverdue() || c.isDown(n) }

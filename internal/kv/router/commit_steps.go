@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/kv/router/connection"
 	"github.com/tidemark-db/tidemark/internal/kv/transaction"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 )
@@ -28,15 +29,15 @@ type commitState struct {
 // waitForDecisions keeps a process that commits and exits from leaving its locks behind.
 func (s *commitState) waitForDecisions() {
 	for deadline := time.Now().Add(decisionTimeout); s.pendingDecisionCount.Load() > 0 && time.Now().Before(deadline); {
-		time.Sleep(minCheckInterval)
+		time.Sleep(connection.MinCheckInterval)
 	}
 }
 
 // commitAttempt sends the steps of one attempt, and passes their answers to the coordinator, on the connections' goroutines.
 type commitAttempt struct {
 	template call
-	// leaseholders each have given the attempt a slot of their commitWindow.
-	leaseholders []*node
+	// leaseholders each have given the attempt a slot of their CommitWindow.
+	leaseholders []*connection.Node
 	// finished is closed once the coordinator has left StatusWaiting. It then belongs to the commitCall again.
 	finished chan struct{}
 
@@ -132,7 +133,7 @@ func (s *stepCall) prepareAttempt() *Error {
 
 func (*stepCall) runInline(LocalNode) ([]byte, bool) { return nil, false }
 
-func (s *stepCall) appendRequest(buffer []byte, callID dataprotocol.CallID) []byte {
+func (s *stepCall) AppendRequest(buffer []byte, callID dataprotocol.CallID) []byte {
 	return dataprotocol.AppendStep(buffer, callID, s.entry.RangeID, s.request)
 }
 
@@ -155,7 +156,7 @@ func (s *stepCall) failCall(cause *Error) {
 		s.client.commits.failedRanges.Store(s.entry.RangeID, nil)
 	}
 	if cause.IsCapacityError() && s.target != nil {
-		s.target.commitWindow.RecordRefusal(s.startedAt, s.client.time.ReadMonotonic())
+		s.target.CommitWindow.RecordRefusal(s.startedAt, s.client.time.ReadMonotonic())
 	}
 	if s.retry.IsAmbiguous {
 		cause = meta.NewError(meta.CodeOutcomeUnknown, "%s", cause.Message)

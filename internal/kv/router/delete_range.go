@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/router/directory"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
@@ -116,7 +117,7 @@ func (c *Client) checkSpanAccess(ctx context.Context, span meta.Span) *Error {
 	}
 	ctx, cancel := c.applyTimeout(ctx)
 	defer cancel()
-	_, err := callNearest(ctx, &c.directory, c.directory.appendOtherNodes(c.directory.listTargets()),
+	_, err := directory.CallAnyNode(ctx, c.directory,
 		func(ctx context.Context, service tidemarkv1.DirectoryClient) (*tidemarkv1.ListReplicasResponse, error) {
 			return service.ListReplicas(ctx, &tidemarkv1.ListReplicasRequest{Start: span.Start, End: span.End})
 		})

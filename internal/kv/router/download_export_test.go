@@ -1,9 +1,7 @@
 package router
 
-import "github.com/tidemark-db/tidemark/internal/base/hlc"
-
 // SetLinkRate replaces the highest rate at which a large reply has arrived.
-func (c *Client) SetLinkRate(bytesPerSecond int64) { c.monitor.link.rate.Store(bytesPerSecond) }
+func (c *Client) SetLinkRate(bytesPerSecond int64) { c.nodes.SetLinkRate(bytesPerSecond) }
 
 // DisableTrialHedges must precede the client's first call.
-func (c *Client) DisableTrialHedges() { c.monitor.link.nextTrialAt = hlc.Never }
+func (c *Client) DisableTrialHedges() { c.nodes.DisableTrialHedges() }

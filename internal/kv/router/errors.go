@@ -66,7 +66,7 @@ func addContextError(ctx context.Context, err error) error {
 
 // waitForCall sends the gathered requests, and then is waitForResult.
 func (c *Client) waitForCall(ctx context.Context, done <-chan struct{}) bool {
-	c.gatherer.flushRequests()
+	c.nodes.FlushRequests()
 	return waitForResult(ctx, done)
 }
 

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/router/connection"
+	"github.com/tidemark-db/tidemark/internal/kv/router/directory"
 	"github.com/tidemark-db/tidemark/internal/kv/watch"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
@@ -66,12 +66,14 @@ type GatewayConfig struct {
 // NewGateway returns the client through which a node serves gRPC and HTTP requests.
 // It does no I/O before the first call, and none while idle.
 func NewGateway(config GatewayConfig) *Client {
-	c := newClient(Config{Region: config.Region, MaxPendingBytes: config.MaxPendingBytes}, config.Time)
+	c := newClient(Config{Region: config.Region, MaxPendingBytes: config.MaxPendingBytes}, config.Time, &directory.Local{NodeID: config.NodeID, Server: config.Directory})
 	c.gateway, c.homeNodeID, c.replicaSeed = &config, config.NodeID, uint64(config.NodeID)
 	// Like its node, a gateway distrusts a slow sample. A client's clock would run ahead by its round trip, and so shorten a staleness.
 	c.clock = hlc.NewClusterClock(config.Time, hlc.MaxSampleError, 0)
 	c.watches.maxServedCount.Store(int64(config.MaxWatchCount))
-	c.nodes.addGatewayNode()
+	c.nodes.SetHome(config.NodeID, config.Region, &connection.Gateway{
+		Connect: func() net.Conn { return config.Local.Connect() }, OnUnresponsive: config.OnUnresponsive,
+	})
 	return c
 }
 
@@ -107,7 +109,7 @@ func (c *Client) WaitForNodeClock(ctx context.Context, route Route) (time.Durati
 		if route == RouteLocal || route == RouteNearestOnly || now >= deadline || ctx.Err() != nil {
 			return 0, meta.NewUncheckedTimeOfDayError(c.gateway.NodeID)
 		}
-		time.Sleep(maxCheckInterval)
+		time.Sleep(connection.MaxCheckInterval)
 	}
 	return max(deadline.Sub(now), 1), nil
 }
@@ -135,47 +137,6 @@ func (c *Client) PlanLocalRead(keys [][]byte, options ReadOptions) (read meta.Re
 		return meta.Read{}, false
 	}
 	return meta.Read{RangeID: entry.RangeID, Mode: plan.mode, Timestamp: plan.timestamp, Keys: keys}, true
-}
-
-// inProcessDirectory presents a gateway's own Directory service as a gRPC client.
-type inProcessDirectory struct {
-	server tidemarkv1.DirectoryServer
-}
-
-func (d inProcessDirectory) GetTopology(
-	ctx context.Context, request *tidemarkv1.GetTopologyRequest, _ ...grpc.CallOption,
-) (*tidemarkv1.GetTopologyResponse, error) {
-	return d.server.GetTopology(ctx, request)
-}
-
-func (d inProcessDirectory) ListRanges(
-	ctx context.Context, request *tidemarkv1.ListRangesRequest, _ ...grpc.CallOption,
-) (*tidemarkv1.ListRangesResponse, error) {
-	return d.server.ListRanges(ctx, request)
-}
-
-func (d inProcessDirectory) ListReplicas(
-	ctx context.Context, request *tidemarkv1.ListReplicasRequest, _ ...grpc.CallOption,
-) (*tidemarkv1.ListReplicasResponse, error) {
-	return d.server.ListReplicas(ctx, request)
-}
-
-func (d inProcessDirectory) CreateHold(
-	ctx context.Context, request *tidemarkv1.CreateHoldRequest, _ ...grpc.CallOption,
-) (*tidemarkv1.CreateHoldResponse, error) {
-	return d.server.CreateHold(ctx, request)
-}
-
-func (d inProcessDirectory) RenewHold(
-	ctx context.Context, request *tidemarkv1.RenewHoldRequest, _ ...grpc.CallOption,
-) (*tidemarkv1.RenewHoldResponse, error) {
-	return d.server.RenewHold(ctx, request)
-}
-
-func (d inProcessDirectory) ReleaseHold(
-	ctx context.Context, request *tidemarkv1.ReleaseHoldRequest, _ ...grpc.CallOption,
-) (*tidemarkv1.ReleaseHoldResponse, error) {
-	return d.server.ReleaseHold(ctx, request)
 }
 
 func (c *Client) waitsWhenCutOff() bool { return c.gateway != nil && c.gateway.WaitsWhenCutOff }

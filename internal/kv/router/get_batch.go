@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 	"github.com/tidemark-db/tidemark/internal/kv/rangecache"
 	"github.com/tidemark-db/tidemark/internal/kv/retrypolicy"
+	"github.com/tidemark-db/tidemark/internal/kv/router/connection"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 )
 
@@ -71,7 +72,7 @@ type getBatch struct {
 	// the connections whose writers it has yet to wake, and unsent, the reads that need a call of their own.
 	router     *getCall
 	group      readGroup
-	unsignaled []*connection
+	unsignaled []*connection.Conn
 	unsent     []*batchedGet
 	// localReads are those of a gateway's own replicas.
 	localReads []meta.PointRead
@@ -81,8 +82,8 @@ type getBatch struct {
 
 // readGroup holds consecutive reads for one connection. Callers that took its mutex for each read would mostly wait for each other.
 type readGroup struct {
-	conn  *connection
-	slots []slot
+	conn  *connection.Conn
+	slots []connection.Request
 	// limit is small beside the reads in flight, which the choice of a target depends on.
 	limit int
 }
@@ -117,7 +118,7 @@ func (b *getBatch) sendReads(keys [][]byte) {
 	}
 	b.queueGroup()
 	for _, conn := range b.unsignaled {
-		conn.signalWriter()
+		conn.SignalWriter()
 	}
 	// A gateway reads its own replicas while the other nodes work.
 	if len(b.localReads) > 0 {
@@ -133,12 +134,12 @@ func (b *getBatch) sendReads(keys [][]byte) {
 
 func (b *getBatch) addToGroup(read *batchedGet) {
 	group := &b.group
-	if group.conn == nil || group.conn.node != read.target {
+	if group.conn == nil || group.conn.GetNode() != read.target {
 		b.queueGroup()
-		group.conn = read.target.getConnection()
-		group.limit = min(int(group.conn.countReads())/2, maxGroupReads)
+		group.conn = read.target.GetConnection()
+		group.limit = min(int(group.conn.CountReads())/2, maxGroupReads)
 	}
-	if group.slots = append(group.slots, b.router.newSlot(read, b.startedAt)); len(group.slots) >= group.limit {
+	if group.slots = append(group.slots, b.router.newRequest(read, b.startedAt)); len(group.slots) >= group.limit {
 		b.queueGroup()
 	}
 }
@@ -149,12 +150,12 @@ func (b *getBatch) queueGroup() {
 	if conn == nil {
 		return
 	}
-	queuedCount, needsSignal := conn.tryQueueReads(slots)
+	queuedCount, needsSignal := conn.TryQueueReads(slots)
 	if needsSignal {
 		b.unsignaled = append(b.unsignaled, conn)
 	}
 	for _, declined := range slots[queuedCount:] {
-		b.unsent = append(b.unsent, declined.call.(*batchedGet))
+		b.unsent = append(b.unsent, declined.GetAttempt().(*batchedGet))
 	}
 	b.group = readGroup{slots: slots[:0]}
 }
@@ -171,7 +172,7 @@ func (b *getBatch) releaseReference() {
 type batchedGet struct {
 	batch   *getBatch
 	index   int
-	target  *node
+	target  *connection.Node
 	rangeID RangeID
 }
 
@@ -183,7 +184,7 @@ func (r *batchedGet) chooseTarget() bool {
 		return false
 	}
 	router.retry.Round, router.retry.LastError = retrypolicy.Round{}, nil
-	if router.target = router.chooseTarget(batch.startedAt); router.target == nil || router.isMisrouted(router.target) || router.target.isInProcess {
+	if router.target = router.chooseTarget(batch.startedAt); router.target == nil || router.isMisrouted(router.target) || router.target.IsInProcess {
 		return false
 	}
 	// No error would tell a gateway that its node has gained the region's first replica.
@@ -194,23 +195,25 @@ func (r *batchedGet) chooseTarget() bool {
 	return true
 }
 
-func (r *batchedGet) prefetchState() { prefetch.LoadObject(r) }
+func (r *batchedGet) PrefetchState() { prefetch.LoadObject(r) }
 
-func (r *batchedGet) canRepeat() bool { return true }
+func (r *batchedGet) CanRepeat() bool { return true }
 
-func (r *batchedGet) getWeight() int { return 1 + r.batch.plan.computeExtraWeight(0) }
+func (r *batchedGet) GetWeight() int { return 1 + r.batch.plan.computeExtraWeight(0) }
 
-func (r *batchedGet) resumeRead() *readCall { return &r.resumeAsCall().readCall }
+func (r *batchedGet) TryHedge(now hlc.Instant) (connection.Attempt, func(hlc.Instant)) {
+	return r.resumeAsCall().TryHedge(now)
+}
 
-// appendRequest is called only within queueGroup, because the connection is established.
-func (r *batchedGet) appendRequest(buffer []byte, callID dataprotocol.CallID) []byte {
+// AppendRequest is called only within queueGroup, because the connection is established.
+func (r *batchedGet) AppendRequest(buffer []byte, callID dataprotocol.CallID) []byte {
 	router := r.batch.router
 	router.keys[0], router.entry, router.target = r.batch.keys[r.index], r.batch.entries[r.index], r.target
 	_ = router.prepareAttempt() // It fails only for several keys.
-	return router.appendRequest(buffer, callID)
+	return router.AppendRequest(buffer, callID)
 }
 
-func (r *batchedGet) handleReply(frame dataprotocol.Frame) {
+func (r *batchedGet) HandleReply(frame dataprotocol.Frame) {
 	var reply dataprotocol.RowsReply
 	if frame.Kind == dataprotocol.KindRows && reply.Decode(frame.Body) == nil && len(reply.Ranges) == 0 && r.batch.plan.measurement.checkClock(r.batch.client) == nil {
 		if result, err := newGetResult(&reply, newServedBy(&reply, r.rangeID, r.target, true)); err == nil {
@@ -219,11 +222,11 @@ func (r *batchedGet) handleReply(frame dataprotocol.Frame) {
 			return
 		}
 	}
-	r.resumeAsCall().handleReply(frame)
+	r.resumeAsCall().HandleReply(frame)
 }
 
-func (r *batchedGet) handleFailure(cause *Error, wasSent bool) {
-	r.resumeAsCall().handleFailure(cause, wasSent)
+func (r *batchedGet) HandleFailure(cause *Error, wasSent bool) {
+	r.resumeAsCall().HandleFailure(cause, wasSent)
 }
 
 // resumeAsCall returns a call in the state that it would have after sending this attempt itself. r is then invalid.

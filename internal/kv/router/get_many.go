@@ -219,7 +219,7 @@ func (r *keyRead) collectItems(part *readPart, group keyGroup) *Error {
 			index++
 		}
 		if index == group.end {
-			return meta.NewError(meta.CodeUnavailable, "node %d returned key %.64q, which was not requested", part.target.id, item.Key)
+			return meta.NewError(meta.CodeUnavailable, "node %d returned key %.64q, which was not requested", part.target.ID, item.Key)
 		}
 		r.result.Items[r.requestIndexes[index]] = item
 	}

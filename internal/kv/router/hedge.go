@@ -9,14 +9,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/kv/retrypolicy"
 	"github.com/tidemark-db/tidemark/internal/kv/routepolicy"
+	"github.com/tidemark-db/tidemark/internal/kv/router/connection"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 )
-
-// hedgeableAttempt is an attempt that can have kindShortRead or kindLongRead, and has not been hedged.
-type hedgeableAttempt interface {
-	// resumeRead returns the read that waits for this attempt, and that replaces it from now on.
-	resumeRead() *readCall
-}
 
 // hedge races a copy of a read against the read's late attempt. The copy is a call of its own, with the same
 // timestamp, route and deadline, so it follows redirects and may be hedged in turn. The original call is
@@ -37,7 +32,13 @@ type hedge struct {
 	hasFailed     bool
 }
 
-func (c *call) resumeRead() *readCall { return c.read }
+// TryHedge implements connection.HedgeableAttempt for a call that has a readCall.
+func (c *call) TryHedge(now hlc.Instant) (connection.Attempt, func(hlc.Instant)) {
+	if started := c.read.tryHedge(now); started != nil {
+		return hedgedAttempt{started}, started.dispatchAttempt
+	}
+	return c, nil
+}
 
 // tryHedge returns a hedge that has yet to be dispatched, or nil if no other replica has capacity, or the budget is spent.
 // It runs under the mutex of the attempt's connection.
@@ -46,10 +47,10 @@ func (r *readCall) tryHedge(now hlc.Instant) *hedge {
 	for _, key := range r.request.Keys {
 		size += len(key)
 	}
-	if r.isAbandoned() || !r.hasAlternative(now) || !r.client.takeHedgeToken(now) || !r.client.memory.Reserve(size) {
+	if r.IsAbandoned() || !r.hasAlternative(now) || !r.client.nodes.TakeHedgeToken(now) || !r.client.memory.Reserve(size) {
 		return nil
 	}
-	h := &hedge{lateRequest: r.request.Clone(), lateNode: r.target.id, parent: r.hedge, reservedBytes: size}
+	h := &hedge{lateRequest: r.request.Clone(), lateNode: r.target.ID, parent: r.hedge, reservedBytes: size}
 	h.call, h.request, h.spanEnd = r.call, h.lateRequest, bytes.Clone(r.spanEnd)
 	h.operation, h.read, h.hedge, h.key, h.retry.Round, h.roundCount = h, &h.readCall, h, h.request.GetFirstKey(), retrypolicy.Round{}, 0
 	r.isHedged = true
@@ -58,28 +59,14 @@ func (r *readCall) tryHedge(now hlc.Instant) *hedge {
 	return h
 }
 
-func (c *Client) takeHedgeToken(now hlc.Instant) bool {
-	return c.isHedgingForced.Load() || c.budget.TryHedge(now)
-}
-
 // ForceHedging makes the client hedge each follower read as it is sent, without a budget. Only tests use it.
-func (c *Client) ForceHedging() { c.isHedgingForced.Store(true) }
-
-// hedgeAllReads implements ForceHedging.
-func (c *connection) hedgeAllReads(now hlc.Instant) {
-	c.mutex.Lock()
-	hedges := c.hedgeLateReadsLocked(&check{now: now})
-	c.mutex.Unlock()
-	for _, started := range hedges {
-		started.dispatchAttempt(now)
-	}
-}
+func (c *Client) ForceHedging() { c.nodes.ForceHedging() }
 
 // hasAlternative reports whether the route has a further replica that is up and has capacity. It has no side effect.
 func (c *call) hasAlternative(now hlc.Instant) bool {
 	return slices.ContainsFunc(c.entry.GetReplicas(), func(nodeID NodeID) bool {
-		other := c.client.nodes.findNode(nodeID)
-		return other != nil && other != c.target && c.mayAsk(other) && other.outage.Load() == nil && routepolicy.HasCapacity(other.getCost(now))
+		other := c.client.nodes.FindNode(nodeID)
+		return other != nil && other != c.target && c.mayAsk(other) && other.GetOutage() == nil && routepolicy.HasCapacity(other.GetCost(now))
 	})
 }
 
@@ -119,7 +106,7 @@ func (h *hedge) handleSuccess(frame dataprotocol.Frame) error {
 		original.request.RangeID, original.request.Span = h.request.RangeID, h.request.Span
 		original.retry.Round.AddNode(h.lateNode)
 		original.countAttempt()
-		original.handleReply(frame)
+		original.HandleReply(frame)
 	}
 	return nil
 }
@@ -134,22 +121,22 @@ func (h *hedge) failCall(cause *Error) {
 // hedgedAttempt stands in the slot of a hedge's late attempt.
 type hedgedAttempt struct{ race *hedge }
 
-func (a hedgedAttempt) canRepeat() bool { return true }
-func (a hedgedAttempt) getWeight() int  { return 1 }
-func (a hedgedAttempt) prefetchState()  {}
+func (a hedgedAttempt) CanRepeat() bool { return true }
+func (a hedgedAttempt) GetWeight() int  { return 1 }
+func (a hedgedAttempt) PrefetchState()  {}
 
-func (a hedgedAttempt) appendRequest(buffer []byte, callID dataprotocol.CallID) []byte {
+func (a hedgedAttempt) AppendRequest(buffer []byte, callID dataprotocol.CallID) []byte {
 	return a.race.lateRequest.AppendTo(buffer, callID)
 }
 
-func (a hedgedAttempt) handleReply(frame dataprotocol.Frame) {
+func (a hedgedAttempt) HandleReply(frame dataprotocol.Frame) {
 	if original := a.race.endLateAttempt(frame.Kind != dataprotocol.KindError); original != nil {
-		original.handleReply(frame)
+		original.HandleReply(frame)
 	}
 }
 
-func (a hedgedAttempt) handleFailure(cause *Error, wasSent bool) {
+func (a hedgedAttempt) HandleFailure(cause *Error, wasSent bool) {
 	if original := a.race.endLateAttempt(false); original != nil {
-		original.handleFailure(cause, wasSent)
+		original.HandleFailure(cause, wasSent)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/retry"
+	"github.com/tidemark-db/tidemark/internal/kv/router/directory"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
@@ -105,7 +106,7 @@ func (h *Hold) createLease(ctx context.Context, label string, allowsPartial bool
 	createHold := func(ctx context.Context, service tidemarkv1.DirectoryClient) (*tidemarkv1.CreateHoldResponse, error) {
 		return service.CreateHold(ctx, request)
 	}
-	response, requestErr := callMembers(ctx, &h.client.directory, createHold)
+	response, requestErr := directory.CallMembers(ctx, h.client.directory, createHold)
 	return response.GetHold().GetId(), exportError(requestErr)
 }
 
@@ -159,7 +160,7 @@ func (h *Hold) renewLease(ctx context.Context, id uint64, ttl time.Duration) err
 	renewHold := func(ctx context.Context, service tidemarkv1.DirectoryClient) (*tidemarkv1.RenewHoldResponse, error) {
 		return service.RenewHold(ctx, &tidemarkv1.RenewHoldRequest{HoldId: id, Ttl: durationpb.New(ttl)})
 	}
-	_, requestErr := callMembers(ctx, &h.client.directory, renewHold)
+	_, requestErr := directory.CallMembers(ctx, h.client.directory, renewHold)
 	if requestErr == nil {
 		h.renewedAt = sentAt
 	}
@@ -172,6 +173,6 @@ func (c *Client) releaseHold(ctx context.Context, id uint64) error {
 	release := func(ctx context.Context, service tidemarkv1.DirectoryClient) (*tidemarkv1.ReleaseHoldResponse, error) {
 		return service.ReleaseHold(ctx, &tidemarkv1.ReleaseHoldRequest{HoldId: id})
 	}
-	_, requestErr := callMembers(callCtx, &c.directory, release)
+	_, requestErr := directory.CallMembers(callCtx, c.directory, release)
 	return addContextError(ctx, exportError(requestErr))
 }

@@ -59,31 +59,31 @@ func (c *Client) canQueueDirectly(plan *readPlan) bool {
 // tryAdd returns false unless part is small, and its first target is another process in the client's region.
 func (k *keyParts) tryAdd(part *readPart, now hlc.Instant) bool {
 	target := part.chooseTarget(now)
-	if target == nil || target.isInProcess || isRemote(target) || part.request.IsLarge() {
+	if target == nil || target.IsInProcess || isRemote(target) || part.request.IsLarge() {
 		return false
 	}
 	part.target = target
 	_ = part.prepareAttempt() // It fails only for keys outside part.entry.
 	part.countAttempt()
-	index := slices.IndexFunc(k.groups, func(group readGroup) bool { return group.conn.node == target })
+	index := slices.IndexFunc(k.groups, func(group readGroup) bool { return group.conn.GetNode() == target })
 	if index < 0 {
 		index = len(k.groups)
 		k.groups = slices.Grow(k.groups, 1)[:index+1]
-		k.groups[index].conn = target.getConnection()
+		k.groups[index].conn = target.GetConnection()
 	}
-	k.groups[index].slots = append(k.groups[index].slots, part.newSlot(&part.call, now))
+	k.groups[index].slots = append(k.groups[index].slots, part.newRequest(&part.call, now))
 	return true
 }
 
 func (k *keyParts) queueGroups() {
 	for index, group := range k.groups {
-		queuedCount, needsSignal := group.conn.tryQueueReads(group.slots)
+		queuedCount, needsSignal := group.conn.TryQueueReads(group.slots)
 		if needsSignal {
-			group.conn.signalWriter()
+			group.conn.SignalWriter()
 		}
 		for _, declined := range group.slots[queuedCount:] {
-			if err := group.conn.sendRequest(declined); err != nil {
-				declined.failAttempt(err)
+			if err := group.conn.SendRequest(declined); err != nil {
+				declined.GetAttempt().HandleFailure(err, false)
 			}
 		}
 		clear(group.slots)

@@ -2,6 +2,7 @@ package router
 
 import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/router/connection"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 )
 
@@ -49,12 +50,12 @@ func (r *readCall) getAccount() memoryAccount {
 }
 
 // chooseConnection returns the connection to the target for the next attempt.
-func (c *call) chooseConnection() *connection {
+func (c *call) chooseConnection() *connection.Conn {
 	if c.largeReplyBytes > 0 {
-		return c.target.openConnection(maxConnectionsPerNode)
+		return c.target.GetLargeReplyConnection()
 	}
 	if c.isBulk {
-		return c.target.openConnection(bulkConnectionIndex)
+		return c.target.GetBulkConnection()
 	}
-	return c.target.getConnection()
+	return c.target.GetConnection()
 }

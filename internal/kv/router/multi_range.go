@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/rangecache"
+	"github.com/tidemark-db/tidemark/internal/kv/router/directory"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 )
 
@@ -55,7 +56,7 @@ type multiRead struct {
 	heldBytes int
 	// readGeneration is that of a scan's cursor or of the first part.
 	readGeneration
-	// nextReloadAt is reloadInterval after the directory has last failed to replace a remainder.
+	// nextReloadAt is directory.ReloadInterval after the directory has last failed to replace a remainder.
 	nextReloadAt hlc.Instant
 }
 
@@ -77,12 +78,12 @@ func (m *multiRead) findRange(key []byte) (*rangecache.Entry, *Error) {
 	now := m.client.time.ReadMonotonic()
 	ctx, cancel := context.WithTimeout(m.ctx, m.plan.deadline.Sub(now))
 	defer cancel()
-	if entry.RangeID != 0 && now >= m.nextReloadAt && !m.client.directory.unchanged.containsEntry(entry, now) {
+	if entry.RangeID != 0 && now >= m.nextReloadAt && !m.client.directory.IsUnchanged(entry, now) {
 		// If the directory fails, the replicas reveal the ranges of a remainder, at one round trip each.
 		reloadCtx, cancelReload := context.WithTimeout(ctx, min(probeTimeout, m.plan.deadline.Sub(now)/2))
 		defer cancelReload()
-		if m.client.directory.replaceEntry(reloadCtx, key, entry, false) != nil {
-			m.nextReloadAt = m.client.time.ReadMonotonic().Add(reloadInterval)
+		if m.client.directory.ReplaceEntry(reloadCtx, key, entry, false) != nil {
+			m.nextReloadAt = m.client.time.ReadMonotonic().Add(directory.ReloadInterval)
 		}
 	}
 	return m.client.loadRange(ctx, key, m.plan.route)
@@ -152,13 +153,13 @@ func (m *multiRead) runBatch(callCount, requestBytes int, startCall func(index i
 		startCall(index, current)
 	}
 	if !m.mayBeGathered {
-		m.client.gatherer.flushRequests()
+		m.client.nodes.FlushRequests()
 	}
 	if !waitForResult(m.ctx, current.finished) {
 		current.finishBatch(errCanceled)
 	}
 	if m.plan.hasProgressTimeout {
-		m.plan.deadline = m.client.monitor.link.extendDeadline(m.plan.deadline)
+		m.plan.deadline = m.client.nodes.ExtendDeadline(m.plan.deadline)
 	}
 	return current.err
 }
@@ -314,7 +315,7 @@ func (p *readPart) mayFitSmallerBatch(cause *Error) bool {
 	if cause == errReplicasOverloaded && p.retry.LastError != nil {
 		cause = p.retry.LastError
 	}
-	isCallerExhausted := cause == budget.ErrExhausted || p.isChargedToCaller && p.target != nil && p.target.isInProcess
+	isCallerExhausted := cause == budget.ErrExhausted || p.isChargedToCaller && p.target != nil && p.target.IsInProcess
 	isReplicaExhausted := isMemoryExhausted(cause) && !isCallerExhausted
 	return cause.Code == meta.CodeOverloaded && (p.request.IsScan || isReplicaExhausted)
 }
@@ -323,7 +324,7 @@ func (p *readPart) mayFitSmallerBatch(cause *Error) bool {
 func (p *readPart) takeItem() (Item, *Error) {
 	row, err := p.reply.Rows.TakeRow()
 	if err != nil {
-		return Item{}, meta.NewError(meta.CodeUnavailable, "rows of node %d: %v", p.target.id, err)
+		return Item{}, meta.NewError(meta.CodeUnavailable, "rows of node %d: %v", p.target.ID, err)
 	}
 	return Item(row), nil
 }

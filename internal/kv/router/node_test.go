@@ -1,6 +1,8 @@
 package router
 
 import (
+	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"testing"
@@ -11,6 +13,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/rangecache"
+	"github.com/tidemark-db/tidemark/internal/kv/retrypolicy"
+	"github.com/tidemark-db/tidemark/internal/kv/router/connection"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -22,12 +26,12 @@ type idleClient struct {
 }
 
 func newIdleClient() *idleClient {
-	f := &idleClient{Client: newClient(Config{Region: "a"}, hlc.NewSystemSource()), now: hlc.Instant(time.Second)}
+	f := &idleClient{Client: newClient(Config{Region: "a"}, hlc.NewSystemSource(), nil), now: hlc.Instant(time.Second)}
 	topology := &tidemarkv1.Topology{}
 	for index := range uint32(60) {
 		topology.Nodes = append(topology.Nodes, &tidemarkv1.Node{Id: index + 1, Region: string(rune('a' + index/20))})
 	}
-	f.nodes.applyTopology(topology)
+	f.nodes.ApplyTopology(topology)
 	return f
 }
 
@@ -36,40 +40,50 @@ func TestRemovedNodesDoNotFailACallEarly(t *testing.T) {
 	entry := rangecache.NewEntry(meta.RangeInfo{Descriptor: &meta.Descriptor{RangeID: 1, Replicas: []meta.Replica{{NodeID: 1}, {NodeID: 21}, {NodeID: 41}}}})
 	c := call{client: f.Client, entry: &entry, startedAt: f.now}
 	for _, nodeID := range []NodeID{1, 21} {
-		f.nodes.findNode(nodeID).markDown(meta.NewError(meta.CodeUnavailable, "connection refused"), f.now)
+		f.nodes.FindNode(nodeID).MarkDown(meta.NewError(meta.CodeUnavailable, "connection refused"), f.now)
 	}
-	if !c.shouldFailEarly(f.now.Add(quorumTimeout)) {
+	if !c.shouldFailEarly(f.now.Add(connection.QuorumTimeout)) {
 		t.Fatal("the call goes on with two of three replicas down")
 	}
 	topology := proto.CloneOf(f.GetTopology())
 	topology.Nodes[0].Membership = tidemarkv1.Membership_MEMBERSHIP_REMOVED
-	f.nodes.applyTopology(topology)
-	if c.shouldFailEarly(f.now.Add(quorumTimeout)) {
+	f.nodes.ApplyTopology(topology)
+	if c.shouldFailEarly(f.now.Add(connection.QuorumTimeout)) {
 		t.Fatal("the call fails on an entry that names a removed node")
 	}
 }
 
 func TestOutageOfAnIdleClientFailsNoCallUntilAProbeConfirmsIt(t *testing.T) {
-	f := newIdleClient()
-	defer f.Close()
-	entry := rangecache.NewEntry(meta.RangeInfo{Descriptor: &meta.Descriptor{RangeID: 1, Replicas: []meta.Replica{{NodeID: 21}}}})
-	now := f.time.ReadMonotonic()
-	c, member := call{client: f.Client, entry: &entry, startedAt: now}, f.nodes.findNode(21)
-	// The listener never answers the hello, and the round trip keeps that from timing out.
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	testkit.RequireNoError(t, err)
-	defer listener.Close()
-	member.location.Store(&location{address: listener.Addr().String()})
-	member.roundTrip.Store(int64(time.Hour))
-	member.markDown(errNodeStalled, now)
-	time.Sleep(quorumTimeout)
-	member.getConnection()
-	if c.shouldFailEarly(now.Add(quorumTimeout)) {
-		t.Fatal("the call fails while the first probe is in progress")
-	}
-	member.markDown(errNodeStalled, now.Add(quorumTimeout))
-	if !c.shouldFailEarly(now.Add(quorumTimeout)) {
-		t.Fatal("the call goes on after the probe has failed")
+	testkit.RunInBubble(t, func(t *testing.T) {
+		f := newIdleClient()
+		defer f.Close()
+		f.dialAddress = func(ctx context.Context, _ string, _ *tls.Config, _ string) (net.Conn, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		entry := rangecache.NewEntry(meta.RangeInfo{Descriptor: &meta.Descriptor{RangeID: 1, Replicas: []meta.Replica{{NodeID: 21}}}})
+		now, cause := f.time.ReadMonotonic(), meta.NewError(meta.CodeUnavailable, "connection refused")
+		c, member := call{client: f.Client, entry: &entry, startedAt: now}, f.nodes.FindNode(21)
+		member.MarkDown(cause, now)
+		time.Sleep(connection.QuorumTimeout)
+		member.GetConnection()
+		if c.shouldFailEarly(now.Add(connection.QuorumTimeout)) {
+			t.Fatal("the call fails while the first probe is in progress")
+		}
+		member.MarkDown(cause, now.Add(connection.QuorumTimeout))
+		if !c.shouldFailEarly(now.Add(connection.QuorumTimeout)) {
+			t.Fatal("the call goes on after the probe has failed")
+		}
+	})
+}
+
+func TestRouteLocalFollowsTheAddressOfAReplacedNode(t *testing.T) {
+	client := newClient(Config{}, hlc.NewSystemSource(), nil)
+	client.nodes.SetHome(1, "", nil)
+	client.nodes.ApplyTopology(&tidemarkv1.Topology{Nodes: []*tidemarkv1.Node{{Id: 1, Address: "a:1"}, {Id: 2, Address: "a:1"}, {Id: 3, Address: "b:1"}}})
+	read := call{client: client, callPolicy: callPolicy{Policy: retrypolicy.Policy{Route: RouteLocal}}}
+	if nodeID := read.chooseTarget(client.time.ReadMonotonic()).ID; nodeID != 2 {
+		t.Errorf("RouteLocal asks node %d, expected 2", nodeID)
 	}
 }
 

@@ -24,9 +24,9 @@ func (r *rangeReload) reloadRange(key []byte) *Error {
 	client := r.read.client
 	ctx, cancel := context.WithTimeout(r.read.ctx, r.read.plan.deadline.Sub(client.time.ReadMonotonic()))
 	defer cancel()
-	page, err := client.directory.fetchRanges(ctx, key, missPageRanges, skipOutdated)
-	if count := len(page.ranges); count > 0 {
-		r.loadedSpans = append(r.loadedSpans, meta.Span{Start: key, End: page.ranges[count-1].Descriptor.Span.End})
+	page, err := client.directory.FetchCurrentRanges(ctx, key)
+	if count := len(page); count > 0 {
+		r.loadedSpans = append(r.loadedSpans, meta.Span{Start: key, End: page[count-1].Descriptor.Span.End})
 	}
 	return err
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/kv/retrypolicy"
+	"github.com/tidemark-db/tidemark/internal/kv/router/connection"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 )
 
@@ -100,7 +101,7 @@ func (r *readCall) runInline(local LocalNode) ([]byte, bool) {
 	return r.inlineBuffer, isAnswered
 }
 
-func (r *readCall) appendRequest(buffer []byte, callID dataprotocol.CallID) []byte {
+func (r *readCall) AppendRequest(buffer []byte, callID dataprotocol.CallID) []byte {
 	return r.request.AppendTo(buffer, callID)
 }
 
@@ -142,10 +143,10 @@ func (r *readCall) getServedBy() ServedBy {
 	return servedBy
 }
 
-func newServedBy(reply *dataprotocol.RowsReply, rangeID RangeID, target *node, isFirstAttempt bool) ServedBy {
+func newServedBy(reply *dataprotocol.RowsReply, rangeID RangeID, target *connection.Node, isFirstAttempt bool) ServedBy {
 	role := RoleFollower
 	if reply.IsLeaseholder {
 		role = RoleLeaseholder
 	}
-	return ServedBy{RangeID: rangeID, NodeID: target.id, Region: target.location.Load().region, Role: role, IsFirstAttempt: isFirstAttempt}
+	return ServedBy{RangeID: rangeID, NodeID: target.ID, Region: target.GetLocation().Region, Role: role, IsFirstAttempt: isFirstAttempt}
 }

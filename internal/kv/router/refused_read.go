@@ -22,7 +22,7 @@ var errReplicasOverloaded = meta.NewOverloadedError(meta.ReasonReads, "no replic
 func (c *call) pauseOrRefuseRead(now hlc.Instant) {
 	isSmallRead := c.read != nil && !c.read.request.IsLarge() && !isMemoryExhausted(c.retry.LastError)
 	hasTime := now.Sub(c.startedAt) < min(maxCapacityWait, c.deadline.Sub(c.startedAt)/4)
-	if !isSmallRead || !hasTime || c.hedge != nil || !c.client.budget.TryHedge(now) {
+	if !isSmallRead || !hasTime || c.hedge != nil || !c.client.nodes.Budget.TryHedge(now) {
 		c.operation.failCall(errReplicasOverloaded)
 	} else if resumeAt := now.Add(min(maxBackoff/2+rand.N(maxBackoff/2), c.deadline.Sub(now)/2)); c.beginWait() {
 		c.client.waiting.pauseCall(c, resumeAt, resumeAt) // It has its token.

@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/kv/rangecache"
 	"github.com/tidemark-db/tidemark/internal/kv/retrypolicy"
+	"github.com/tidemark-db/tidemark/internal/kv/router/connection"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 )
 
@@ -118,7 +119,7 @@ func (m *multiRead) resolveByNode(spans []meta.Span) ([]meta.Span, *Error) {
 	if err != nil {
 		if now := m.client.time.ReadMonotonic(); now >= m.plan.deadline && m.plan.needsLeaseholder() {
 			// A node that is too slow to answer has usually lost its leases.
-			m.client.directory.refreshSpan(meta.Span{Start: spans[0].Start, End: spans[len(spans)-1].End}, now)
+			m.client.directory.RefreshSpan(meta.Span{Start: spans[0].Start, End: spans[len(spans)-1].End}, now)
 		}
 		return nil, err
 	}
@@ -138,7 +139,7 @@ func (m *multiRead) resolveByNode(spans []meta.Span) ([]meta.Span, *Error) {
 // groupRanges returns calls for all ranges of spans. The ranges of a call have the same first choice of a replica, or none.
 func (m *multiRead) groupRanges(spans []meta.Span) (calls []*resolveCall, rangeCount int, err *Error) {
 	now := m.client.time.ReadMonotonic()
-	router, openCalls := m.plan.newCall(m.client, nil, nil, now, nil), map[*node]*resolveCall{}
+	router, openCalls := m.plan.newCall(m.client, nil, nil, now, nil), map[*connection.Node]*resolveCall{}
 	for i := range spans {
 		for rest := spans[i]; ; rest.Start = router.entry.Span.End {
 			if router.entry, err = m.findRange(rest.Start); err != nil {
@@ -195,7 +196,7 @@ func (r *resolveCall) getSpan(index int) meta.Span {
 func (*resolveCall) prepareAttempt() *Error             { return nil }
 func (*resolveCall) runInline(LocalNode) ([]byte, bool) { return nil, false }
 
-func (r *resolveCall) appendRequest(buffer []byte, callID dataprotocol.CallID) []byte {
+func (r *resolveCall) AppendRequest(buffer []byte, callID dataprotocol.CallID) []byte {
 	return dataprotocol.AppendResolve(buffer, callID, &r.request)
 }
 

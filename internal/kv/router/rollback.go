@@ -2,7 +2,6 @@ package router
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 
@@ -10,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/kv/router/directory"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -107,12 +107,12 @@ func (c *Client) detectRollback(reading hlc.Reading, isRecorded bool) {
 func (c *Client) checkHistory(seen hlc.History, mark hlc.HistoryMark) {
 	ctx, cancel := c.applyTimeout(c.lifetime)
 	defer cancel()
-	present, err := callNearest(ctx, &c.directory, c.directory.appendOtherNodes(c.directory.listTargets()),
+	present, err := directory.CallAnyNode(ctx, c.directory,
 		func(ctx context.Context, service tidemarkv1.DirectoryClient) (hlc.History, error) {
-			response, err := requestTopology(ctx, service)
+			response, err := directory.RequestTopology(ctx, service)
 			history := apiconvert.GetTopologyHistory(response.GetTopology())
 			if err == nil && !slices.Contains(history.Lineage, mark.ID) {
-				err = errAskNextMember
+				err = directory.ErrAskNextMember
 			}
 			return history, err
 		})
@@ -129,7 +129,4 @@ func (c *Client) checkHistory(seen hlc.History, mark hlc.HistoryMark) {
 }
 
 // getStopError returns the error of the calls of a client whose lifetime has ended.
-func (c *Client) getStopError() *Error {
-	cause, _ := errors.AsType[*Error](context.Cause(c.lifetime))
-	return cause
-}
+func (c *Client) getStopError() *Error { return c.nodes.GetStopError() }

@@ -138,7 +138,7 @@ func (c *Client) beginPage(ctx context.Context, request *ScanRequest, options *R
 	}
 	// A cursor names the cluster, and a gateway has no topology before its first call.
 	if c.GetTopology() == nil {
-		if err := c.directory.loadTopology(ctx); err != nil {
+		if err := c.directory.LoadTopology(ctx); err != nil {
 			return nil, err
 		}
 	}

@@ -10,7 +10,7 @@ import (
 
 // The client has no clock sample, so the commit begins with a wait for one.
 func TestStoppedClientAnswersACommitWithItsStopError(t *testing.T) {
-	c := newClient(Config{}, hlc.NewSystemSource())
+	c := newClient(Config{}, hlc.NewSystemSource(), nil)
 	defer c.Close()
 	c.ranges.Update(meta.RangeInfo{Descriptor: &meta.Descriptor{RangeID: 1, Version: 1}})
 	c.endLifetime(newRollbackError("dial again"))

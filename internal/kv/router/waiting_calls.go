@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/kv/router/connection"
+	"github.com/tidemark-db/tidemark/internal/kv/router/directory"
 )
 
 const (
 	// maxBackoff bounds the pause between a call's rounds.
 	maxBackoff = 200 * time.Millisecond
-	// maxFetchCount bounds the concurrent requests to the directory for missing or doubtful entries.
-	maxFetchCount = 4
 )
 
 // waitingCall is a call that goes on at expiresAt, even if its turn has not come.
@@ -50,8 +50,8 @@ type waitingCalls struct {
 	forClock clockWaiters
 
 	mutex sync.Mutex
-	// paused is a timing wheel with one bucket per minCheckInterval. runWheel runs while a call waits anywhere, and has emptied it up to tick.
-	paused      [maxBackoff/minCheckInterval + 1]callQueue
+	// paused is a timing wheel with one bucket per connection.MinCheckInterval. runWheel runs while a call waits anywhere, and has emptied it up to tick.
+	paused      [maxBackoff/connection.MinCheckInterval + 1]callQueue
 	pausedCount int
 	tick        int
 	isRunning   bool
@@ -62,7 +62,7 @@ type waitingCalls struct {
 	fetcherCount            int
 }
 
-func getTick(instant hlc.Instant) int { return int(instant.Sub(0) / minCheckInterval) }
+func getTick(instant hlc.Instant) int { return int(instant.Sub(0) / connection.MinCheckInterval) }
 
 // pauseCall retries c from resumeAt on, once the budget permits it, or at expiresAt.
 func (w *waitingCalls) pauseCall(c *call, resumeAt, expiresAt hlc.Instant) {
@@ -79,7 +79,7 @@ func (w *waitingCalls) fetchRange(c *call, expiresAt hlc.Instant) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.forDirectory = append(w.forDirectory, waitingCall{c, expiresAt})
-	if w.fetcherCount < maxFetchCount {
+	if w.fetcherCount < directory.MaxFetchCount {
 		w.fetcherCount++
 		go w.runFetches()
 	} else {
@@ -103,7 +103,7 @@ func (w *waitingCalls) runFetches() {
 			next.expiresAt = min(now.Add(probeTimeout), next.call.deadline)
 		}
 		ctx, cancel := context.WithTimeout(w.client.lifetime, next.expiresAt.Sub(now))
-		err := w.client.directory.replaceEntry(ctx, next.call.key, next.call.entry, next.call.retry.IsEntryRejected)
+		err := w.client.directory.ReplaceEntry(ctx, next.call.key, next.call.entry, next.call.retry.IsEntryRejected)
 		cancel()
 		next.call.resumeAfterWait(err)
 	}
@@ -119,7 +119,7 @@ func (w *waitingCalls) startWheelLocked() {
 func (w *waitingCalls) runWheel() {
 	var due, shed []*call
 	for isRunning := true; isRunning; {
-		time.Sleep(minCheckInterval)
+		time.Sleep(connection.MinCheckInterval)
 		due, shed, isRunning = w.advanceWheel(due[:0], w.client.time.ReadMonotonic())
 		for _, c := range due {
 			c.resumeAfterWait(nil)
@@ -142,10 +142,10 @@ func (w *waitingCalls) advanceWheel(due []*call, now hlc.Instant) (_, shed []*ca
 		w.forBudget, w.pausedCount, *bucket = append(w.forBudget, *bucket...), w.pausedCount-len(*bucket), nil
 	}
 	isClosed := w.client.lifetime.Err() != nil
-	for len(w.forBudget) > 0 && (isClosed || w.forBudget[0].expiresAt <= now || w.client.budget.TryRetry(now)) {
+	for len(w.forBudget) > 0 && (isClosed || w.forBudget[0].expiresAt <= now || w.client.nodes.Budget.TryRetry(now)) {
 		due = append(due, w.forBudget.takeFirst().call)
 	}
-	if now.Sub(w.sweptAt) >= maxCheckInterval {
+	if now.Sub(w.sweptAt) >= connection.MaxCheckInterval {
 		isExpired := func(waiting waitingCall) bool { return waiting.expiresAt <= now }
 		due, w.sweptAt = w.forDirectory.takeCalls(w.forBudget.takeCalls(due, isExpired), isExpired), now
 		shed = w.forBudget.takeCalls(nil, func(waiting waitingCall) bool { return waiting.call.isShedWrite(now) })

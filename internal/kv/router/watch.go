@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/retry"
+	"github.com/tidemark-db/tidemark/internal/kv/router/connection"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 	"github.com/tidemark-db/tidemark/internal/net/resolver"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
@@ -113,7 +114,7 @@ func (w *watcher) runWatch(ctx context.Context) *Error {
 		w.unresolved, w.attempt = nil, watchAttempt{}
 		err := receiveStream(ctx, c, target, w.openStream, w.handleResponse)
 		if err == nil && !w.isEnded {
-			err = meta.NewError(meta.CodeUnavailable, "the node at %s has ended the watch", target.location.address)
+			err = meta.NewError(meta.CodeUnavailable, "the node at %s has ended the watch", target.Location.Address)
 		}
 		now := c.time.ReadMonotonic()
 		if err == nil || !isWatchRetryable(err) || !w.hasStarted && now >= startDeadline {
@@ -123,7 +124,7 @@ func (w *watcher) runWatch(ctx context.Context) *Error {
 		if err := targets.checkRefusal(now); err != nil {
 			return err
 		}
-		if c.directory.refreshTopology(now); w.attempt.hasProgressed {
+		if c.directory.RefreshTopology(now); w.attempt.hasProgressed {
 			delay = minWatchRetryDelay
 		}
 		if retry.SleepFor(ctx, delay/2+rand.N(delay)) != nil {
@@ -137,32 +138,32 @@ func isWatchRetryable(err *Error) bool {
 }
 
 // listWatchGateways returns the region's known replica of key, the configured addresses if they lead to the region, its other nodes, and then the rest.
-func (c *Client) listWatchGateways(key []byte) (targets []directoryTarget) {
+func (c *Client) listWatchGateways(key []byte) (targets []connection.Target) {
 	const replicaRank, nearSeedRank, regionRank, distantRank = 0, time.Second, 2 * time.Second, time.Minute
-	for _, member := range c.nodes.getAll() {
-		target := directoryTarget{nodeID: member.id, location: member.location.Load(), rank: distantRank + member.getRoundTrip()}
-		if target.location.isInRegion && slices.Contains(c.ranges.Find(key).GetReplicas(), member.id) {
-			target.rank = replicaRank
-		} else if target.location.isInRegion {
-			target.rank = regionRank + rand.N(time.Second)
+	for _, member := range c.nodes.ListNodes() {
+		target := connection.Target{NodeID: member.ID, Location: member.GetLocation(), Rank: distantRank + member.GetRoundTrip()}
+		if target.Location.IsInRegion && slices.Contains(c.ranges.Find(key).GetReplicas(), member.ID) {
+			target.Rank = replicaRank
+		} else if target.Location.IsInRegion {
+			target.Rank = regionRank + rand.N(time.Second)
 		}
-		if member.outage.Load() != nil {
-			target.rank += penaltyRank
+		if member.GetOutage() != nil {
+			target.Rank += connection.PenaltyRank
 		}
-		if !target.location.isRemoved {
+		if !target.Location.IsRemoved {
 			targets = append(targets, target)
 		}
 	}
 	seedRank := 2 * distantRank
-	if home := c.nodes.findNode(c.homeNodeID); home != nil && home.location.Load().isInRegion && home.location.Load().simulatedRoundTrip == 0 {
+	if home := c.nodes.FindNode(c.homeNodeID); home != nil && home.GetLocation().IsInRegion && home.GetLocation().SimulatedRoundTrip == 0 {
 		seedRank = nearSeedRank
 	}
 	for _, address := range resolver.Expand(c.config.Addresses) {
-		if !slices.ContainsFunc(targets, func(t directoryTarget) bool { return t.location.address == address }) {
-			targets = append(targets, directoryTarget{location: &location{address: address}, rank: seedRank})
+		if !slices.ContainsFunc(targets, func(t connection.Target) bool { return t.Location.Address == address }) {
+			targets = append(targets, connection.Target{Location: &connection.Location{Address: address}, Rank: seedRank})
 		}
 	}
-	slices.SortStableFunc(targets, func(a, b directoryTarget) int { return cmp.Compare(a.rank, b.rank) })
+	slices.SortStableFunc(targets, func(a, b connection.Target) int { return cmp.Compare(a.Rank, b.Rank) })
 	return targets
 }
 

@@ -83,7 +83,7 @@ func sendWithKeepalives[Message any](
 func (c *Client) findWatchPosition(ctx context.Context, request *WatchRequest) (watchCursor, *Error) {
 	span, requestErr := (&ScanRequest{Prefix: request.Prefix, Start: request.Start, End: request.End}).getSpan()
 	if requestErr == nil && c.GetTopology() == nil {
-		requestErr = c.directory.loadTopology(ctx)
+		requestErr = c.directory.LoadTopology(ctx)
 	}
 	if requestErr != nil {
 		return watchCursor{}, requestErr

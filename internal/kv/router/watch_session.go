@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/router/connection"
 	"github.com/tidemark-db/tidemark/internal/kv/watch"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 )
@@ -143,9 +144,9 @@ func (s *watchSession) handleEvent(event sourceEvent) error {
 
 func (s *watchSession) refreshLocations(span meta.Span) {
 	c, now := s.client, s.client.time.ReadMonotonic()
-	c.directory.refreshTopology(now)
-	if c.directory.refreshRange(span.Start, now); !c.ranges.Find(span.Start).Span.ContainsSpan(span) {
-		c.directory.refreshSpan(span, now)
+	c.directory.RefreshTopology(now)
+	if c.directory.RefreshRange(span.Start, now); !c.ranges.Find(span.Start).Span.ContainsSpan(span) {
+		c.directory.RefreshSpan(span, now)
 	}
 }
 
@@ -189,7 +190,7 @@ func (s *watchSession) runSource(ctx context.Context, source *watch.Source, refu
 type watchLocator struct {
 	client *Client
 	now    hlc.Instant
-	// ranks is lower for a nearer node, and at least penaltyRank for one that is down.
+	// ranks is lower for a nearer node, and at least connection.PenaltyRank for one that is down.
 	ranks           map[NodeID]time.Duration
 	hasLookupFailed bool
 }
@@ -197,24 +198,24 @@ type watchLocator struct {
 func (c *Client) newWatchLocator() *watchLocator {
 	const regionRank, distantRank = time.Second, 2 * time.Second
 	l := &watchLocator{client: c, now: c.time.ReadMonotonic(), ranks: map[NodeID]time.Duration{}}
-	c.directory.refreshTopology(l.now)
+	c.directory.RefreshTopology(l.now)
 	for _, record := range c.GetTopology().GetNodes() {
-		member := c.nodes.findNode(NodeID(record.GetId()))
-		switch known := member.location.Load(); {
-		case member.isInProcess:
-			l.ranks[member.id] = 0
+		member := c.nodes.FindNode(NodeID(record.GetId()))
+		switch known := member.GetLocation(); {
+		case member.IsInProcess:
+			l.ranks[member.ID] = 0
 			continue
-		case known.isInRegion:
-			l.ranks[member.id] = regionRank
+		case known.IsInRegion:
+			l.ranks[member.ID] = regionRank
 		default:
-			l.ranks[member.id] = distantRank + member.getRoundTrip()
+			l.ranks[member.ID] = distantRank + member.GetRoundTrip()
 		}
-		if !record.GetIsLive() || member.outage.Load() != nil {
-			l.ranks[member.id] += penaltyRank
+		if !record.GetIsLive() || member.GetOutage() != nil {
+			l.ranks[member.ID] += connection.PenaltyRank
 		}
 		// Only a probe ends an outage, and the gateway may have no other calls.
-		if record.GetIsLive() && member.outage.Load() != nil {
-			member.startProbe(l.now)
+		if record.GetIsLive() && member.GetOutage() != nil {
+			member.StartProbe(l.now)
 		}
 	}
 	return l
@@ -235,9 +236,9 @@ func (l *watchLocator) locateKey(ctx context.Context, key []byte) watch.Location
 		}
 	}
 	slices.SortStableFunc(location.NodeIDs, func(a, b NodeID) int { return cmp.Compare(l.ranks[a], l.ranks[b]) })
-	if len(location.NodeIDs) > 0 && !l.client.nodes.findNode(location.NodeIDs[0]).location.Load().isInRegion {
+	if len(location.NodeIDs) > 0 && !l.client.nodes.FindNode(location.NodeIDs[0]).GetLocation().IsInRegion {
 		location.IsFallback = true
-		l.client.directory.refreshRange(key, l.now)
+		l.client.directory.RefreshRange(key, l.now)
 	}
 	return location
 }

@@ -14,6 +14,8 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/router/connection"
+	"github.com/tidemark-db/tidemark/internal/kv/router/directory"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 	"github.com/tidemark-db/tidemark/internal/net/resolver"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
@@ -48,21 +50,21 @@ type streamConnection struct {
 	inputAt atomic.Int64
 }
 
-func (c *Client) acquireStreamConnection(target directoryTarget) (*streamConnection, error) {
+func (c *Client) acquireStreamConnection(target connection.Target) (*streamConnection, error) {
 	pool := &c.watches.streams
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
 	for _, conn := range pool.connections {
-		if conn.nodeID == target.nodeID && conn.address == target.location.address && !conn.hasFailed && conn.streamCount < maxStreamsPerConnection {
+		if conn.nodeID == target.NodeID && conn.address == target.Location.Address && !conn.hasFailed && conn.streamCount < maxStreamsPerConnection {
 			conn.streamCount++
 			return conn, nil
 		}
 	}
-	conn := &streamConnection{nodeID: target.nodeID, address: target.location.address, streamCount: 1}
+	conn := &streamConnection{nodeID: target.NodeID, address: target.Location.Address, streamCount: 1}
 	var err error
-	conn.ClientConn, err = grpc.NewClient("passthrough:///"+resolver.Unpin(target.location.address),
+	conn.ClientConn, err = grpc.NewClient("passthrough:///"+resolver.Unpin(target.Location.Address),
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
-			dialed, err := c.dialNode(ctx, target.nodeID, target.location, "h2")
+			dialed, err := c.nodes.Dial(ctx, target, "h2")
 			if err != nil {
 				return nil, err
 			}
@@ -71,7 +73,7 @@ func (c *Client) acquireStreamConnection(target directoryTarget) (*streamConnect
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithPerRPCCredentials(apiconvert.Token(c.config.Token)),
 		grpc.WithStaticStreamWindowSize(c.getStreamWindowBytes(target)), grpc.WithStaticConnWindowSize(distantWindowBytes),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(apiconvert.Codec{}), grpc.MaxCallRecvMsgSize(maxDirectoryReplyBytes)))
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(apiconvert.Codec{}), grpc.MaxCallRecvMsgSize(directory.MaxReplyBytes)))
 	if err != nil {
 		return nil, err
 	}
@@ -79,8 +81,8 @@ func (c *Client) acquireStreamConnection(target directoryTarget) (*streamConnect
 	return conn, nil
 }
 
-func (c *Client) getStreamWindowBytes(target directoryTarget) int32 {
-	if c.gateway != nil && target.location.isInRegion {
+func (c *Client) getStreamWindowBytes(target connection.Target) int32 {
+	if c.gateway != nil && target.Location.IsInRegion {
 		return nearWindowBytes
 	}
 	return distantWindowBytes
@@ -100,7 +102,7 @@ func (p *streamConnections) releaseConnection(conn *streamConnection, hasFailed 
 
 // receiveStream passes the messages of the stream that open starts to handle. It returns nil if that returns false, or the stream ends.
 func receiveStream[Message any](
-	ctx context.Context, c *Client, target directoryTarget,
+	ctx context.Context, c *Client, target connection.Target,
 	open func(context.Context, tidemarkv1.ChangesClient) (grpc.ServerStreamingClient[Message], error), handle func(*Message) bool,
 ) (failure *Error) {
 	conn, err := c.acquireStreamConnection(target)
@@ -108,7 +110,7 @@ func receiveStream[Message any](
 		return apiconvert.FromStatus(err)
 	}
 	streamCtx, cancel := context.WithCancelCause(apiconvert.WithClusterID(ctx, c.GetTopology().GetClusterId()))
-	timeout := watchReceiveTimeout + 4*target.location.simulatedRoundTrip + c.dials.getTimeoutExtension()
+	timeout := watchReceiveTimeout + 4*target.Location.SimulatedRoundTrip + c.nodes.GetDialTimeoutExtension()
 	timer := &receiveTimer{client: c, conn: conn, idleTimeout: timeout, cancel: cancel}
 	timer.startWait()
 	defer func() {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/router/connection"
 	"github.com/tidemark-db/tidemark/internal/kv/watch"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
@@ -42,7 +43,7 @@ func (c *Client) subscribeToNode(
 	open := func(ctx context.Context, service tidemarkv1.ChangesClient) (grpc.ServerStreamingClient[tidemarkv1.SubscribeResponse], error) {
 		return service.Subscribe(ctx, request)
 	}
-	target := directoryTarget{nodeID: source.NodeID, location: c.nodes.findNode(source.NodeID).location.Load()}
+	target := connection.Target{NodeID: source.NodeID, Location: c.nodes.FindNode(source.NodeID).GetLocation()}
 	var refusal error
 	if requestErr := receiveStream(ctx, c, target, open, func(response *tidemarkv1.SubscribeResponse) bool {
 		if response.GetResolvedTimestamp() == 0 {
@@ -83,7 +84,7 @@ func reserveWindowIfBlocked(ctx context.Context, windowBytes int) (release func(
 func (c *Client) ServeSubscription(ctx context.Context, request *tidemarkv1.SubscribeRequest, send func(*tidemarkv1.SubscribeResponse) error) error {
 	pieces, requestErr := decodePieces(request.GetIntervals())
 	if requestErr == nil && c.GetTopology() == nil {
-		requestErr = c.directory.loadTopology(ctx)
+		requestErr = c.directory.LoadTopology(ctx)
 	}
 	if requestErr != nil {
 		return requestErr

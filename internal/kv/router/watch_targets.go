@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/router/connection"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 	"github.com/tidemark-db/tidemark/internal/net/resolver"
 )
@@ -18,9 +19,9 @@ type watchTargets struct {
 	// key is the start of the watch.
 	key []byte
 	// untried is the rest of the current round over all gateways.
-	untried []directoryTarget
+	untried []connection.Target
 	// lastWorking has last delivered progress, and has last failed at lastWorkingFailedAt.
-	lastWorking         *directoryTarget
+	lastWorking         *connection.Target
 	lastWorkingFailedAt hlc.Instant
 	// refusal is the first result of findLastingRefusal since the last response, from refusedAt.
 	refusal   *Error
@@ -28,7 +29,7 @@ type watchTargets struct {
 }
 
 // takeTarget returns to the last working gateway after each attempt that has timed out, because it may be the only reachable one.
-func (t *watchTargets) takeTarget(now hlc.Instant) directoryTarget {
+func (t *watchTargets) takeTarget(now hlc.Instant) connection.Target {
 	if t.lastWorking != nil && now.Sub(t.lastWorkingFailedAt) >= watchReceiveTimeout {
 		return *t.lastWorking
 	}
@@ -41,14 +42,14 @@ func (t *watchTargets) takeTarget(now hlc.Instant) directoryTarget {
 }
 
 // recordFailure follows each attempt.
-func (t *watchTargets) recordFailure(target directoryTarget, err *Error, attempt watchAttempt, now hlc.Instant) {
-	address := target.location.address
+func (t *watchTargets) recordFailure(target connection.Target, err *Error, attempt watchAttempt, now hlc.Instant) {
+	address := target.Location.Address
 	if attempt.hasProgressed {
 		// The nearest gateways come first again, and the one that has failed last.
-		others := slices.DeleteFunc(t.client.listWatchGateways(nil), func(other directoryTarget) bool { return other.location.address == address })
-		t.untried, t.lastWorking = slices.Concat(promoteDistantTarget(others), []directoryTarget{target}), &target
+		others := slices.DeleteFunc(t.client.listWatchGateways(nil), func(other connection.Target) bool { return other.Location.Address == address })
+		t.untried, t.lastWorking = slices.Concat(promoteDistantTarget(others), []connection.Target{target}), &target
 	}
-	if t.lastWorking != nil && t.lastWorking.location.address == address {
+	if t.lastWorking != nil && t.lastWorking.Location.Address == address {
 		t.lastWorkingFailedAt = now
 	}
 	if attempt.hasResponse {
@@ -80,8 +81,8 @@ func (t *watchTargets) checkRefusal(now hlc.Instant) *Error {
 }
 
 // promoteDistantTarget puts a node of another region after maxRegionAttempts of the client's own, which may all be cut off.
-func promoteDistantTarget(targets []directoryTarget) []directoryTarget {
-	index := slices.IndexFunc(targets, func(target directoryTarget) bool { return target.nodeID != 0 && !target.location.isInRegion })
+func promoteDistantTarget(targets []connection.Target) []connection.Target {
+	index := slices.IndexFunc(targets, func(target connection.Target) bool { return target.NodeID != 0 && !target.Location.IsInRegion })
 	if index <= maxRegionAttempts {
 		return targets
 	}

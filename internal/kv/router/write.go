@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/retrypolicy"
+	"github.com/tidemark-db/tidemark/internal/kv/router/connection"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 )
 
@@ -117,8 +118,7 @@ type writeCall struct {
 	done          func(WriteResult)
 	group         *writeGroup
 	groupIndex    int
-	// refusal is nil unless a node has refused the write for capacity, or the one behind which it was queued.
-	refusal *Error
+	state         connection.WriteState
 }
 
 func newWriteCall() any { return &writeCall{} }
@@ -132,7 +132,7 @@ func (w *writeCall) beginCall(client *Client, write *Write, now, deadline hlc.In
 		client: client, operation: w, callPolicy: callPolicy{Policy: policy, isBulk: isBulk},
 		startedAt: now, deadline: deadline, canceled: canceled,
 	}
-	w.refusal = nil
+	w.state = connection.WriteState{StartedAt: now, BatchIndex: w.groupIndex, IsInBatch: w.group != nil && len(w.group.members) > 1, SizeBytes: len(write.Key) + len(write.Value)}
 	if err := w.buildRequest(write); err != nil {
 		w.failCall(err)
 		return
@@ -183,8 +183,9 @@ func (w *writeCall) prepareAttempt() *Error {
 	if last := w.retry.LastError; w.retry.IsAmbiguous && last.Code == meta.CodeWriteExpired && last.Timestamp > w.request.Expiration {
 		return last
 	}
-	if w.isTooLateToResend() {
-		return w.refusal
+	w.state.Deadline = w.deadline
+	if refusal := w.state.GetFinalRefusal(w.client.time); refusal != nil && !w.retry.IsAmbiguous {
+		return refusal
 	}
 	w.request.RangeID = w.entry.RangeID
 	return nil
@@ -192,9 +193,9 @@ func (w *writeCall) prepareAttempt() *Error {
 
 func (w *writeCall) runInline(LocalNode) ([]byte, bool) { return nil, false }
 
-// appendRequest gives all attempts that may have an effect the same Expiration: it is chosen anew only while every
+// AppendRequest gives all attempts that may have an effect the same Expiration: it is chosen anew only while every
 // earlier attempt is known to have none.
-func (w *writeCall) appendRequest(buffer []byte, callID dataprotocol.CallID) []byte {
+func (w *writeCall) AppendRequest(buffer []byte, callID dataprotocol.CallID) []byte {
 	if w.request.IsRetry = w.retry.IsAmbiguous; !w.retry.IsAmbiguous {
 		w.request.PreviousCommit = max(w.request.PreviousCommit, w.client.getEarlierCommitBound())
 		w.lifetime, _ = w.chooseLifetime(&w.request.Write, w.request.GetMaxLifetime())
@@ -213,7 +214,7 @@ func (w *writeCall) handleSuccess(frame dataprotocol.Frame) error {
 	}
 	w.client.lastCommit.Raise(timestamp)
 	w.client.settleRepeatedWrites(&w.request.Write)
-	w.deliverResult(WriteResult{Timestamp: timestamp, Value: value, NodeID: w.target.id, Region: w.target.location.Load().region}, true)
+	w.deliverResult(WriteResult{Timestamp: timestamp, Value: value, NodeID: w.target.ID, Region: w.target.GetLocation().Region}, true)
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/router/connection"
 )
 
 const (
@@ -58,7 +59,7 @@ func (c *Client) resumeDueWrites(writes []delayedWrite) []delayedWrite {
 			}
 		}
 		if dueAt > now {
-			wakeAt = min(wakeAt, max(dueAt, now.Add(minCheckInterval)))
+			wakeAt = min(wakeAt, max(dueAt, now.Add(connection.MinCheckInterval)))
 			return false
 		}
 		write.waitAndDispatch()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/router/connection"
 )
 
 // A write's expiration is the cluster time of its deadline, as far as the sender knows that time.
@@ -18,8 +19,6 @@ const (
 	// maxUnconfirmedDuration bounds the time in which the sender's clock can have drifted unnoticed.
 	maxUnconfirmedDuration = 10 * time.Second
 )
-
-var errNoClusterTime = meta.NewError(meta.CodeUnavailable, "no node that answers has had the cluster time recently")
 
 // writeLifetime says until when the attempts of a write can commit.
 type writeLifetime struct {
@@ -52,8 +51,8 @@ func (c *call) chooseLifetime(write *meta.Write, maxDuration time.Duration) (wri
 	return lifetime, present
 }
 
-// needsClockSample reports whether the call is about to choose an expiration from a time that may be far ahead.
-func (c *call) needsClockSample(now hlc.Instant) bool {
+// NeedsClockSample reports whether the call is about to choose an expiration from a time that may be far ahead.
+func (c *call) NeedsClockSample(now hlc.Instant) bool {
 	if !c.IsWrite() || c.retry.IsAmbiguous {
 		return false
 	}
@@ -62,29 +61,25 @@ func (c *call) needsClockSample(now hlc.Instant) bool {
 	return !reading.CanMeasure(maxUnconfirmedDuration)
 }
 
-func (s *slot) needsClockSample(now hlc.Instant) bool {
-	return !s.kind.isRead() && s.call.(*call).needsClockSample(now)
-}
-
 // requestClockSample pings a node of the client's region and the range's voters.
 func (c *call) requestClockSample(now hlc.Instant) {
-	for _, nodeID := range append([]NodeID{c.client.nodes.getLocalNodeID()}, c.entry.GetVoters()...) {
-		if member := c.client.nodes.findNode(nodeID); member != nil {
-			member.startProbe(now)
+	for _, nodeID := range append([]NodeID{c.client.nodes.GetLocalNodeID()}, c.entry.GetVoters()...) {
+		if member := c.client.nodes.FindNode(nodeID); member != nil {
+			member.StartProbe(now)
 		}
 	}
 }
 
-// waitForClockSample retries the call once a node has answered a ping, or after pingInterval.
-func (c *call) waitForClockSample(now hlc.Instant) {
+// WaitForClockSample retries the call once a node has answered a ping, or after connection.PingInterval.
+func (c *call) WaitForClockSample(now hlc.Instant) {
 	c.requestClockSample(now)
-	c.target.startProbe(now)
-	if c.retry.LastError = errNoClusterTime; c.beginWait() {
-		c.client.waiting.forClock.addCall(waitingCall{c, min(now.Add(pingInterval), c.deadline)})
+	c.target.StartProbe(now)
+	if c.retry.LastError = connection.ErrNoClusterTime; c.beginWait() {
+		c.client.waiting.forClock.addCall(waitingCall{c, min(now.Add(connection.PingInterval), c.deadline)})
 	}
 }
 
-// clockWaiters holds the calls of waitForClockSample in their order. They are no retries, so the retry budget does not apply.
+// clockWaiters holds the calls of WaitForClockSample in their order. They are no retries, so the retry budget does not apply.
 type clockWaiters struct {
 	mutex     sync.Mutex
 	calls     callQueue
@@ -109,8 +104,8 @@ func (w *clockWaiters) resumeCalls(client *Client) {
 		}
 		next := w.calls.takeFirst()
 		w.mutex.Unlock()
-		for now := client.time.ReadMonotonic(); now < next.expiresAt && next.call.needsClockSample(now); now = client.time.ReadMonotonic() {
-			time.Sleep(minCheckInterval)
+		for now := client.time.ReadMonotonic(); now < next.expiresAt && next.call.NeedsClockSample(now); now = client.time.ReadMonotonic() {
+			time.Sleep(connection.MinCheckInterval)
 		}
 		next.call.resumeAfterWait(nil)
 	}

@@ -7,7 +7,7 @@ var (
 // routingMutations removes what keeps a degraded node from a client's reads, and what keeps the client from adding to a failure.
 var routingMutations = []Mutation{
 	newMutation("Routing: the client hedges no read", inPackage("kv/router", "TestEveryKindOfLateReadIsHedged"),
-		newEdit("kv/router/hedge.go", "if r.isAbandoned() ||", "if true ||")),
+		newEdit("kv/router/hedge.go", "if r.IsAbandoned() ||", "if true ||")),
 	newMutation("Routing: a hedge leaves its read's route", inPackage("kv/router", "TestHedgeStaysWithinTheRoute"),
 		newEdit("kv/router/routing.go", "c.Route != RouteNearestOnly || !isRemote(candidate)", "true")),
 	newMutation("Routing: a hedge drops the late attempt", inPackage("kv/router", "TestFirstAttemptOutlastsAPauseOfEveryNode"),
@@ -23,5 +23,5 @@ var routingMutations = []Mutation{
 	newMutation("Routing: one refused part fails a scan", inPackage("kv/router", "TestScanNarrowsABatchThatExceedsItsMemory"),
 		newEdit("kv/router/scan.go", "isOptional = len(parts) > 1", "isOptional = false")),
 	newMutation("Routing: a canceled write is sent once its connection opens", inPackage("kv/router", "TestCanceledWriteIsNotRetriedOnANewConnection"),
-		newEdit("kv/router/connection.go", "if !request.kind.isRead() && request.call", "if false && request.call")),
+		newEdit("kv/router/connection/conn.go", "if !request.kind.isRead() && request.call", "if false && request.call")),
 }

@@ -1,0 +1,91 @@
+package connection
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/kv/routepolicy"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
+)
+
+// admitsRead reports whether c takes a further read after a check at now, if delayedCount of its readCount reads have the given age.
+func admitsRead(c *Conn, now hlc.Instant, kind RequestKind, readCount, delayedCount int, age time.Duration) bool {
+	c.slots = nil
+	for index := range readCount {
+		sentAt := now
+		if index < delayedCount {
+			sentAt = now.Add(-age)
+		}
+		c.slots = append(c.slots, Request{kind: kind, encodedBytes: 1, timing: routepolicy.Attempt{SentAt: sentAt}})
+	}
+	c.followerReadCount.Store(int32(readCount))
+	c.limitReadsLocked(now)
+	return c.admitLocked(true) == nil
+}
+
+func TestReadsAreRefusedByTheirWaitingTime(t *testing.T) {
+	c, now := &Conn{node: &Node{pool: &Pool{}}}, hlc.Instant(time.Hour)
+	c.node.location.Store(&Location{IsInRegion: true})
+	roundTrip := c.node.GetRoundTrip()
+	short, medium, long := roundTrip+maxStandingQueueDelay/2, roundTrip+2*maxStandingQueueDelay, roundTrip+2*maxQueueDelay
+	for _, step := range []struct {
+		description             string
+		pause                   time.Duration
+		kind                    RequestKind
+		readCount, delayedCount int
+		age                     time.Duration
+		isExpectedAdmitted      bool
+	}{
+		{"a short queue on a busy connection", 0, KindShortRead, spillReadCount, spillReadCount, short, true},
+		{"a burst", 0, KindShortRead, spillReadCount, spillReadCount, medium, true},
+		{"a few reads that wait for the disk", 0, KindShortRead, spillReadCount, minDelayedReadCount - 1, long, true},
+		{"slow reads on a connection that is not busy", 0, KindShortRead, spillReadCount - 1, spillReadCount - 1, long, true},
+		{"slow large reads", 0, KindLongRead, spillReadCount, spillReadCount, long, true},
+		{"a long queue", 0, KindShortRead, spillReadCount, minDelayedReadCount, long, false},
+		{"the rest of a stall's queue", 0, KindShortRead, spillReadCount, spillReadCount, medium, true},
+		{"another long queue", 0, KindShortRead, spillReadCount, minDelayedReadCount, long, false},
+		{"a standing queue", maxBurstDuration, KindShortRead, spillReadCount, spillReadCount, medium, false},
+		{"a standing queue with continued refusals", 2 * overloadDuration, KindShortRead, spillReadCount, spillReadCount, medium, false},
+		{"a short queue", 0, KindShortRead, spillReadCount - 1, spillReadCount - 1, short, true},
+		{"a burst after the overload", overloadDuration, KindShortRead, spillReadCount, spillReadCount, medium, true},
+	} {
+		now = now.Add(step.pause)
+		if isAdmitted := admitsRead(c, now, step.kind, step.readCount, step.delayedCount, step.age); isAdmitted != step.isExpectedAdmitted {
+			t.Errorf("isAdmitted is %t after %s", isAdmitted, step.description)
+		}
+		if c.admitLocked(false) != nil {
+			t.Errorf("a write is refused after %s", step.description)
+		}
+	}
+}
+
+func TestReadsAtTwiceTheCapacityWaitBriefly(t *testing.T) {
+	const answersPerMillisecond = 40
+	c, now := &Conn{node: &Node{pool: &Pool{}}}, hlc.Instant(time.Hour)
+	c.node.location.Store(&Location{IsInRegion: true})
+	for elapsed := time.Duration(0); elapsed < 2*time.Second; elapsed, now = elapsed+time.Millisecond, now.Add(time.Millisecond) {
+		if elapsed%MaxCheckInterval == 0 {
+			c.limitReadsLocked(now)
+		}
+		for count := 0; count < 2*answersPerMillisecond && c.admitLocked(true) == nil; count++ {
+			c.slots = append(c.slots, Request{kind: KindShortRead, encodedBytes: 1, timing: routepolicy.Attempt{SentAt: now}})
+			c.followerReadCount.Add(1)
+		}
+		if len(c.slots) < answersPerMillisecond {
+			t.Fatalf("the node has %d reads after %s, expected at least %d", len(c.slots), elapsed, answersPerMillisecond)
+		}
+		maxWait := 250 * time.Millisecond
+		if elapsed > time.Second {
+			maxWait = 2 * maxStandingQueueDelay
+		}
+		if wait := now.Sub(c.slots[0].timing.SentAt); wait > maxWait {
+			t.Fatalf("a read has waited %s after %s, expected at most %s", wait, elapsed, maxWait)
+		}
+		for index := range answersPerMillisecond {
+			c.health.recordReply(&c.slots[index], dataprotocol.KindRows, now)
+		}
+		c.slots = c.slots[answersPerMillisecond:]
+		c.followerReadCount.Add(-answersPerMillisecond)
+	}
+}
