@@ -30,6 +30,7 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 - [Who leads the system group, and what a new leader waits for](system-leadership.md)
 - [Liveness does not wait behind the directory](lease-hints.md)
 - [Placement](placement.md)
+- [Region outages](region-outages.md)
 - [Read-only regions, zones and preference bounds](read-only-regions.md)
 - [Degraded nodes](degraded-nodes.md)
 - [One verdict on a slow node, pushed to clients](pushed-degradation.md)

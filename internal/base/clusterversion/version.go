@@ -53,6 +53,8 @@ const (
 	InheritedUncertainty Version = 8
 	// HistoryChecks lets a node tell clients that every live node checks the history that they present.
 	HistoryChecks Version = 9
+	// ExpandedRanges lets a range have five voters while one of its regions is absent.
+	ExpandedRanges Version = 9
 
 	// Oldest is the lowest version that this binary can write. It is at most the Latest of the previous release.
 	Oldest = First

@@ -55,6 +55,13 @@ func (d *Descriptor) CountOldVoters() int {
 // ToleratesVoterLoss reports whether a quorum remains after the loss of any one voter.
 func (d *Descriptor) ToleratesVoterLoss() bool { return d.CountOldVoters() >= MinRedundantVoterCount }
 
+// ToleratesVoterLossAmong reports whether the voters for which isIncluded returns true are a quorum without any one of them.
+func (d *Descriptor) ToleratesVoterLossAmong(isIncluded func(Replica) bool) bool {
+	return !slices.ContainsFunc(d.Replicas, func(lost Replica) bool {
+		return !d.HasQuorum(func(replica Replica) bool { return replica.ID != lost.ID && isIncluded(replica) })
+	})
+}
+
 // HasQuorum reports whether the voters for which isIncluded returns true are a quorum.
 func (d *Descriptor) HasQuorum(isIncluded func(Replica) bool) bool {
 	var oldBalance, newBalance int

@@ -64,7 +64,7 @@ func (c *Counts) CountUnhealthy(expectedVoterCount int, liveNodes map[meta.NodeI
 			}
 		}
 		faultyCount := health.addUnavailable(faults, rangeCount)
-		if links.confirmedCount < expectedVoterCount {
+		if links.confirmedCount < max(expectedVoterCount, countRedundantVoters(len(voters.ListNodes()))) {
 			faultyCount = rangeCount
 		}
 		health.UnderReplicatedCount += faultyCount
@@ -72,6 +72,9 @@ func (c *Counts) CountUnhealthy(expectedVoterCount int, liveNodes map[meta.NodeI
 	health.UnderReplicatedCount = min(health.UnderReplicatedCount, totalCount)
 	return health
 }
+
+// countRedundantVoters returns how many of voterCount voters are a majority without any one of them, or else voterCount.
+func countRedundantVoters(voterCount int) int { return min(voterCount, voterCount/2+2) }
 
 // addUnavailable counts at most rangeCount of faults, and returns how many ranges have any.
 func (h *HealthCounts) addUnavailable(faults faultCounts, rangeCount int) (faultyCount int) {

@@ -21,13 +21,21 @@ func (p *planner) isAssignmentPending(group *groupState, assignment meta.Assignm
 	if group.hasReplicasOf(assignment) && leaseholder == group.leaseholder || !p.canChangeNonVoters(group, assignment) {
 		return false
 	}
-	if target == group.copyset && !p.canReplaceVoter(group) {
+	if target == group.copyset && len(target.nodes) <= VoterCount && !p.canReplaceVoter(group) {
 		return true // It changes only non-voters.
 	}
-	isAcceptable := target.isValid || len(target.nodes) == p.replicaCount && group.canOmitRegion()
-	return isAcceptable && !slices.ContainsFunc(target.nodes, func(node *nodeState) bool {
-		return !node.isMember() || !node.canJoinCopyset(group.copyset.nodes) && !slices.Contains(group.copyset.nodes, node)
+	return p.isAcceptableTarget(group, target) && !slices.ContainsFunc(target.nodes, func(node *nodeState) bool {
+		return !node.canJoinCopyset(group.copyset.nodes) && !slices.Contains(group.copyset.nodes, node)
 	})
+}
+
+// isAcceptableTarget reports whether the voters of a range of group may move to target.
+func (p *planner) isAcceptableTarget(group *groupState, target *copysetState) bool {
+	if outage := group.copyset.outage; outage != nil {
+		return outage.isMetBy(target.nodes)
+	}
+	return target.isValid ||
+		len(target.nodes) == p.replicaCount && countFunc(target.nodes, (*nodeState).isMember) == p.replicaCount && p.canOmitRegion(group)
 }
 
 func (g *groupState) hasReplicasOf(assignment meta.Assignment) bool {
@@ -91,7 +99,7 @@ func (n *nodeState) canJoinCopyset(source []*nodeState) bool {
 	return len(source) < meta.MinRedundantVoterCount || n.hasSpace() && slices.ContainsFunc(source, func(node *nodeState) bool { return !node.isMember() })
 }
 
-func (n *nodeState) hasSpace() bool { return !n.Load.IsDiskLow && !n.Load.IsBelowPlacementReserve }
+func (n *Node) hasSpace() bool { return !n.Load.IsDiskLow && !n.Load.IsBelowPlacementReserve }
 
 // hasExcessReplicas reports whether the node's disk stays low after all assignments so far.
 func (n *nodeState) hasExcessReplicas() bool {

@@ -21,7 +21,7 @@ func BenchmarkPlaceRanges(b *testing.B) {
 func BenchmarkPlanBalancedCluster(b *testing.B) {
 	c := newTestCluster(b, 1_000_000, 334, 333, 333)
 	for b.Loop() {
-		Plan(c.index, c.nodes, nil)
+		Plan(c.policy, c.index, c.nodes, nil)
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 type testCluster struct {
 	t      testing.TB
 	random *rand.Rand
+	policy ReplicationPolicy
 	// nodes and ranges are indexed by ID minus one.
 	nodes       []Node
 	ranges      []meta.RangeInfo
@@ -57,7 +58,7 @@ func newTestCluster(tb testing.TB, rangeCount int, regionSizes ...int) *testClus
 func newEmptyCluster(tb testing.TB, regionSizes ...int) *testCluster {
 	tb.Helper()
 	c := &testCluster{
-		t: tb, random: rand.New(rand.NewPCG(1, 2)), index: NewRangeIndex(nil),
+		t: tb, random: rand.New(rand.NewPCG(1, 2)), index: NewRangeIndex(nil), policy: ReplicationPolicy{CanExpand: true},
 		sharedRangeCounts: make(map[meta.NodeID]map[meta.NodeID]int),
 	}
 	c.addNodes(regionSizes...)
@@ -163,7 +164,7 @@ func (c *testCluster) listLiveVoters(descriptor *meta.Descriptor) []meta.NodeID 
 func (c *testCluster) runRound() {
 	c.t.Helper()
 	start := time.Now()
-	c.assignments = Plan(c.index, c.nodes, c.assignments)
+	c.assignments = Plan(c.policy, c.index, c.nodes, c.assignments)
 	c.planDurations = append(c.planDurations, time.Since(start))
 	c.checkAssignments()
 	for _, assignment := range c.assignments {

@@ -37,6 +37,8 @@ func (p *planner) moveToNeighbor(group *groupState, rangeID meta.RangeID, neighb
 	switch {
 	case p.needsRepair(neighbor) || group.key.preferredRegion != neighbor.key.preferredRegion:
 		return false
+	case group.copyset != neighbor.copyset && (group.copyset.outage != nil || neighbor.copyset.outage != nil):
+		return false // The voter in the absent region cannot move.
 	case group == neighbor:
 		p.pinRange(group, rangeID)
 	case group.hasReplicasOf(assignment) && p.canTransferLease(group.leaseholder, neighbor.leaseholder):

@@ -30,8 +30,10 @@ type rangeGroup struct {
 }
 
 type groupKey struct {
-	voters          meta.VoterSet
-	nonVoters       meta.VoterSet
+	voters    meta.VoterSet
+	nonVoters meta.VoterSet
+	// addedVoters are those beyond the VoterCount oldest replicas.
+	addedVoters     meta.VoterSet
 	hasLearner      bool
 	leaseholder     meta.NodeID
 	preferredRegion meta.Region
@@ -56,7 +58,7 @@ func (x *RangeIndex) UpdateRange(info meta.RangeInfo) {
 	descriptor := info.Descriptor
 	key := groupKey{leaseholder: info.Leaseholder, preferredRegion: x.findPreferredRegion(descriptor.Span)}
 	key.voters, key.hasLearner = descriptor.GetVoterSet(), slices.ContainsFunc(descriptor.Replicas, meta.Replica.IsLearner)
-	key.nonVoters = meta.NewVoterSet(descriptor.ListNonVoters())
+	key.nonVoters, key.addedVoters = meta.NewVoterSet(descriptor.ListNonVoters()), findAddedVoters(descriptor)
 	x.RemoveRange(descriptor.RangeID)
 	if splitKey := findMiddleBound(x.bounds, descriptor.Span); splitKey != nil {
 		x.splitKeys[descriptor.RangeID] = splitKey
@@ -69,6 +71,20 @@ func (x *RangeIndex) UpdateRange(info meta.RangeInfo) {
 	x.entries.SetValue(descriptor.RangeID, indexEntry{group: group, position: len(group.ranges)})
 	group.ranges = append(group.ranges, descriptor.RangeID)
 	x.rangeCount++
+}
+
+// findAddedVoters relies on new replicas being appended to a descriptor.
+func findAddedVoters(descriptor *meta.Descriptor) meta.VoterSet {
+	if descriptor.CountVoters() <= VoterCount {
+		return ""
+	}
+	var nodeIDs []meta.NodeID
+	for _, replica := range descriptor.Replicas {
+		if replica.IsVoter() {
+			nodeIDs = append(nodeIDs, replica.NodeID)
+		}
+	}
+	return meta.NewVoterSet(nodeIDs[VoterCount:])
 }
 
 // RemoveRange forgets a range, if the index has it.

@@ -20,7 +20,7 @@ func TestPlaceRangesIsBalanced(t *testing.T) {
 			nodeCount := len(newEmptyCluster(t, regionSizes...).nodes)
 			c := newTestCluster(t, 556*nodeCount, regionSizes...)
 			c.checkBalance(0.03)
-			if assignments := Plan(c.index, c.nodes, nil); len(assignments) > 0 {
+			if assignments := Plan(c.policy, c.index, c.nodes, nil); len(assignments) > 0 {
 				t.Errorf("Plan returned %d assignments for a new cluster, expected none", len(assignments))
 			}
 			for busyRanges := range slices.Chunk(c.ranges[:len(c.ranges)/10*10], len(c.ranges)/10) {

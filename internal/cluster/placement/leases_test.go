@@ -92,7 +92,7 @@ func TestBalanceLoadSettlesDespiteNoise(t *testing.T) {
 			}
 			runInterval := func() {
 				c.reportLoads(rates, 0.1)
-				c.assignments = BalanceLoad(c.index, c.nodes, c.assignments)
+				c.assignments = BalanceLoad(c.policy, c.index, c.nodes, c.assignments)
 				c.runUntilStable()
 			}
 			initialRatio := c.reportLoads(rates, 0)
@@ -129,9 +129,9 @@ func TestBalanceLoadAllowsForOldReports(t *testing.T) {
 		}
 	}
 	c.reportLoads(rates, 0)
-	c.assignments = BalanceLoad(c.index, c.nodes, nil)
+	c.assignments = BalanceLoad(c.policy, c.index, c.nodes, nil)
 	c.runUntilStable()
-	if assignments := BalanceLoad(c.index, c.nodes, nil); len(assignments) > 0 {
+	if assignments := BalanceLoad(c.policy, c.index, c.nodes, nil); len(assignments) > 0 {
 		t.Errorf("the same reports caused %d more assignments, expected none", len(assignments))
 	}
 	if ratio := c.reportLoads(rates, 0); ratio > 1.01 {

@@ -30,8 +30,8 @@ type nodeLoads map[*nodeState]float64
 // BalanceLoad is Plan's counterpart for request rates, with the same contract, to be called once
 // every LoadInterval. It moves hot leases from the busiest nodes, in exchange for cold ones,
 // so that it never makes the lease counts less even, and Plan has nothing to undo.
-func BalanceLoad(index *RangeIndex, nodes []Node, inFlight []meta.Assignment) []meta.Assignment {
-	p := newPlanner(index, nodes, inFlight)
+func BalanceLoad(policy ReplicationPolicy, index *RangeIndex, nodes []Node, inFlight []meta.Assignment) []meta.Assignment {
+	p := newPlanner(policy, index, nodes, inFlight)
 	p.colocateRanges()
 	available := slices.DeleteFunc(slices.Clone(p.members), func(node *nodeState) bool { return !node.isAvailable() })
 	loads := p.estimateLoads(available)

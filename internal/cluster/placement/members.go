@@ -15,17 +15,62 @@ import (
 // where five would give one region or zone a majority and three do not. It keeps as many
 // of the current voters as it can. current is empty for a new cluster, whose nodes must be
 // marked as live.
+//
+// While a third region has no candidate, one of its voters stays; see outageShape.
+// A returning node is added only in place of a voter that cannot stay, so a node that fails again and again changes the group once.
 func ChooseSystemMembers(nodes []Node, current []meta.NodeID) []meta.NodeID {
+	hasFailed := func(nodeID meta.NodeID) bool {
+		return !slices.ContainsFunc(nodes, func(node Node) bool { return node.Record.ID == nodeID && node.isMember() })
+	}
+	members := chooseMembers(nodes, current, func(node Node) bool { return node.Record.IsLive })
+	stableMembers := chooseMembers(nodes, current, func(node Node) bool { return node.isStable() })
+	if len(stableMembers) >= MinSystemVoterCount && countFunc(stableMembers, hasFailed) <= countFunc(members, hasFailed) {
+		return stableMembers
+	}
+	return members
+}
+
+// chooseMembers is ChooseSystemMembers among current and the nodes for which canJoin is true.
+func chooseMembers(nodes []Node, current []meta.NodeID, canJoin func(Node) bool) []meta.NodeID {
 	var candidates []Node
 	for _, node := range nodes {
-		if node.isMember() && (node.Record.IsLive || slices.Contains(current, node.Record.ID)) {
+		if node.isMember() && (canJoin(node) || slices.Contains(current, node.Record.ID)) {
 			candidates = append(candidates, node)
 		}
 	}
+	candidates = appendAbsentVoters(candidates, nodes, current)
 	// Removing a dead voter without a replacement would tolerate no more failures, and it may return.
 	if len(candidates) < max(1, min(MinSystemVoterCount, len(current))) {
 		return slices.Sorted(slices.Values(current))
 	}
+	return spreadMembers(candidates, current)
+}
+
+// appendAbsentVoters adds one of current for each region that candidates lack to have DataRegionCount, if the cluster has that many.
+func appendAbsentVoters(candidates, nodes []Node, current []meta.NodeID) []Node {
+	if len(ListVotingRegions(nodes)) < DataRegionCount {
+		return candidates
+	}
+	var regions []meta.Region
+	for _, node := range candidates {
+		if !slices.Contains(regions, node.Record.Region) {
+			regions = append(regions, node.Record.Region)
+		}
+	}
+	voters := slices.DeleteFunc(slices.Clone(nodes), func(node Node) bool { return !slices.Contains(current, node.Record.ID) })
+	slices.SortStableFunc(voters, func(a, b Node) int {
+		return cmp.Or(compareTrueFirst(a.Record.IsLive, b.Record.IsLive), cmp.Compare(a.Record.Membership, b.Record.Membership))
+	})
+	for _, voter := range voters {
+		if len(regions) < DataRegionCount && !slices.Contains(regions, voter.Record.Region) {
+			candidates, regions = append(candidates, voter), append(regions, voter.Record.Region)
+		}
+	}
+	return candidates
+}
+
+// spreadMembers returns the sorted voters among candidates, which it modifies.
+func spreadMembers(candidates []Node, current []meta.NodeID) []meta.NodeID {
 	memberCount := MaxSystemVoterCount
 	if len(candidates) < MaxSystemVoterCount {
 		memberCount = min(MinSystemVoterCount, len(candidates)) // Four voters tolerate no more failures than three.

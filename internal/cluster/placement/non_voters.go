@@ -83,7 +83,7 @@ func canKeepNonVoter(node *nodeState) bool {
 func (p *planner) isSettled(group *groupState) bool {
 	set := group.copyset
 	areVotersPlaced := set.isValid && p.isPreferenceMet(group, set.nodes) || !p.canReplaceVoter(group)
-	return areVotersPlaced && len(set.nodes) == VoterCount && !group.hasMisplacedLease()
+	return areVotersPlaced && (len(set.nodes) == VoterCount || set.outage.isMetBy(set.nodes)) && !group.hasMisplacedLease()
 }
 
 // canReplaceVoter reports whether group needs a repair, and some other node can take one of its voters.

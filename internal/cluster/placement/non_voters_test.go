@@ -78,10 +78,10 @@ func TestVotersMoveWhileNonVotersAreStalled(t *testing.T) {
 	for i := range MaxReadOnlyRegions {
 		c.addReadOnlyNodes(getRegionName(3+i), 2)
 	}
-	c.assignments = Plan(c.index, c.nodes, nil)
+	c.assignments = Plan(c.policy, c.index, c.nodes, nil)
 	c.addNodes(1)
 	for range 100 {
-		c.assignments = Plan(c.index, c.nodes, c.assignments)
+		c.assignments = Plan(c.policy, c.index, c.nodes, c.assignments)
 		for _, assignment := range c.assignments {
 			if len(assignment.NonVoters) == 0 {
 				c.advanceAssignment(assignment)

@@ -22,6 +22,10 @@ type Node struct {
 	// IsDead is true if the node has not been live for the dead node timeout. A node that is
 	// neither live nor dead is expected to return: it keeps its replicas, and gets no more.
 	IsDead bool
+	// IsReturning is true if the node was dead, and has not been live for the stable period since.
+	IsReturning bool
+	// IsRejoining is true if the node may have had itself decommissioned, in order to join again under a new ID. Its region stays.
+	IsRejoining bool
 	// Load is the node's latest report. Replica and lease counts come from the RangeIndex instead.
 	Load meta.NodeLoad
 }
@@ -40,6 +44,9 @@ func (n *Node) isMember() bool { return n.isStaying() && !n.Record.IsReadOnly }
 func (n *Node) isStaying() bool {
 	return !n.IsDead && (n.Record.Membership == meta.MembershipActive || n.Record.Membership == meta.MembershipDraining)
 }
+
+// isStable reports whether the node is a member that runs, and can be expected to go on.
+func (n *Node) isStable() bool { return n.isMember() && n.Record.IsLive && !n.IsReturning }
 
 // isAvailable reports whether the node can take a lease or a vote now.
 func (n *Node) isAvailable() bool { return n.isActive() && !n.Record.IsReadOnly }

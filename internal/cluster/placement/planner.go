@@ -26,8 +26,8 @@ const tolerance = 0.05
 //
 // Each step sees the cluster as it will be once all earlier assignments have finished,
 // and an earlier step has priority for the bounded number of assignments.
-func Plan(index *RangeIndex, nodes []Node, inFlight []meta.Assignment) []meta.Assignment {
-	p := newPlanner(index, nodes, inFlight)
+func Plan(policy ReplicationPolicy, index *RangeIndex, nodes []Node, inFlight []meta.Assignment) []meta.Assignment {
+	p := newPlanner(policy, index, nodes, inFlight)
 	p.markRetiringCopysets()
 	p.repairRanges()
 	p.relieveFullNodes()

@@ -243,11 +243,11 @@ func TestPlanIsDeterministicAndKeepsPendingAssignments(t *testing.T) {
 	c := newTestCluster(t, 3000, 10, 10, 10)
 	c.addNodes(2, 1)
 	c.killNode(15)
-	assignments := Plan(c.index, c.nodes, nil)
-	if len(assignments) == 0 || !reflect.DeepEqual(assignments, Plan(c.index, c.nodes, nil)) {
+	assignments := Plan(c.policy, c.index, c.nodes, nil)
+	if len(assignments) == 0 || !reflect.DeepEqual(assignments, Plan(c.policy, c.index, c.nodes, nil)) {
 		t.Fatalf("two calls returned different assignments, or none (%d)", len(assignments))
 	}
-	if next := Plan(c.index, c.nodes, assignments); len(next) < len(assignments) || !reflect.DeepEqual(assignments, next[:len(assignments)]) {
+	if next := Plan(c.policy, c.index, c.nodes, assignments); len(next) < len(assignments) || !reflect.DeepEqual(assignments, next[:len(assignments)]) {
 		t.Errorf("Plan did not keep the %d unfinished assignments", len(assignments))
 	}
 }

@@ -47,6 +47,18 @@ func findSpareRegions(nodes []Node) []meta.Region {
 	return names[min(DataRegionCount, len(names)):]
 }
 
+// ListVotingRegions returns the regions that hold voters, or will again when their dead nodes return.
+// Only an operator's decommission of all its nodes, or making it read-only, removes a region from the list.
+func ListVotingRegions(nodes []Node) (names []meta.Region) {
+	for _, node := range nodes {
+		isStaying := node.Record.Membership < meta.MembershipDecommissioning || node.IsRejoining
+		if isStaying && !node.Record.IsReadOnly && !slices.Contains(names, node.Record.Region) {
+			names = append(names, node.Record.Region)
+		}
+	}
+	return names
+}
+
 // ListSpareRegions returns the regions that get no share of the replicas while none of records is dead.
 func ListSpareRegions(records []meta.NodeRecord) []meta.Region {
 	nodes := make([]Node, len(records))

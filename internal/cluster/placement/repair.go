@@ -12,10 +12,16 @@ const batchSize = 8
 // drainedNodeCost puts a drained node after every other destination of a repair, except those in a spare region.
 const drainedNodeCost = 0.01 / spareReplicaCount
 
+// sharedZoneCost puts the second voter of a region in another zone than the first, whatever the balance.
+const sharedZoneCost = drainedNodeCost / 10
+
 // needsRepair reports whether the ranges of group must change their replicas. With too few
 // members to replace a dead node, its replicas stay: the node may still return.
 func (p *planner) needsRepair(group *groupState) bool {
 	set := group.copyset
+	if set.outage != nil {
+		return !set.outage.isMetBy(set.nodes) || group.key.hasLearner
+	}
 	if p.replicaCount < min(VoterCount, len(set.nodes)) {
 		return false
 	}
@@ -26,7 +32,7 @@ func (p *planner) needsRepair(group *groupState) bool {
 // if it prefers one that has a member.
 func (p *planner) isPreferenceMet(group *groupState, nodes []*nodeState) bool {
 	name := group.key.preferredRegion
-	return name == "" || hasRegion(nodes, name) || !p.regions[name]
+	return name == "" || hasRegion(nodes, name) || len(p.membersByRegion[name]) == 0
 }
 
 // repairRanges gives valid copysets to the ranges that need them, those with the fewest live voters first.
@@ -82,7 +88,8 @@ func (p *planner) relieveNode(node *nodeState, lowCount int) {
 	for len(groups) > 0 {
 		groups = slices.DeleteFunc(groups, func(group *groupState) bool {
 			others := slices.DeleteFunc(slices.Clone(group.copyset.nodes), func(other *nodeState) bool { return other == node })
-			return !node.hasExcessReplicas() || p.needsRepair(group) || !group.copyset.isValid || !p.canSendReplica(group) || !p.completeBatch(group, others)
+			isPlaced := group.copyset.isValid || group.copyset.outage != nil
+			return !node.hasExcessReplicas() || p.needsRepair(group) || !isPlaced || !p.canSendReplica(group) || !p.completeBatch(group, others)
 		})
 	}
 }
@@ -99,7 +106,7 @@ func (c *copysetState) countLowDisks() int {
 
 // completeBatch assigns some ranges of group to target and enough further nodes, and reports whether it could.
 func (p *planner) completeBatch(group *groupState, target []*nodeState) bool {
-	for len(target) < p.replicaCount {
+	for len(target) < p.countTargetVoters(group) {
 		node := p.chooseReplacement(group, target)
 		if node == nil {
 			return false
@@ -116,22 +123,35 @@ func (p *planner) completeBatch(group *groupState, target []*nodeState) bool {
 	return true
 }
 
+func (p *planner) countTargetVoters(group *groupState) int {
+	if outage := group.copyset.outage; outage != nil {
+		return outage.countVoters()
+	}
+	return p.replicaCount
+}
+
 // chooseSurvivors returns the largest and cheapest subset of the voters of group that is part of a valid copyset.
+// An expanded range prefers its former voters, which restores the balance and the peers without a further copy.
 func (p *planner) chooseSurvivors(group *groupState) []*nodeState {
 	var best []*nodeState
-	bestCost := 0.0
+	bestCost, addedVoters := 0.0, group.key.addedVoters.ListNodes()
+	isPreferred := func(node *nodeState) bool { return !slices.Contains(addedVoters, node.Record.ID) }
 	for mask := 1; mask < 1<<len(group.copyset.nodes); mask++ {
 		var subset []*nodeState
 		cost := 0.0
 		for i, node := range group.copyset.nodes {
-			if mask&(1<<i) != 0 && node.isMember() {
+			switch {
+			case mask&(1<<i) == 0:
+			case node.isMember():
+				subset, cost = append(subset, node), cost+node.getAdditionCost()
+			case group.copyset.outage.keepsVoter(node):
 				subset = append(subset, node)
-				cost += node.getAdditionCost()
 			}
 		}
 		if p.canComplete(group, subset) && cmp.Or(
 			cmp.Compare(len(subset), len(best)),
 			cmp.Compare(countLiveNodes(subset), countLiveNodes(best)),
+			cmp.Compare(countFunc(subset, isPreferred), countFunc(best, isPreferred)),
 			cmp.Compare(bestCost, cost)) > 0 {
 			best, bestCost = subset, cost
 		}
@@ -149,8 +169,8 @@ func (p *planner) chooseReplacement(group *groupState, partial []*nodeState) *no
 		candidate[len(partial)] = node
 		return p.canComplete(group, candidate)
 	}
-	// A third copy in another region is better than none. It moves on once its own region has space.
-	isAnyRegionAllowed := group.canOmitRegion() && !slices.ContainsFunc(p.members, func(node *nodeState) bool {
+	// If a region has a majority anyway, a third copy anywhere is better than none. It moves on once its own region has space.
+	isAnyRegionAllowed := p.canOmitRegion(group) && !slices.ContainsFunc(p.members, func(node *nodeState) bool {
 		return node.hasSpace() && !slices.Contains(partial, node) && keepsRegions(node)
 	})
 	for _, node := range p.members {
@@ -160,6 +180,9 @@ func (p *planner) chooseReplacement(group *groupState, partial []*nodeState) *no
 		cost := node.getAdditionCost() + getPeerCost(candidate)
 		if !node.isAvailable() {
 			cost += drainedNodeCost
+		}
+		if group.copyset.outage != nil && countZones(candidate) == countZones(partial) {
+			cost += sharedZoneCost
 		}
 		minCost = min(minCost, cost)
 		if cost < bestCost && canMoveRange(group.copyset.nodes, candidate) {
@@ -174,16 +197,22 @@ func (p *planner) chooseReplacement(group *groupState, partial []*nodeState) *no
 
 // canOmitRegion reports whether the ranges of group may be assigned to too few regions: to replace
 // a voter that will not return, or to remove the learner that such a swap has left.
-func (g *groupState) canOmitRegion() bool {
-	leaving := slices.DeleteFunc(slices.Clone(g.copyset.nodes), (*nodeState).isMember)
+func (p *planner) canOmitRegion(group *groupState) bool {
+	if p.mustKeepRegions(group.copyset) {
+		return false
+	}
+	leaving := slices.DeleteFunc(slices.Clone(group.copyset.nodes), (*nodeState).isMember)
 	if len(leaving) == 0 {
-		return g.key.hasLearner && !g.copyset.isValid
+		return group.key.hasLearner && !group.copyset.isValid
 	}
 	return countLiveNodes(leaving) < len(leaving)
 }
 
 // canComplete reports whether adding members to partial can make it a valid copyset for group.
 func (p *planner) canComplete(group *groupState, partial []*nodeState) bool {
+	if outage := group.copyset.outage; outage != nil {
+		return outage.canComplete(partial)
+	}
 	missingRegionCount := p.regionCount - countRegions(partial)
 	if !p.isPreferenceMet(group, partial) {
 		missingRegionCount = max(1, missingRegionCount)

@@ -28,8 +28,8 @@ func TestDrainedNodeTakesOnlyTheRepairsThatNeedIt(t *testing.T) {
 	}
 }
 
-func TestRepairLeavesARegionOnlyWhileItLacksSpace(t *testing.T) {
-	c := newTestCluster(t, 90, 2, 2, 2)
+func TestRepairInTwoRegionsLeavesOneOnlyWhileItLacksSpace(t *testing.T) {
+	c := newTestCluster(t, 90, 2, 4)
 	c.killNode(1)
 	c.stopNode(2)
 	c.runUntilStable()
@@ -200,7 +200,7 @@ func TestRepairKeepsItsSendersWhenAssignmentsFinishOneByOne(t *testing.T) {
 	}
 	for range 2 * maxReplicaAssignmentsPerNode {
 		unfinished := c.assignments[min(1, len(c.assignments)):]
-		c.assignments = slices.DeleteFunc(Plan(c.index, c.nodes, unfinished), func(assignment meta.Assignment) bool { return len(assignment.Replicas) == 0 })
+		c.assignments = slices.DeleteFunc(Plan(c.policy, c.index, c.nodes, unfinished), func(assignment meta.Assignment) bool { return len(assignment.Replicas) == 0 })
 	}
 	if counts := listSenders(); len(counts) != 10 {
 		t.Errorf("the assignments by leaseholder are %v, expected some for each of 10", counts)

@@ -11,7 +11,7 @@ func TestNodeThatTakesNoLeaseGetsAllItsReplicas(t *testing.T) {
 	c := newTestCluster(t, 5000, 1, 1)
 	c.addNodes(0, 0, 1)
 	for range 500 {
-		c.assignments = Plan(c.index, c.nodes, c.assignments)
+		c.assignments = Plan(c.policy, c.index, c.nodes, c.assignments)
 		c.checkAssignments()
 		for _, assignment := range c.assignments {
 			assignment.Leaseholder = c.ranges[assignment.RangeID-1].Leaseholder

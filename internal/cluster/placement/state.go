@@ -10,12 +10,14 @@ import (
 
 // planner is the working state of one call. Its counts include the effect of all its assignments.
 type planner struct {
-	index *RangeIndex
+	policy ReplicationPolicy
+	index  *RangeIndex
 	// members lists the nodes that are expected to hold voters, in the caller's order.
 	members   []*nodeState
 	nodesByID map[meta.NodeID]*nodeState
-	// regions holds the regions that have a member.
-	regions map[meta.Region]bool
+	// membersByRegion divides members, and votingRegions is the result of ListVotingRegions.
+	membersByRegion map[meta.Region][]*nodeState
+	votingRegions   []meta.Region
 	// replicaCount, regionCount and zoneCount are the size of a valid copyset, and its numbers of regions and zones.
 	replicaCount, regionCount, zoneCount int
 	// readOnlyNodes lists, for each read-only region, the nodes that are expected to hold non-voters.
@@ -69,6 +71,8 @@ type copysetState struct {
 	isAvailable bool
 	// isValid is true if the nodes are members, of the right number, in the right number of regions and zones.
 	isValid bool
+	// outage replaces the rules of isValid, unless it is nil. It is set only if the index has ranges on the copyset.
+	outage *outageShape
 	// isRetiring is true if the copyset is being emptied, to free a node of a peer.
 	isRetiring bool
 }
@@ -82,11 +86,13 @@ type groupState struct {
 	freeCount int
 }
 
-func newPlanner(index *RangeIndex, nodes []Node, inFlight []meta.Assignment) *planner {
+func newPlanner(policy ReplicationPolicy, index *RangeIndex, nodes []Node, inFlight []meta.Assignment) *planner {
 	p := &planner{
+		policy:               policy,
 		index:                index,
 		nodesByID:            make(map[meta.NodeID]*nodeState, len(nodes)),
-		regions:              make(map[meta.Region]bool),
+		membersByRegion:      make(map[meta.Region][]*nodeState),
+		votingRegions:        ListVotingRegions(nodes),
 		readOnlyNodes:        make(map[meta.Region][]*nodeState),
 		copysetsByKey:        make(map[meta.VoterSet]*copysetState),
 		groupsByKey:          make(map[groupKey]*groupState, len(index.groups)),
@@ -96,6 +102,9 @@ func newPlanner(index *RangeIndex, nodes []Node, inFlight []meta.Assignment) *pl
 	p.addNodes(nodes)
 	for _, group := range index.listGroups() {
 		p.addGroup(group)
+	}
+	for _, set := range p.copysets {
+		set.outage = p.findOutageShape(set)
 	}
 	for _, assignment := range inFlight {
 		if group := p.findGroup(assignment.RangeID); group != nil && p.isAssignmentPending(group, assignment) {
@@ -118,7 +127,7 @@ func (p *planner) addNodes(nodes []Node) {
 			state.zoneIndex = cmp.Or(zoneIndexes[node.Record.GetZoneID()], len(zoneIndexes)+1)
 			zoneIndexes[node.Record.GetZoneID()] = state.zoneIndex
 			p.members = append(p.members, state)
-			p.regions[node.Record.Region] = true
+			p.membersByRegion[node.Record.Region] = append(p.membersByRegion[node.Record.Region], state)
 			if state.isInSpareRegion = slices.Contains(spareRegions, node.Record.Region); state.isInSpareRegion {
 				state.evenReplicaCount, state.peerLimit = spareReplicaCount, len(nodes)
 			} else {

@@ -36,7 +36,7 @@ func checkRepairBesideWaits(t *testing.T, maxWaitingCount int) error {
 			}
 		}
 		restarted.Load.Health.WritableRanges = writable
-		c.assignments = Plan(c.index, c.nodes, c.assignments)
+		c.assignments = Plan(c.policy, c.index, c.nodes, c.assignments)
 		for _, assignment := range c.assignments {
 			if !isWaiting[assignment.RangeID] {
 				c.advanceAssignment(assignment)

@@ -210,7 +210,7 @@ func (p *planner) planRange(s segment) {
 	planned := PlannedRange{RebuiltRange: store.RebuiltRange{Closed: s.closed, IsEmpty: len(s.newest) == 0, Decisions: s.decisions}}
 	planned.CompleteThrough = s.getCompleteThrough()
 	var voters []meta.NodeID
-	for _, c := range s.newest[:min(len(s.newest), placement.VoterCount)] {
+	for _, c := range p.chooseVoters(s.newest) {
 		voters, planned.HasMajority = append(voters, c.nodeID), planned.HasMajority || c.hasMajority
 		if bytes.Equal(c.getSpan().Start, s.span.Start) {
 			descriptor.RangeID = c.Info.Descriptor.RangeID
@@ -243,6 +243,23 @@ func (p *planner) planRange(s segment) {
 		rebuild := &p.nodePlans[c.nodeID].Store
 		rebuild.Ranges = append(rebuild.Ranges, store.RebuiltRange{Info: planned.Info, Closed: c.Closed, OlderCopyCount: len(learners) - 1 - i})
 	}
+}
+
+// chooseVoters returns up to placement.VoterCount of the identical copies, in as many regions as possible.
+func (p *planner) chooseVoters(copies []*candidate) []*candidate {
+	if len(copies) <= placement.VoterCount {
+		return copies
+	}
+	var firstCopies, furtherCopies []*candidate
+	hasCopy := map[meta.Region]bool{}
+	for _, c := range copies {
+		if record, _ := p.nodePlans[c.nodeID].View.GetNode(c.nodeID); hasCopy[record.Region] || record.IsReadOnly {
+			furtherCopies = append(furtherCopies, c)
+		} else {
+			firstCopies, hasCopy[record.Region] = append(firstCopies, c), true
+		}
+	}
+	return append(firstCopies, furtherCopies...)[:placement.VoterCount]
 }
 
 func (p *planner) chooseLeaseholder(nodeIDs []meta.NodeID) meta.NodeID {

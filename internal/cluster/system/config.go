@@ -37,6 +37,10 @@ type Config struct {
 	RequestTimeout time.Duration
 	// DeadNodeTimeout is how long a node is not live before its replicas are replaced. The leader's value applies.
 	DeadNodeTimeout time.Duration
+	// VoterTimeout is how long a node sends no heartbeat before its vote in the group moves to another node.
+	VoterTimeout time.Duration
+	// StablePeriod is how long a node must be live after either timeout before placement relies on it. DeadNodeTimeout bounds it.
+	StablePeriod time.Duration
 
 	// TickInterval is the period of the leader's Raft heartbeats and of its batches of node heartbeats.
 	TickInterval time.Duration
@@ -74,6 +78,8 @@ func NewConfig(nodeID meta.NodeID) Config {
 		MinRetention:             settings.MinRetention,
 		RequestTimeout:           600 * time.Millisecond,
 		DeadNodeTimeout:          5 * time.Minute,
+		VoterTimeout:             10 * time.Second,
+		StablePeriod:             30 * time.Second,
 		TickInterval:             100 * time.Millisecond,
 		ElectionTimeout:          600 * time.Millisecond,
 		ElectionStagger:          200 * time.Millisecond,

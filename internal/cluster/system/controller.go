@@ -27,6 +27,7 @@ type controller struct {
 	needsRebuild bool
 
 	// The inputs and the result of the last run.
+	policy      placement.ReplicationPolicy
 	nodes       []placement.Node
 	preferences []placement.LeasePreference
 	colocations []placement.Colocation
@@ -61,7 +62,9 @@ func (c *controller) handleTick(now hlc.Instant) {
 	}
 	colocations := c.merges.advanceMerges(now)
 	isRebuild, isLoadDue := c.index == nil || c.needsRebuild || c.hasChangedPreferences(), c.isLoadBalancingDue(now)
-	if !isRebuild && !isLoadDue && len(c.changes) == 0 && len(c.assignments) == 0 && !c.hasChangedNodes() && slices.Equal(colocations, c.colocations) {
+	policy := placement.NewReplicationPolicy(l.state.activeVersion)
+	isUnchanged := len(c.changes) == 0 && policy == c.policy && slices.Equal(colocations, c.colocations)
+	if !isRebuild && !isLoadDue && isUnchanged && len(c.assignments) == 0 && !c.hasChangedNodes() {
 		return
 	}
 	if isRebuild {
@@ -72,7 +75,7 @@ func (c *controller) handleTick(now hlc.Instant) {
 		c.nodes[i] = c.describeNode(node)
 	}
 	index, nodes, assignments, changes := c.index, c.nodes, c.assignments, c.changes
-	c.colocations = colocations
+	c.policy, c.colocations = policy, colocations
 	snapshot := l.publishedDirectory.Load()
 	c.isRunning, c.changes, c.needsRebuild = true, nil, false
 	l.Executor.Go(func() {
@@ -90,9 +93,9 @@ func (c *controller) handleTick(now hlc.Instant) {
 			}
 		}
 		index.SetColocations(colocations)
-		planned := placement.Plan(index, nodes, assignments)
+		planned := placement.Plan(policy, index, nodes, assignments)
 		if isLoadDue {
-			planned = placement.BalanceLoad(index, nodes, planned)
+			planned = placement.BalanceLoad(policy, index, nodes, planned)
 		}
 		l.Executor.Post(func() {
 			c.isRunning, c.assignments = false, planned
@@ -113,7 +116,8 @@ func (c *controller) isLoadBalancingDue(now hlc.Instant) bool {
 }
 
 func (c *controller) describeNode(node *nodeState) placement.Node {
-	described := placement.Node{Record: node.getRecord(), IsDead: node.isDead, Load: node.report.load}
+	described := placement.Node{Record: node.getRecord(), IsDead: node.isDead, IsRejoining: c.leader.mayRejoin(node), Load: node.report.load}
+	described.IsReturning = c.leader.outages.getOutage(node.id).wasDead && !node.isDead
 	hints := &c.leader.getSession(node.id).hints
 	if hints.addToLoad(&described.Load); !hints.isReceived || !described.Load.IsDiskLow {
 		described.Load.KeptReplicaCount = math.MaxInt
@@ -133,7 +137,8 @@ func (c *controller) hasChangedNodes() bool {
 		hasSameWaits := slices.Equal(planned.Load.AwaitedNodes, current.Load.AwaitedNodes) &&
 			slices.Equal(planned.Load.Health.WritableRanges, current.Load.Health.WritableRanges) &&
 			(len(current.Load.AwaitedNodes) == 0 || slices.Equal(planned.Load.Health.Faults, current.Load.Health.Faults))
-		return hasSameWaits && planned.Record == current.Record && planned.IsDead == current.IsDead && planned.Load.IsDiskLow == current.Load.IsDiskLow &&
+		return hasSameWaits && planned.Record == current.Record && planned.IsDead == current.IsDead && planned.IsReturning == current.IsReturning &&
+			planned.IsRejoining == current.IsRejoining && planned.Load.IsDiskLow == current.Load.IsDiskLow &&
 			planned.Load.IsBelowPlacementReserve == current.Load.IsBelowPlacementReserve && planned.Load.IsDegraded == current.Load.IsDegraded &&
 			planned.Load.KeptReplicaCount == current.Load.KeptReplicaCount
 	})

@@ -135,10 +135,16 @@ func (l *leader) listAbsentVerifiers() []meta.NodeID {
 func (l *leader) setMembership(nodeID meta.NodeID, membership meta.Membership, group []meta.NodeID, done func(error)) {
 	l.proposeOverrides()
 	if membership != meta.MembershipDecommissioning {
+		if l.state.getNode(nodeID) != nil && membership == meta.MembershipActive {
+			l.getSession(nodeID).isDecommissionConfirmed = false
+		}
 		l.proposals.enqueueUrgently(setMembershipCommand{nodeID: nodeID, membership: membership}, done)
 		return
 	}
 	finishRequest := func(err error) {
+		if err == nil {
+			l.confirmDecommission(nodeID)
+		}
 		// After a power loss a lost node has a live record for one more TTL, and its replacement has yet to join.
 		for _, memberID := range group {
 			if node := l.state.getNode(memberID); err != nil && l.isCurrent() && node != nil && node.liveness.IsLive && l.getSession(memberID).sentVersion == 0 {

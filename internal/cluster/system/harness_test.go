@@ -345,6 +345,7 @@ func (n *testNode) startProcess() {
 	config := NewConfig(n.id)
 	config.RandomSeed, config.Address = c.random.Uint64(), n.identity.Address
 	config.StoreID = n.identity.StoreID
+	config.VoterTimeout = config.DeadNodeTimeout // Most tests are about a voter that stays down.
 	if c.configure != nil {
 		c.configure(&config)
 	}

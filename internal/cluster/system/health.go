@@ -21,6 +21,7 @@ type Health struct {
 	AbsentVoters []meta.NodeID
 	// RequiredZones names the zones whose loss would leave a range or the system group without a majority.
 	RequiredZones []string
+	RegionHealth
 	// HasDirectoryGap is true if some keys have been in no listed range for longer than a split explains. UnavailableCount is then at least 1.
 	HasDirectoryGap bool
 	// TimeStepHolds lists the holds that steps of the cluster time have added.
@@ -52,7 +53,7 @@ func (m *Member) CheckStop(nodeID meta.NodeID, unreachableNodes []meta.NodeID, d
 // assessHealth counts a node as a voter only while there is no sign that its disk is gone. Liveness alone outlasts a process by the TTL.
 func (l *leader) assessHealth(unreachableNodes []meta.NodeID) (health Health) {
 	health.TimeStepHolds = l.state.collection.ListTimeStepHolds()
-	health.RequiredZones = l.listRequiredZones()
+	health.RequiredZones, health.RegionHealth = l.listRequiredZones(), l.assessRegions()
 	now, liveNodes, nodeCount := l.Time.ReadMonotonic(), map[meta.NodeID]directory.NodeHealth{}, 0
 	for _, node := range l.state.nodes {
 		if node.membership != meta.MembershipRemoved {

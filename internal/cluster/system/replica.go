@@ -41,6 +41,7 @@ type replica struct {
 	leader        *leader
 	snapshots     snapshots
 	heartbeatAges heartbeatAges
+	outages       outageHistory
 	// appendSentAt has the time of the last append to each follower.
 	appendSentAt map[memberID]hlc.Instant
 	// logChangedAt is later than the sending of every node heartbeat in the log or the state.
@@ -88,6 +89,7 @@ func (r *replica) DescribeSnapshot() raftpb.SnapshotMetadata {
 func (r *replica) processEvents(now hlc.Instant) hlc.Instant {
 	r.handleReady()
 	r.updateHeartbeatAges(now)
+	r.updateOutages(now)
 	next := r.processElection(now)
 	if r.leader != nil {
 		next = min(next, r.leader.processEvents(now))

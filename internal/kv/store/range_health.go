@@ -78,8 +78,12 @@ func (dg *diagnostics) findLeaderFault(r *localReplica, isLagging bool) meta.Ran
 		follower := r.findFollower(member.ID)
 		return follower == nil || dg.peers.IsReplicaLive(member.NodeID, r.getRangeID()) && follower.Applied >= max(r.group.Log.GetCompactedIndex(), 1)
 	}
+	// An expanded range has a voter to spare: the one in the absent region.
+	isSpare := func(follower raftdriver.Follower) bool {
+		return !dg.peers.IsLive(follower.NodeID) && r.state.Descriptor.ToleratesVoterLossAmong(canAppend)
+	}
 	isBehind := func(follower raftdriver.Follower) bool {
-		return follower.IsVoter() && (!canAppend(follower.Replica) || follower.Applied < follower.WithheldIndex || !dg.peers.isCaughtUp(r, &follower))
+		return follower.IsVoter() && !isSpare(follower) && (!canAppend(follower.Replica) || follower.Applied < follower.WithheldIndex || !dg.peers.isCaughtUp(r, &follower))
 	}
 	isEstablished := isLagging || leader.handover == nil && dg.now.Sub(leader.startedAt) > healthyLag
 	isWritable, isRedundant := dg.availability.hasUsableLease(r) && (!isLagging || !r.state.IsFrozen()), dg.availability.isRedundantEnough(r)

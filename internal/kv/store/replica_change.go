@@ -74,8 +74,11 @@ func (mv *replicaMover) planVoterChange(r *localReplica, targets, nonVoters []me
 		}
 		return nil, true
 	}
+	isBehind := func(member meta.Replica) bool {
+		return member.IsLearner() && !isSurplus(member) && !mv.peers.isCaughtUp(r, r.findFollower(member.ID))
+	}
 	for i, member := range current.Replicas {
-		if !member.IsLearner() || isSurplus(member) || !mv.peers.isCaughtUp(r, r.findFollower(member.ID)) {
+		if !member.IsLearner() || isSurplus(member) || isBehind(member) {
 			continue
 		}
 		// A swap is joint. Promoting first would make the quorum need the new voter if the old one is dead,
@@ -83,10 +86,13 @@ func (mv *replicaMover) planVoterChange(r *localReplica, targets, nonVoters []me
 		// That holds for the leader's own replica too: two of four voters would be in one region.
 		isOutgoing := func(voter meta.Replica) bool { return voter.IsVoter() && !slices.Contains(targets, voter.NodeID) }
 		if slices.ContainsFunc(current.Replicas, isOutgoing) {
-			if next.Outgoing = mv.chooseOutgoing(listSwapMembers(current, targets), member, isOutgoing); next.Outgoing == 0 {
+			keepsSpread := func(outgoing meta.Replica) bool { return mv.keepsRegionSpread(current, targets, member, outgoing) }
+			if next.Outgoing = mv.chooseOutgoing(listSwapMembers(current, targets), member, isOutgoing, keepsSpread); next.Outgoing == 0 {
 				continue
 			}
 			next.Incoming = member.ID
+		} else if current.ToleratesVoterLoss() && slices.ContainsFunc(current.Replicas, isBehind) {
+			return nil, true // Four voters tolerate no more failures than three, so the fifth must be able to follow at once.
 		}
 		next.Replicas[i].Role = meta.RoleVoter
 		return next, false
@@ -94,7 +100,59 @@ func (mv *replicaMover) planVoterChange(r *localReplica, targets, nonVoters []me
 	if slices.ContainsFunc(current.Replicas, func(member meta.Replica) bool { return member.IsLearner() && !isSurplus(member) }) {
 		return nil, true
 	}
+	if !slices.Contains(targets, mv.config.NodeID) {
+		return nil, false // The next leaseholder demotes all surplus voters, so no wait for a successor leaves four.
+	}
+	if mv.mustKeepExpansion(r, isSurplus) {
+		return nil, true
+	}
 	return mv.planDemotion(next, isSurplus)
+}
+
+// mustKeepExpansion reports whether a range with five voters must wait before it gives up two that could stay:
+// until each of the other three has caught up, and has passed its restart check.
+func (mv *replicaMover) mustKeepExpansion(r *localReplica, isSurplus func(meta.Replica) bool) bool {
+	if r.state.Descriptor.CountVoters() <= meta.MinRedundantVoterCount+1 {
+		return false
+	}
+	hasSurplus, isRemainingBehind := false, false
+	for i := range r.leader.followers {
+		follower := &r.leader.followers[i]
+		record, _ := mv.deps.Cluster.GetNode(follower.NodeID)
+		switch {
+		case !follower.IsVoter():
+		case !isSurplus(follower.Replica):
+			isRemainingBehind = isRemainingBehind || !mv.peers.isCaughtUp(r, follower) || !mv.peers.IsReplicaLive(follower.NodeID, r.getRangeID())
+		case !mv.peers.IsLive(follower.NodeID) || record.Membership > meta.MembershipDraining || record.IsReadOnly:
+			return false
+		default:
+			hasSurplus = true
+		}
+	}
+	return hasSurplus && isRemainingBehind
+}
+
+// keepsRegionSpread is false if a swap would end a spread that the voters have before it, and that targets have too.
+func (mv *replicaMover) keepsRegionSpread(current *meta.Descriptor, targets []meta.NodeID, incoming, outgoing meta.Replica) bool {
+	voters := current.GetVoterSet().ListNodes()
+	if !mv.isSpread(voters) || !mv.isSpread(targets) {
+		return true
+	}
+	voters[slices.Index(voters, outgoing.NodeID)] = incoming.NodeID
+	return mv.isSpread(voters)
+}
+
+// isSpread reports whether no region has a majority of voters, and they are in three regions or more.
+// Four voters in two regions would have to give one of them a majority in order to shrink.
+func (mv *replicaMover) isSpread(voters []meta.NodeID) bool {
+	countByRegion := make(map[meta.Region]int)
+	for _, nodeID := range voters {
+		region := mv.getRegion(nodeID)
+		if countByRegion[region]++; 2*countByRegion[region] > len(voters) {
+			return false
+		}
+	}
+	return len(countByRegion) >= meta.MinRedundantVoterCount
 }
 
 // planDemotion makes a learner of a surplus voter of next, if a live quorum remains.
@@ -153,8 +211,8 @@ func listSwapMembers(descriptor *meta.Descriptor, targets []meta.NodeID) []meta.
 
 // chooseOutgoing returns the surplus voter that incoming replaces: a failed one, else one of its region, else one that no learner
 // of its own region will replace, else zero. Any other swap would leave two of three voters in one region until the next.
-// Within a region, the same holds for zones.
-func (mv *replicaMover) chooseOutgoing(members []meta.Replica, incoming meta.Replica, isSurplus func(meta.Replica) bool) (outgoing meta.ReplicaID) {
+// Within a region, the same holds for zones. It considers only the voters for which isAllowed is true.
+func (mv *replicaMover) chooseOutgoing(members []meta.Replica, incoming meta.Replica, isSurplus, isAllowed func(meta.Replica) bool) (outgoing meta.ReplicaID) {
 	isSameZone := func(a, b meta.Replica) bool { return mv.getZoneID(a.NodeID) == mv.getZoneID(b.NodeID) }
 	hasSwapInZone := func(member meta.Replica) bool {
 		return slices.ContainsFunc(members, func(other meta.Replica) bool {
@@ -167,7 +225,7 @@ func (mv *replicaMover) chooseOutgoing(members []meta.Replica, incoming meta.Rep
 				(isSameZone(member, voter) || !hasSwapInZone(member) && !hasSwapInZone(voter))
 		}
 		switch {
-		case !isSurplus(voter):
+		case !isSurplus(voter) || !isAllowed(voter):
 		case !mv.peers.IsLive(voter.NodeID):
 			return voter.ID
 		case isReplacement(incoming) || outgoing == 0 && !slices.ContainsFunc(members, isReplacement):

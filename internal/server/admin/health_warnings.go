@@ -2,9 +2,11 @@ package admin
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/placement"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 )
 
@@ -41,6 +43,7 @@ func listHealthWarnings(health system.Health) (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("The loss of any of the zones %q would leave ranges or the system group without a majority. "+
 			"Voters spread by themselves once three zones have nodes with space.", health.RequiredZones))
 	}
+	warnings = append(warnings, listRegionWarnings(health.RegionHealth)...)
 	for _, region := range health.ReadOnlyRegions {
 		if region.MissingRangeCount > 0 {
 			warnings = append(warnings, fmt.Sprintf("%d ranges have no replica on a live node of the read-only region %q.", region.MissingRangeCount, region.Region))
@@ -50,6 +53,26 @@ func listHealthWarnings(health system.Health) (warnings []string) {
 	for _, hold := range health.TimeStepHolds {
 		warnings = append(warnings, fmt.Sprintf("A step of the cluster time may have expired rows early, so history is kept for %v more. "+
 			"If the clocks are right, release that hold; 'tidemark hold list' has its ID.", hold.TTL.Round(time.Second)))
+	}
+	return warnings
+}
+
+// listRegionWarnings is silent about a cluster that names no region, such as one for development.
+func listRegionWarnings(health system.RegionHealth) (warnings []string) {
+	const risk = "can lose acknowledged writes or stop the cluster"
+	switch {
+	case len(health.RequiredRegions) == 0 || slices.Equal(health.VotingRegions, []meta.Region{meta.DefaultRegion}):
+	case len(health.VotingRegions) < placement.DataRegionCount:
+		warnings = append(warnings, fmt.Sprintf("Only the regions %q vote, so the loss of any of %q %s. Surviving the loss of a region takes nodes in three.",
+			health.VotingRegions, health.RequiredRegions, risk))
+	default:
+		warnings = append(warnings, fmt.Sprintf("The loss of any of the regions %q %s. Voters spread by themselves once three regions have live nodes with space.",
+			health.RequiredRegions, risk))
+	}
+	if len(health.KeptVoters) > 0 {
+		warnings = append(warnings, fmt.Sprintf("The voters on %s are not replaced, because another region would get a majority. "+
+			"Start those nodes, or add one with space in their region or a new one. To go on with two regions, decommission all nodes of the third.",
+			describeNodes(health.KeptVoters)))
 	}
 	return warnings
 }

@@ -23,6 +23,8 @@ type Batch struct {
 	FavorsTransactions bool
 	// FavorsPausesAndRestores makes most faults of every phase a pause, a suspension, an old disk or a power loss.
 	FavorsPausesAndRestores bool
+	// FavorsRegionOutages gives every run the outages of whole regions, which one in ten has anyway.
+	FavorsRegionOutages bool
 	// ForcedDisaster, unless it is empty, ends every run that has no lasting fault.
 	ForcedDisaster DisasterKind
 }

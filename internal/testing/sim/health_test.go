@@ -66,7 +66,7 @@ func TestStatusDoesNotCountAVoterThatLacksTheData(t *testing.T) {
 func TestStatusCountsALostSystemVoter(t *testing.T) {
 	t.Parallel()
 	p := newParameters(6)
-	p.node.System.DeadNodeTimeout = time.Hour
+	p.node.System.DeadNodeTimeout, p.node.System.VoterTimeout = time.Hour, time.Hour
 	runScenario(t, p, func(s *scenario) {
 		nodes := s.getSummary().Nodes
 		index := slices.IndexFunc(nodes, func(node system.NodeSummary) bool { return node.IsSystemVoter && node.Counts.ReplicaCount == 0 })

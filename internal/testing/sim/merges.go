@@ -63,7 +63,9 @@ func (s *simulation) advanceMerge(leftKey, rightKey oracle.KeyIndex) bool {
 	if !p.machine.getReplicaStatus(rightKey).IsStartReleased {
 		p.getStore().Unsplit(right.Descriptor.Span.Start, func(*meta.Error) {})
 	}
-	if left.Leaseholder != right.Leaseholder || !left.Descriptor.IsColocatedWith(right.Descriptor) {
+	// A swap lists one voter too many. With four or five, that can give a region the majority.
+	isColocated := left.Leaseholder == right.Leaseholder && left.Descriptor.IsColocatedWith(right.Descriptor)
+	if !isColocated && (!left.Descriptor.IsJoint() || left.Descriptor.CountOldVoters() <= oracle.VoterCount) {
 		p.getStore().HandleAssignment(meta.Assignment{
 			RangeID: right.Descriptor.RangeID, Leaseholder: left.Leaseholder,
 			Replicas: left.Descriptor.GetVoterSet().ListNodes(), NonVoters: left.Descriptor.ListNonVoters(),

@@ -64,6 +64,7 @@ func (m *machine) copyDisk() *disk {
 // restoreDisk restarts a running machine on a copy of its disk.
 func (m *machine) restoreDisk(backup *disk, downtime time.Duration) {
 	m.simulation.tracef("%v: gets an old disk", m)
+	m.simulation.countIfExpanded(CounterExpandedOldDisk)
 	// A server whose disk knows no other node first gets the view from its --join addresses.
 	if len(backup.view.Nodes) == 1 {
 		backup.view = m.disk.view
@@ -118,6 +119,9 @@ func (s *simulation) decommissionAwaitedNodes() {
 func (s *simulation) decommissionLostNode(p *process, nodeID meta.NodeID) {
 	s.tracef("%v: waits for the lost node n%d, which is decommissioned", p.machine, nodeID)
 	s.counts[CounterOverride]++
+	if len(s.listRegionMachines(s.getRegion(nodeID))) == 1 {
+		s.model.PermitOneRegion() // The operator decommissions a region, unless the machine has joined again.
+	}
 	for _, member := range s.listProcesses() {
 		member.node.Member.SetMembership(nodeID, meta.MembershipDecommissioning, func(_ system.NodeSummary, err error) {
 			s.tracef("%v: decommission of n%d: error %v", member.machine, nodeID, err)

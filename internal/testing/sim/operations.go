@@ -57,7 +57,7 @@ func requestMove(s *simulation, key oracle.KeyIndex) {
 			targets = append(targets, m.disk.nodeID)
 		}
 	}
-	if p := s.getLeaseholder(key).process; p != nil && len(targets) == oracle.VoterCount {
+	if p := s.getLeaseholder(key).process; p != nil && len(targets) == oracle.VoterCount && s.admitMove(targets) {
 		p.assignMove(key, targets...)
 	}
 }

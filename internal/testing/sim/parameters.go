@@ -15,6 +15,8 @@ type parameters struct {
 	zoneCount, readOnlyMachineCount int
 	// togglesReadOnly lets operations turn their region into an ordinary one, and back.
 	togglesReadOnly bool
+	// hasRegionOutages adds the outages of whole regions to each fault phase.
+	hasRegionOutages bool
 
 	// Ordinary latencies. regionLatency is one way.
 	regionLatency, syncLatency, threadLatency time.Duration

@@ -38,7 +38,7 @@ func runRandomSeeds(t *testing.T, hidesPauses bool) {
 		CounterHistoryHold, CounterNonVoter, CounterSingleRangeCommit, CounterCrossRangeCommit, CounterRepeatedAttempt, CounterConflict,
 		CounterCoordinatorCrash, CounterPartRecovery, CounterIncrement,
 		CounterMerge, CounterAbortedMerge,
-		CounterRollback, CounterFinalization, CounterMissedFinalization,
+		CounterRollback, CounterFinalization, CounterMissedFinalization, CounterTwoRegionWrite,
 	}
 	for _, code := range []meta.Code{
 		meta.CodeConditionFailed, meta.CodeTimestampRefused, meta.CodeNotClosed, meta.CodeNoLocalReplica, meta.CodeHistoryCollected,

@@ -208,7 +208,7 @@ func (w *writer) callStore(p *process, rangeID meta.RangeID, write *meta.Write, 
 
 func (w *writer) handleAcknowledgement(timestamp hlc.Timestamp) {
 	w.isDecided, w.acknowledgedAt = true, timestamp
-	w.simulation.counts[CounterAcknowledgedWrite]++
+	w.simulation.countAcknowledgement(w.key)
 	w.simulation.countDeletion(&w.write)
 	if w.ambiguousCount--; w.ambiguousCount > 0 {
 		w.simulation.counts[CounterAmbiguousWrite]++

@@ -17,6 +17,8 @@ import (
 const (
 	handoverPollInterval = 250 * time.Millisecond
 	handoverStallTimeout = 15 * time.Second
+	// writeOffRepeatInterval is the period at which a stalled decommission of a written-off node is requested again.
+	writeOffRepeatInterval = 3 * time.Second
 	// majorityCheckTimeout lets the new leaseholders hear from their followers, and report that.
 	majorityCheckTimeout = 3 * time.Second
 	// maxFailedPolls lets a handover outlast an election of the system group.
@@ -75,6 +77,7 @@ func newDecommissionCommand() *cobra.Command {
 		Short: "Move all replicas off a node and remove it from the cluster",
 		Long: `Move all replicas off a node, live or dead, and remove it for good. The command is refused if too few
 nodes would remain. Interrupting it does not stop the decommission; run it again to follow the progress.
+If no other node can take the voters without giving a region a majority, it waits for one; --region gives up a region.
 If the node is down and a restarted node waits for it, its ID is revoked: it cannot return, and --cancel is refused.
 If that restarted node is on an old disk, the writes that only the two held are lost.`,
 		Example: "  tidemark decommission 4\n  tidemark decommission 4 --cancel\n  tidemark decommission --region eu-west",
@@ -141,7 +144,7 @@ func (h *handover) followHandover(
 	ctx := command.Context()
 	line := newProgressLine(command.ErrOrStderr())
 	defer line.eraseLine()
-	remainder, changedAt := "", time.Now()
+	remainder, changedAt, requestedAt := "", time.Now(), time.Now()
 	for failedPollCount := 0; !progress.GetIsComplete() || progress.GetIsNeededForMajority() && time.Since(changedAt) < majorityCheckTimeout; {
 		if len(progress.GetAwaitedNodeIds()) > 0 {
 			break
@@ -154,11 +157,16 @@ func (h *handover) followHandover(
 		}
 		line.showProgress(fmt.Sprintf("%s node %d", h.stage, nodeID), details)
 		time.Sleep(handoverPollInterval)
-		// Repeating the first request would undo a --cancel from another terminal.
-		switch latest, err := h.requestProgress(ctx, node, nodeID, true); {
+		// Repeating the first request would undo a --cancel from another terminal. But a write-off is final,
+		// and each leader of the system group needs the request before it gives up the node's region.
+		isRepeated := h.movesReplicas && progress.GetIsWrittenOff() && min(time.Since(changedAt), time.Since(requestedAt)) > writeOffRepeatInterval
+		if isRepeated {
+			requestedAt = time.Now()
+		}
+		switch latest, err := h.requestProgress(ctx, node, nodeID, !isRepeated); {
 		case err == nil:
 			progress, failedPollCount = latest, 0
-		case errors.Is(err, client.ErrUnavailable) && failedPollCount < maxFailedPolls:
+		case (errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOutcomeUnknown)) && failedPollCount < maxFailedPolls:
 			failedPollCount++
 		case errors.Is(err, client.ErrConditionFailed):
 			return nil, err

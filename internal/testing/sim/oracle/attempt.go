@@ -52,4 +52,5 @@ func (a *WriteAttempt) CheckAcknowledgement(timestamp hlc.Timestamp) {
 		a.checker.nodeID, a.descriptor, c.write.Value, c.key, timestamp, c.committedAt)
 	Require(a.wasOnAMajority || c.isAppliedOnMajority(a.descriptor),
 		"P1: the write to key %s at %d is acknowledged before a majority of %v has applied it", c.key, timestamp, a.descriptor.Replicas)
+	c.checkRegions()
 }

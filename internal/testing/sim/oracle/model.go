@@ -102,6 +102,7 @@ type Model struct {
 	descriptors  map[rangeVersion][]byte
 	leaseholders map[rangeLease]meta.NodeID
 	retention    time.Duration
+	regions      regionRule
 	// restoredAbove and restoredThrough are the arguments of ObserveRestore, or zero.
 	restoredAbove, restoredThrough hlc.Timestamp
 	// getClockLimit returns the highest wall clock reading of any node so far, plus the clock bound.
@@ -242,6 +243,7 @@ func (m *Model) observeRange(info meta.RangeInfo, first, end KeyIndex) {
 
 	for key := first; key < end; key++ {
 		newest := &m.keys[key].newest
+		m.regions.checkDescriptor(newest.Descriptor, descriptor)
 		switch {
 		case newest.Descriptor != nil && descriptor.Version <= newest.Descriptor.Version:
 			Require(descriptor.Version < newest.Descriptor.Version || descriptor.RangeID == newest.Descriptor.RangeID,

@@ -1,0 +1,131 @@
+package system
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+func useDefaultVoterTimeout(config *Config) { config.VoterTimeout = NewConfig(0).VoterTimeout }
+
+// listRegionWithTwoVoters returns the nodes of such a region.
+func (c *testCluster) listRegionWithTwoVoters() []*testNode {
+	index := slices.IndexFunc(testRegions, func(region meta.Region) bool {
+		return len(c.listNodes(func(node *nodeState) bool { return node.isVoter() && node.identity.Region == region })) == 2
+	})
+	return c.listNodes(func(node *nodeState) bool { return node.identity.Region == testRegions[index] })
+}
+
+func (c *testCluster) countVotersAmong(nodes []*testNode) int {
+	return len(slices.DeleteFunc(c.listVoters(), func(node *testNode) bool { return !slices.Contains(nodes, node) }))
+}
+
+func killProcesses(nodes []*testNode) {
+	for _, node := range nodes {
+		node.killProcess()
+	}
+}
+
+func TestGroupSurvivesARegionAndThenAnyVoter(t *testing.T) {
+	for voterIndex := range 4 {
+		t.Run(fmt.Sprint(voterIndex), func(t *testing.T) {
+			c := startTestCluster(t, 9, 10, useDefaultVoterTimeout)
+			absent := c.listRegionWithTwoVoters()
+			killProcesses(absent)
+			c.requireQuorumWithoutAnyRegion(8 * time.Second)
+			requireEqual(t, "the absent voters before the timeout", c.countVotersAmong(absent), 2)
+			c.requireQuorumWithoutAnyRegion(5 * time.Second)
+			requireEqual(t, "the absent voters", c.countVotersAmong(absent), 1)
+			requireEqual(t, "the voter count", len(c.listVoters()), 5)
+			requireEqual(t, "IsDead", c.getSummary().Nodes[absent[0].id-1].IsDead, false)
+
+			failed := slices.DeleteFunc(c.listVoters(), func(node *testNode) bool { return node.process == nil })[voterIndex]
+			failed.killProcess()
+			c.requireContinuousLiveness(15*time.Second, append(absent, failed)...)
+			requireEqual(t, "the failed voters", c.countVotersAmong(append(absent, failed)), 1)
+		})
+	}
+}
+
+// Five nodes cannot have two running voters in both other regions, so the group shrinks, and has a reason to change back.
+func TestFlappingRegionChangesTheGroupOnce(t *testing.T) {
+	testkit.SkipIfShort(t)
+	for _, nodeCount := range []int{5, 9} {
+		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
+			c := startTestCluster(t, nodeCount, 10, useDefaultVoterTimeout)
+			flapping := c.listRegionWithTwoVoters()
+			var expectedVoters []*testNode
+			for _, uptime := range []time.Duration{2 * time.Second, 25 * time.Second, 10 * time.Second, 25 * time.Second} {
+				c.isolateNodes(flapping...)
+				c.requireQuorumWithoutAnyRegion(15 * time.Second)
+				if expectedVoters == nil {
+					expectedVoters = c.listVoters()
+					requireEqual(t, "the voters in the flapping region", c.countVotersAmong(flapping), 1)
+				}
+				c.isBlocked = nil
+				for end := c.now.Add(uptime); c.now < end; c.runFor(100 * time.Millisecond) {
+					if !slices.Equal(c.listVoters(), expectedVoters) {
+						t.Fatalf("the voters have changed %v before the end of an uptime of %v\n%s", end.Sub(c.now), uptime, c.describeNodes())
+					}
+				}
+			}
+			c.requireQuorumWithoutAnyRegion(15 * time.Second)
+			requireEqual(t, "the voter count after the stable period", len(c.listVoters()), 5)
+		})
+	}
+}
+
+func TestCrashAfterTheGroupHasReplacedItsCutOffVoters(t *testing.T) {
+	c := startTestCluster(t, 5, 10, useDefaultVoterTimeout)
+	c.isolateNodes(c.nodes[:2]...)
+	c.runFor(20 * time.Second)
+	c.nodes[4].restartProcess()
+	c.runFor(15 * time.Second)
+	requireEqual(t, "whether the group has a leader", c.findLeader() != nil, true)
+}
+
+func TestRegionHealth(t *testing.T) {
+	c := startTestCluster(t, 4, 12, useShortDeadTimeout)
+	c.enableRanges()
+	requireHealth := func(expected RegionHealth) {
+		t.Helper()
+		c.runFor(30 * time.Second)
+		requireEqual(t, "the health", fmt.Sprintf("%+v", c.getSummary().RegionHealth), fmt.Sprintf("%+v", expected))
+	}
+	allRegions := slices.Sorted(slices.Values(testRegions))
+	requireHealth(RegionHealth{VotingRegions: allRegions})
+	lost := c.getNode(3)
+	lost.killProcess()
+	requireHealth(RegionHealth{VotingRegions: allRegions, KeptVoters: []meta.NodeID{lost.id}})
+	_, err := c.setMembership(lost, meta.MembershipDecommissioning)
+	testkit.RequireNoError(t, err)
+	requireHealth(RegionHealth{VotingRegions: slices.Sorted(slices.Values(testRegions[:2])), RequiredRegions: testRegions[:1]})
+}
+
+func TestWriteOffEndsNoRegionUntilAnOperatorAsks(t *testing.T) {
+	for name, writeOff := range map[string]func(*nodeState) encodableCommand{
+		"old disk": func(node *nodeState) encodableCommand {
+			return revocationCommand{nodeID: node.id, lastCounter: node.liveness.Counter}
+		},
+		"override": func(node *nodeState) encodableCommand { return lostNodeCommand{nodeID: node.id, isOverride: true} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startTestCluster(t, 4, 12, useShortDeadTimeout)
+			c.enableRanges()
+			copied := c.getNode(3)
+			copied.killProcess()
+			c.runFor(5 * time.Second)
+			c.findLeader().proposals.enqueueUrgently(writeOff(c.getState().getNode(copied.id)), func(error) {})
+			c.requireQuorumWithoutAnyRegion(20 * time.Second)
+			requireEqual(t, "the membership", c.getState().getNode(copied.id).membership, meta.MembershipDecommissioning)
+			requireEqual(t, "the replica count", c.getSummary().Nodes[copied.id-1].Counts.ReplicaCount, 12)
+			_, err := c.setMembership(copied, meta.MembershipDecommissioning)
+			testkit.RequireNoError(t, err)
+			c.waitUntilRemoved(copied)
+		})
+	}
+}

@@ -1,0 +1,79 @@
+# Region outages
+
+## The problem
+
+An independent tester (a model) stopped one region of nine nodes, at commit 9720c0a7.
+
+- After `--dead-node-timeout`, all 60 ranges had two of their three voters in one region, and 28 acknowledged a put without leaving it.
+  The loss of that region's disks would have lost acknowledged writes, even if the absent region had returned intact.
+- The repair removed the absent region's replicas. On its return it deleted them, and received 655 MB for 9 MB that it had missed.
+- If the region had two system voters, the failure of one more voter stopped every request, although two thirds of the ranges had a majority.
+
+The planner counted only the regions that had a node that was not dead, so a cluster with a dead region was a cluster of two.
+
+## Options
+
+| Shape during the outage | Majority in one region | A further node fails | The partition moves | Cost |
+|---|---|---|---|---|
+| 2+1, as before | Yes | Survives | Stops half of the ranges | Copies all data twice |
+| 1+1+1, with the absent voter | No | Stops its ranges | Survives | None |
+| 2+1+1 or 2+2 | No | Stops its ranges | Stops half of the ranges or all | One or two copies |
+| **2+2+1, with the absent voter** | No | Survives | Survives | Two copies, and a second round trip per write |
+| Always 2+2+1 | No | Only if the absent region has the single voter | Survives | The same, without an outage |
+
+Only the first and the fourth were built. The other rows follow from counting quorums. A range keeps 1+1+1 if it cannot have 2+2+1.
+
+## Decisions
+
+- **The rule belongs to a copyset.** A region without space is absent for the ranges of its dead node, and present for the others.
+  The earlier rule "a third copy in another region is better than none" also gave a region the majority, and now applies only where one has it anyway.
+- **Two single promotions, and no joint change.** A descriptor can express only a joint swap. Both learners catch up first, so four voters last for one commit.
+  A surplus leaseholder passes its lease on before the first demotion, for the same reason.
+- **A range shrinks to its oldest three replicas.** In the planner's model of 450 nodes and 25,000 ranges, the outage takes 50,000 copies and the return none, after which
+  the balance and the 12 peers are as before. During the outage a node has up to 24 peers, and up to 27% more or fewer replicas than the mean.
+- **A returning region gets 30 s.** Its nodes start at different moments, and the first would otherwise receive the replicas of the others.
+- **The system group uses the same shape after 10 s.** Its state is small, so it replaces any voter that early. The restart check still uses the dead node timeout.
+  Every member keeps the history of outages in memory, so no format has changed. A member that has just started knows of no earlier outage, which can only shorten the 30 s.
+- **Ranges that an earlier release has repaired heal when the region returns.** Healing them sooner would take a voter without data on a dead node, and five voters.
+  Those need cluster version 9, which cannot be finalized while that region is down.
+
+## What the simulation found
+
+The oracle rejects any change of voters that gives a region a majority. It found these in the first 1,600 seeds with region outages:
+
+| Finding | Fix |
+|---|---|
+| A range with 2+1+1 voters swapped its only voter of the third region for a learner elsewhere. 2+2 has no majority, but cannot shrink without one | A swap must also keep three regions |
+| A node on an old disk has its own ID written off, which decommissions it. If it was its region's only node, the cluster had two regions until it had joined again | A written-off node keeps its region until an operator asks for the decommission |
+
+My first fix of the second looked only at the revocation that marks an old disk. The same seeds failed again: without a leader, the copy gets the override that an operator gets, and the records
+do not say who asked. A further field would need a new format, so the leader remembers the request instead, and the command repeats it. Forgetting it delays a decommission, and loses nothing.
+
+Reading the swap's code showed a third: a move of two replicas replaced a failed voter with whichever learner caught up first, also one in the region of another voter.
+
+## What assumes three voters
+
+| Code | With five |
+|---|---|
+| Early commit | Off, so a write takes two round trips. A mutation that enables it fails the simulation |
+| The nearer follower, for deferred messages and strong reads | Off: all voters are asked at once |
+| Replacing a candidate that is behind | Off: the ordinary election follows |
+| Direct replication | Works for up to two read-only regions. With more, a Raft node takes over |
+| The restart check | Asks four verifiers, of which the absent one is excluded if its epoch had ended |
+| Merges | Only ranges with the same voters, because the absent one cannot move |
+| `recover` | Keeps three of the newest copies, now in different regions |
+| `status` | Counts a range as fully replicated if it survives one more loss |
+
+## Measurements
+
+Nine processes on three shared cores, with the demo's round trips. The figures of commit 9720c0a7 are the tester's.
+
+| | Commit 9720c0a7 | Now |
+|---|---|---|
+| Ranges of 60 with a majority in one region, after the repair | 60 | 0 |
+| Writes that succeed after a region and a further system voter have failed, before the dead node timeout | 0% | 66%, which is the share of ranges with a majority |
+| Sent to a returning region that has missed 9 to 10 MB of 550 MB | 655 MB | 1 MB of snapshots, and the log |
+
+In one run, the median put at the leaseholder took 72 ms with 1+1+1 voters and 138 ms with 2+2+1, both without the third region.
+That is the price of the expansion. A leader could win it back by waiting for the follower in its own region first, and then committing early; that was not tried.
+The same run upgraded a cluster whose ranges commit 9720c0a7 had repaired to 2+1. They were in three regions 2 s after the third had started.
