@@ -93,3 +93,5 @@ The client's cost rose by about 0.1 µs per read. I did not find where, beyond a
 
 The hedged share of a healthy cluster follows the machine: up to 0.05% with at most 8% of steal, and 0.5% with 30%. After a stall of its own network, a client does not hedge until its estimate of that delay has decayed below the detour, which can take 15 s.
 A hedge to a node without an open connection first pays for the handshakes. The step in which a bounded read of many ranges asks whole nodes for a timestamp is not hedged.
+
+The window has since been [replaced](reads-in-region.md).

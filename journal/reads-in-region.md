@@ -1,0 +1,58 @@
+# Reads that stay in their region
+
+## Problem
+
+On [30 machines](thirty-machines.md), only 94 to 98% of the reads were follower hits without any fault, and the p99 was two to three times that of `nearest_only`.
+The slice (`benchmarks/slice`) also failed thousands of reads with `overloaded`.
+
+[The earlier policy](hedging.md) gave a node a window at its first late read, and then needed a queue of under 7 ms to double it. A node with CPU steal, or with reads that wait for its disk, seldom has that.
+
+## What avoiding a node is worth
+
+A hedge already bounds a read's latency: 20 ms plus the detour, which is the round trip to the next region. Avoiding the node saves only those 20 ms, and loses up to the whole detour if the stall ends.
+So the purpose of avoiding a node is to save load, and it can wait. With stalls of 70 to 130 ms for 3% of the time, avoiding a node from 64 ms on sends 1.1% of the reads away, and from 128 ms on nearly none.
+The budget of hedges covers 250 to 500 ms of a client's reads.
+
+## Design
+
+- A node gets a window once it has been slow, without a break, for a second detour.
+- The window is the node's rate of answers times 70% of the detour, or a third of that after late reads. That is Little's law: reads leave when they would otherwise be late.
+  It replaces slow start, halving, doubling, the unloaded latency and the special case for the end of a stall.
+- The window ends when it is less than half full, and no read has been late for 500 ms.
+- Many late replies of a local node count as an overload of the region, as a refusal does. Slow nodes elsewhere then get no reads.
+
+The cost: a frozen node's reads are hedged for 130 ms instead of 64. With 5,000 reads a second for that node, 650 to 680 were hedged instead of 340 to 360.
+
+## What was tried
+
+The first column of results is from the simulation's routing model. "Small slice" has three nodes on eight cores, 1 M rows, and a disk that other work shared.
+
+| Window | Model | Small slice |
+|---|---|---|
+| 9720c0a7 | 96.0 to 98.3% local under steal | 94 to 97% hits, and 83% while the disk was saturated |
+| Timely answers times 48 ms, lifted when under 7/8 full | 99.7 to 99.9%. But it was lifted while it still grew, so a saturated node had 5,791 hedges for 5,961 reads | |
+| Timely answers times the unloaded latency plus 10 ms | Every test passed | **78 and 85% hits.** A real node's queue is tens of milliseconds, so the window never ended. The model had no such node, and now has |
+| All answers times 48 ms, with the rate over the busy time only | The window was 1.6 to 5 times too large at low rates, so packet loss caused 21 to 27% of hedges | |
+| The same with the rate over all time | 99.6 to 99.9% | 100%, but **58%** while the disk was saturated: remote nodes no longer counted as saturated |
+| Any slow check marks a remote node, and a local queue counts as overload | The same, and 98.8% instead of 94.8% while all nodes have queues | Not run |
+
+Restoring a window at the first late read within 3 s of the last one, or keeping each for a second, lowered the model's worst seed to 99.5%. The 70% and the third come from the model's test of packet loss, which permits a fifth of hedges. They are not derived.
+
+## Why reads failed
+
+Counters in the client showed two sources in one failing run: 73,000 refusals by the client's own limit on a connection's queue, and 21,000 by the node's queue for its disk.
+
+- One queue of 200 ms lowered the client's limit to 40 ms. That refused the next 160 ms of reads, and each refusal extended the low limit. It now needs 500 ms of overload.
+- A read that each replica had refused once failed, with nearly all of its 5 s left. A small one now asks again for up to 600 ms. Each pause takes a token of the hedges' budget, so in a lasting overload reads still fail at once.
+
+## Measurements
+
+Nine nodes on eight cores, each stopped 15 times a second for 2 to 25 ms, and one time in 50 for 70 to 130 ms; 90,000 reads a second. Three runs:
+
+| | Follower hits | p99 | p99 of `nearest_only` | Failed |
+|---|---|---|---|---|
+| Now | 99.38, 99.40, 99.43% | 76 ms | 68 to 69 ms | None |
+
+That misses the targets of 99.5% and 1.1 times, narrowly. In the model, nearly all remaining misses are hedges that won, and so were faster.
+
+One of three nodes paused for 1.5 s, three alternating runs: the longest read took 93, 98 and 156 ms before, and 98, 153 and 160 ms now. With a killed node it took 154 ms.
