@@ -23,7 +23,7 @@ func TestFinalizationJustAfterAFullRestartActivatesTheNewVersion(t *testing.T) {
 				oracle.Require(s.now < deadline, "no finalization succeeded within %v", availabilityTimeout)
 				for _, p := range s.listProcesses() {
 					p.node.Member.FinalizeUpgrade(0, func(active clusterversion.Version, err error) {
-						oracle.Require(err != nil || active == nextVersion, "a finalization succeeded with version %d, expected %d", active, nextVersion)
+						oracle.Require(err != nil || active == s.getNextVersion(), "a finalization succeeded with version %d, expected %d", active, s.getNextVersion())
 						isFinalized = isFinalized || err == nil
 					})
 				}
