@@ -44,9 +44,9 @@ func newDemoCommand() *cobra.Command {
 eu-west, and with clock offsets. Load sample shipments and print commands to try. Ctrl-C stops every node.
 
 Once every range serves, DATA_DIR/cluster.json lists each node's addresses, process ID and restart command.
-A node that dies is not restarted. An existing --data-dir is reopened, with its own nodes, ranges and keys.
+A node that dies is not restarted. An existing --data-dir is reopened, with its own nodes, ports, ranges and keys.
 Flags after -- are passed to each 'tidemark start'.`,
-		Example: "  tidemark demo\n  tidemark demo --nodes 30 --ranges 16700 --keys 2700000 --data-dir slice --fault-injection",
+		Example: "  tidemark demo\n  tidemark demo --nodes 30 --ranges 16700 --keys 2700000 --data-dir thirty --fault-injection",
 		Args: func(command *cobra.Command, arguments []string) error {
 			if command.ArgsLenAtDash() == 0 {
 				return nil
@@ -65,6 +65,7 @@ Flags after -- are passed to each 'tidemark start'.`,
 	flags.DurationVar(&d.config.ClockOffset, "clock-offset", 100*time.Millisecond, "each node draws a clock offset within plus or minus this")
 	registerTimeoutFlags(command, &d.nodeConfig)
 	flags.StringVar(&d.config.Directory, "data-dir", "", "`directory` of the cluster (default: a temporary one, removed at exit)")
+	flags.IntVar(&d.config.BasePort, "base-port", 0, "gRPC `port` of the first node; the others follow, and HTTP ports are 100 higher (default: 7400, or the next free ports)")
 	flags.BoolVar(&d.config.HasFaultInjection, "fault-injection", false, "enable POST /v1/faults on every node")
 	flags.BoolVar(&d.config.HasTLS, "tls", false, "use TLS, with new certificates in DATA_DIR/certs")
 	flags.Var((*byteSizeValue)(&d.config.MemoryBytes), "memory", "memory budget of each node (default: the nodes share half of the machine's memory)")

@@ -60,7 +60,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if err := os.MkdirAll(config.Directory, 0o700); err != nil {
 		return nil, err
 	}
-	cluster := &Cluster{config: config, ports: newPortPool(config.PrefersDefaultPorts)}
+	cluster := &Cluster{config: config, ports: newPortPool(config.PrefersDefaultPorts, port(config.BasePort))}
 	if cluster.directoryLock, err = atomicfile.LockDirectory(config.Directory); err != nil {
 		return nil, err
 	}

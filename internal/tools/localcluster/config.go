@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"strconv"
@@ -64,6 +65,8 @@ type Config struct {
 	// PrefersDefaultPorts gives the first node the ports 7400 and 7500 if they are free.
 	// Tests leave it unset, so that they do not take these ports from a demo.
 	PrefersDefaultPorts bool
+	// BasePort, unless it is zero, is the gRPC port of the first new node. Its HTTP port is 100 higher.
+	BasePort int
 
 	// ReportProgress, if set, receives the state of Start. It is called concurrently.
 	ReportProgress func(Progress)
@@ -108,6 +111,7 @@ func (c *Config) Validate() error {
 		checkInterval("--keys", c.Sample.KeyCount, 0, sample.MaxKeyCount-1),
 		checkInterval("--value-size", c.Sample.ValueBytes, sample.MinValueBytes, meta.MaxValueBytes),
 		checkInterval("--clock-offset", c.ClockOffset, 0, time.Minute),
+		checkInterval("--base-port", cmp.Or(c.BasePort, firstPort), 1024, math.MaxUint16-blockNodeCount-int(port(0).getNodePort(c.NodeCount-1))),
 	)
 }
 

@@ -31,6 +31,11 @@ func (p port) getAddress() string     { return net.JoinHostPort("127.0.0.1", str
 func (p port) getHTTPAddress() string { return (p + blockNodeCount).getAddress() }
 func (p port) getBlock() int          { return int(p-firstPort) / blockPortCount }
 
+// getNodePort returns the port of the node with the given index, if p is that of the first.
+func (p port) getNodePort(index int) port {
+	return p + port(index/blockNodeCount*blockPortCount+index%blockNodeCount)
+}
+
 func getFirstPort(block int) port { return port(firstPort + block*blockPortCount) }
 
 // isFree reports whether both ports of a node can be bound.
@@ -67,13 +72,15 @@ func countBlocks(ephemeralPortRange string) int {
 // portPool holds one cluster's reservations.
 type portPool struct {
 	firstBlock, blockCount int
-	reservations           map[int]io.Closer
-	assigned               []port
+	// basePort is the port of the first node if the user has chosen it, and otherwise zero.
+	basePort     port
+	reservations map[int]io.Closer
+	assigned     []port
 }
 
-func newPortPool(prefersDefaultPorts bool) *portPool {
+func newPortPool(prefersDefaultPorts bool, basePort port) *portPool {
 	ephemeralPortRange, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // Other systems start above all blocks.
-	pool := &portPool{blockCount: countBlocks(string(ephemeralPortRange)), reservations: map[int]io.Closer{}}
+	pool := &portPool{basePort: basePort, blockCount: countBlocks(string(ephemeralPortRange)), reservations: map[int]io.Closer{}}
 	if !prefersDefaultPorts {
 		pool.firstBlock = firstRandomBlock + rand.N((pool.blockCount-firstRandomBlock)/2)
 	}
@@ -81,8 +88,9 @@ func newPortPool(prefersDefaultPorts bool) *portPool {
 }
 
 // claimPort assigns the given port if its block can be reserved and the port is free.
+// With a basePort, the user keeps the clusters apart, and several may share a block.
 func (p *portPool) claimPort(candidate port) bool {
-	if slices.Contains(p.assigned, candidate) || !p.reserveBlock(candidate.getBlock()) || !candidate.isFree() {
+	if slices.Contains(p.assigned, candidate) || !p.reserveBlock(candidate.getBlock()) && p.basePort == 0 || !candidate.isFree() {
 		return false
 	}
 	p.assigned = append(p.assigned, candidate)
@@ -91,6 +99,16 @@ func (p *portPool) claimPort(candidate port) bool {
 
 // allocatePort assigns the lowest available port.
 func (p *portPool) allocatePort() (port, error) {
+	if p.basePort != 0 {
+		candidate := p.basePort
+		for index := 1; slices.Contains(p.assigned, candidate); index++ {
+			candidate = p.basePort.getNodePort(index)
+		}
+		if !p.claimPort(candidate) {
+			return 0, fmt.Errorf("%s or %s is in use; choose another --base-port than %d", candidate.getAddress(), candidate.getHTTPAddress(), p.basePort)
+		}
+		return candidate, nil
+	}
 	for block := p.firstBlock; block < p.blockCount; block++ {
 		for offset := port(0); offset < blockNodeCount && p.reserveBlock(block); offset++ {
 			if candidate := getFirstPort(block) + offset; p.claimPort(candidate) {

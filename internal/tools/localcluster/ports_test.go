@@ -10,7 +10,7 @@ import (
 
 func newTestPool(t *testing.T) *portPool {
 	t.Helper()
-	pool := newPortPool(false)
+	pool := newPortPool(false, 0)
 	t.Cleanup(func() { _ = pool.Close() })
 	return pool
 }
@@ -55,5 +55,26 @@ func TestBlocksStayBelowTheEphemeralPorts(t *testing.T) {
 		if count := countBlocks(portRange); count != expected {
 			t.Errorf("the ephemeral ports %q leave %d blocks, expected %d", portRange, count, expected)
 		}
+	}
+}
+
+func TestBasePortIsUsedOrRefused(t *testing.T) {
+	// The first pool reserves a block of free ports for the others.
+	reserving := newPortPool(false, 0)
+	defer reserving.Close()
+	first, err := reserving.allocatePort()
+	testkit.RequireNoError(t, err)
+	pool := newPortPool(true, first+10)
+	defer pool.Close()
+	listener, err := net.Listen("tcp", (first + 12).getHTTPAddress())
+	testkit.RequireNoError(t, err)
+	defer listener.Close()
+	for _, expected := range []port{first + 10, first + 11} {
+		if allocated, err := pool.allocatePort(); allocated != expected {
+			t.Errorf("got the port %d (%v), expected %d", allocated, err, expected)
+		}
+	}
+	if allocated, err := pool.allocatePort(); err == nil {
+		t.Errorf("got the port %d, although the HTTP port of the third node is in use", allocated)
 	}
 }
