@@ -39,6 +39,7 @@ func TestBench(t *testing.T) {
 		cli.requireSuccess("bench", "load", "--keys", "777", "--generator", part, "--timeout", "10s")
 	}
 
+	checkForeignRowIsKept(t, cli)
 	checkSeveralGenerators(t, cli)
 	checkBenchInterfaces(t, cli)
 	checkForeignWriteIsAViolation(t, cli)
@@ -46,6 +47,19 @@ func TestBench(t *testing.T) {
 	cli.requireFailure(exitUsage, "needs a history file", "bench", "--generator", "0/2")
 	cli.requireFailure(exitFailure, `the region is "mars"`, "bench", "--region", "mars")
 	cli.requireFailure(exitFailure, "was not written by tidemark bench", "bench", "check", path)
+}
+
+func checkForeignRowIsKept(t *testing.T, cli program) {
+	t.Helper()
+	const key, refusal = "shipment/0000000776", `"shipment/0000000776" was not written by bench`
+	workloadPath := filepath.Join(t.TempDir(), "workload.yaml")
+	testkit.RequireNoError(t, os.WriteFile(workloadPath, []byte("written_range_fraction: 1"), 0o600))
+	cli.requireSuccess("put", key, "a real shipment")
+	cli.requireFailure(exitUsage, refusal, "bench", "--workload", workloadPath)
+	cli.requireFailure(exitUsage, refusal, "bench", "load", "--keys", "777", "--generator", "1/2")
+	cli.requireSuccess("bench", "load", "--keys", "776")
+	requireContains(t, cli.requireSuccess("get", key), "a real shipment")
+	cli.requireSuccess("bench", "load", "--keys", "777", "--overwrite")
 }
 
 func checkSeveralGenerators(t *testing.T, cli program) {

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"runtime/debug"
@@ -26,6 +27,7 @@ type benchClusterFlags struct {
 	clusterPath, workloadPath string
 	regions                   []string
 	keyCount, valueBytes      int
+	overwritesRows            bool
 	generator                 workload.Shard
 	options                   workload.ConnectOptions
 }
@@ -37,6 +39,7 @@ func (f *benchClusterFlags) registerFlags(command *cobra.Command) {
 	flags.StringSliceVar(&f.regions, "region", nil, "send requests only from this `region`; separate several with commas (default: all)")
 	flags.IntVar(&f.keyCount, "keys", 0, "`number` of keys (default: as many as the cluster holds)")
 	flags.IntVar(&f.valueBytes, "value-size", 0, "`bytes` per value (default: as in the cluster file, or 256)")
+	flags.BoolVar(&f.overwritesRows, "overwrite", false, "also replace rows that bench has not written, instead of looking for them first")
 	flags.Var(&f.generator, "generator", "this generator's index, from 0, and the number of generators")
 	flags.DurationVar(&f.options.Timeout, "timeout", workload.DefaultTimeout, "timeout of each request")
 	f.credentialFlags.registerFlags(command)
@@ -66,6 +69,14 @@ func (f *benchClusterFlags) connectToCluster(ctx context.Context, manifest local
 		f.options.Regions = append(f.options.Regions, meta.Region(region))
 	}
 	return workload.Connect(ctx, manifest, f.options)
+}
+
+// explainForeignRow adds the remedies to a *workload.ForeignRowError.
+func explainForeignRow(err error) error {
+	if _, isForeign := errors.AsType[*workload.ForeignRowError](err); isForeign {
+		return newUsageError("%w, so nothing was written; set keys.prefix in a --workload file, or pass --overwrite to destroy such rows", err)
+	}
+	return err
 }
 
 // benchOutputFlags say how a report is printed.
@@ -116,6 +127,7 @@ func newBenchCommand() *cobra.Command {
 		Long: `Generate load, check every answer against the history of writes, and report rates, latencies and server usage.
 
 bench overwrites the keys that it uses, by default shipment/0000000000 and up, and must be their only writer.
+It first reads the rows that it could overwrite, and refuses to start if it has not written one of them.
 It exits with 1 on a wrong answer. Ctrl-C ends the load early and still reports.`,
 		Example: "  tidemark bench --cluster /tmp/demo/cluster.json --duration 30s --reads-per-second 10000 --writes-per-second 800",
 		Args:    cobra.NoArgs,
@@ -131,7 +143,7 @@ It exits with 1 on a wrong answer. Ctrl-C ends the load early and still reports.
 	flags.IntVar(&f.config.WatchCount, "watches", 0, "`number` of checked watches, which divide the keys among them")
 	flags.Uint64Var(&f.config.Seed, "seed", 1, "`number` that selects the written ranges and the requests")
 	flags.StringVar(&f.config.HistoryPath, "history", "", "keep the history in this `file`, for bench check")
-	flags.BoolVar(&f.config.IsLoaded, "expect-loaded", false, "count as a violation any key that is absent or foreign when the run starts")
+	flags.BoolVar(&f.config.IsLoaded, "expect-loaded", false, "assert that bench has loaded every key: an absent or foreign row is then a violation, and is overwritten")
 	flags.StringVar((*string)(&f.cluster.options.Interface), "interface", string(workload.InterfaceClient), "`API` to use: client, pipeline, grpc or http")
 	flags.StringVar(&f.startTime, "start-at", "", "begin the warm-up at this `time`, in RFC 3339 or Unix nanoseconds")
 	flags.DurationVar(&f.config.PacingInterval, "pacing-interval", workload.DefaultPacingInterval, "time between the ticks at which due requests are sent")
@@ -165,6 +177,11 @@ func (f *benchFlags) runBench(command *cobra.Command) error {
 		f.config.KeyCount = cmp.Or(keyCount, min(benchEmptyKeyCount, spec.GetKeyShape().GetCapacity()))
 	}
 
+	if !f.cluster.overwritesRows && !f.config.IsLoaded {
+		if err := connection.CheckRowsOfRun(ctx, f.config); err != nil {
+			return explainForeignRow(err)
+		}
+	}
 	if f.cpuProfilePath != "" {
 		profile, err := os.Create(f.cpuProfilePath)
 		if err != nil {
@@ -205,7 +222,7 @@ func (f *benchFlags) applySpec(command *cobra.Command, spec workload.Spec) error
 	if f.startTime != "" {
 		startTime, err := hlc.ParseTimestamp(f.startTime)
 		if err != nil {
-			return newUsageError("--start-at: %w", err)
+			return newUsageError("--start-at is %q: %w", f.startTime, err)
 		}
 		config.StartTime = startTime.Time()
 	}

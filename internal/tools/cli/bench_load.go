@@ -16,7 +16,7 @@ func newBenchLoadCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "load",
 		Short: "Load the sample shipments into a running cluster",
-		Long: `Load the sample shipments into a running cluster, overwriting their keys. It is safe to repeat.
+		Long: `Load the sample shipments into a running cluster. It is safe to repeat, and refuses to replace a row that bench has not written.
 
 With --generator INDEX/COUNT, this process loads one of COUNT equal parts.`,
 		Example: `  tidemark bench split-keys --keys 1000000 --ranges 1000 > split-keys.txt
@@ -41,6 +41,11 @@ With --generator INDEX/COUNT, this process loads one of COUNT equal parts.`,
 			firstKey := partIndex * cluster.keyCount / partCount
 			load.Shape, load.ValueBytes = spec.GetKeyShape(), cluster.valueBytes
 			load.FirstKey, load.KeyCount = sample.KeyIndex(firstKey), (partIndex+1)*cluster.keyCount/partCount-firstKey
+			if !cluster.overwritesRows {
+				if err := connection.CheckRowsOfLoad(command.Context(), load); err != nil {
+					return explainForeignRow(err)
+				}
+			}
 			start := time.Now()
 			writeRows := func() error { return load.Run(command.Context(), sample.NewPutRows(connection.GetClient())) }
 			if err := bulk.WriteInOneGeneration(command.Context(), connection.GetClient(), writeRows); err != nil {

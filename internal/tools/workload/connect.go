@@ -65,7 +65,8 @@ func Connect(ctx context.Context, manifest localcluster.Manifest, options Connec
 		return nil, err
 	}
 	c := &Connection{options: options, httpClient: &http.Client{Transport: &http.Transport{
-		TLSClientConfig: options.TLS, MaxConnsPerHost: maxHTTPConnectionsPerNode, MaxIdleConnsPerHost: maxHTTPConnectionsPerNode,
+		DisableCompression: true,
+		TLSClientConfig:    options.TLS, MaxConnsPerHost: maxHTTPConnectionsPerNode, MaxIdleConnsPerHost: maxHTTPConnectionsPerNode,
 	}}}
 	if options.Token != "" {
 		c.httpClient.Transport = tokenTransport{c.httpClient.Transport, options.Token}

@@ -101,20 +101,9 @@ type keySpace struct {
 // would coincide with the period of a round-robin placement.
 func newKeySpace(spec Spec, keyCount int, rangeStartKeys [][]byte, seed uint64) *keySpace {
 	space := &keySpace{
-		keyCount: keyCount, rangeStarts: []sample.KeyIndex{0}, written: &keySet{}, idle: &keySet{},
+		keyCount: keyCount, rangeStarts: findRangeStarts(spec.Keys, keyCount, rangeStartKeys), written: &keySet{}, idle: &keySet{},
 		newKeys: newKeySpan(keyCount, min(spec.Keys.GetCapacity()-keyCount, maxNewKeyCount)),
 	}
-	var key []byte
-	for _, startKey := range rangeStartKeys {
-		first := sort.Search(keyCount, func(i int) bool {
-			key = spec.Keys.AppendKey(key[:0], sample.KeyIndex(i))
-			return bytes.Compare(key, startKey) >= 0
-		})
-		space.rangeStarts = append(space.rangeStarts, sample.KeyIndex(first%keyCount))
-	}
-	slices.Sort(space.rangeStarts)
-	space.rangeStarts = slices.Compact(space.rangeStarts)
-
 	rangeCount := len(space.rangeStarts)
 	writtenCount := max(int(math.Round(spec.WrittenRangeFraction*float64(rangeCount))), 1)
 	rangeEnds := append(slices.Clone(space.rangeStarts[1:]), sample.KeyIndex(keyCount))
@@ -128,6 +117,21 @@ func newKeySpace(spec Spec, keyCount int, rangeStartKeys [][]byte, seed uint64) 
 	space.written.scatterRanks()
 	space.idle.scatterRanks()
 	return space
+}
+
+// findRangeStarts returns the first key of each range that has one of keyCount keys, in ascending order.
+func findRangeStarts(shape sample.KeyShape, keyCount int, rangeStartKeys [][]byte) []sample.KeyIndex {
+	starts := []sample.KeyIndex{0}
+	var key []byte
+	for _, startKey := range rangeStartKeys {
+		first := sort.Search(keyCount, func(i int) bool {
+			key = shape.AppendKey(key[:0], sample.KeyIndex(i))
+			return bytes.Compare(key, startKey) >= 0
+		})
+		starts = append(starts, sample.KeyIndex(first%keyCount))
+	}
+	slices.Sort(starts)
+	return slices.Compact(starts)
 }
 
 // findRangeIndex returns the index in rangeStarts of the range that holds key.
