@@ -81,6 +81,7 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 - [The retry decision](retry-policy.md)
 - [gRPC pipeline](grpc-pipeline.md)
 - [HTTP gets](http-get.md)
+- [HTTP as a complete interface](complete-http.md)
 - [Unary gRPC](unary-grpc.md)
 - [Limits on clients](client-limits.md)
 - [Reserving a reply's memory before it is read](reply-memory.md)

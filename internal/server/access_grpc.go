@@ -57,19 +57,22 @@ func isAdministrativeAction(method string, request any) bool {
 // auditCall is the interceptor that logs an administrative action on the node that its client has called.
 // An administrator's release of a hold is one, although its method needs only the reader role.
 func (f *frontend) auditCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	if err := f.applyHoldOwner(ctx, request, info.FullMethod); err != nil {
+	authorize := func() (security.Caller, *meta.Error) {
+		return f.guard.AuthorizeContext(ctx, grpcPolicy, info.FullMethod)
+	}
+	if err := f.applyHoldOwner(ctx, request, authorize); err != nil {
 		return nil, apiconvert.ToStatus(err)
 	}
 	if strings.HasPrefix(info.FullMethod, kvService) || !isAdministrativeAction(info.FullMethod, request) {
 		return handler(ctx, request)
 	}
-	caller, requestErr := f.guard.AuthorizeContext(ctx, grpcPolicy, info.FullMethod)
+	caller, requestErr := authorize()
 	if requestErr != nil {
 		return nil, apiconvert.ToStatus(requestErr)
 	} else if caller.Role < security.RoleAdmin || caller.Role == security.RoleNode && forward.IsForwarded(ctx) {
 		return handler(ctx, request)
 	}
-	arguments, outcome := "(omitted)", "ok"
+	arguments := "(omitted)"
 	// The requests of other services can have credentials.
 	if strings.HasPrefix(info.FullMethod, publicServicePrefix) && proto.Size(request.(proto.Message)) <= maxLoggedRequestBytes {
 		arguments = fmt.Sprint(request)
@@ -77,9 +80,15 @@ func (f *frontend) auditCall(ctx context.Context, request any, info *grpc.UnaryS
 	response, err := handler(ctx, request)
 	if _, isRepeated := commandticket.FindTicket(apiconvert.FromStatus(err)); isRepeated {
 		return response, err // The log gets the attempt that has the ticket.
-	} else if err != nil {
-		outcome = string(apiconvert.FromStatus(err).Code)
 	}
-	caller.RecordAction(info.FullMethod, "request", arguments, "outcome", outcome)
+	caller.RecordAction(info.FullMethod, "request", arguments, "outcome", formatOutcome(err))
 	return response, err
+}
+
+// formatOutcome returns the outcome of an action for the audit log.
+func formatOutcome(err error) string {
+	if err == nil {
+		return "ok"
+	}
+	return string(apiconvert.FromStatus(err).Code)
 }

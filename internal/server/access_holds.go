@@ -2,24 +2,56 @@ package server
 
 import (
 	"context"
+	"fmt"
+	"net/http"
 	"strings"
 	"unicode/utf8"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/collection"
 	"github.com/tidemark-db/tidemark/internal/net/security"
+	"github.com/tidemark-db/tidemark/internal/server/admin"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
+// httpHolds gives the holds of the HTTP API the owners and the audit of the gRPC methods.
+type httpHolds struct {
+	frontend *frontend
+	service  *admin.Service
+}
+
+// callMethod implements httpapi.HoldFunc.
+func (h httpHolds) callMethod(ctx context.Context, httpRequest *http.Request, request proto.Message) (*tidemarkv1.Hold, error) {
+	caller, requestErr := h.frontend.guard.AuthorizeRequest(httpRequest, security.RoleReader)
+	if err := h.frontend.applyHoldOwner(ctx, request, func() (security.Caller, *meta.Error) { return caller, requestErr }); err != nil {
+		return nil, err
+	}
+	switch request := request.(type) {
+	case *tidemarkv1.CreateHoldRequest:
+		response, err := h.service.CreateHold(ctx, request)
+		return response.GetHold(), err
+	case *tidemarkv1.RenewHoldRequest:
+		response, err := h.service.RenewHold(ctx, request)
+		return response.GetHold(), err
+	}
+	_, err := h.service.ReleaseHold(ctx, request.(*tidemarkv1.ReleaseHoldRequest))
+	if caller.Role >= security.RoleAdmin {
+		caller.RecordAction("POST "+httpRequest.URL.Path, "request", fmt.Sprint(request), "outcome", formatOutcome(err))
+	}
+	return nil, err
+}
+
 // applyHoldOwner starts the label of a reader's or writer's hold with its name, and denies it the release of any other hold.
-func (f *frontend) applyHoldOwner(ctx context.Context, request any, method string) error {
+func (f *frontend) applyHoldOwner(ctx context.Context, request any, authorize func() (security.Caller, *meta.Error)) error {
 	creation, isCreation := request.(*tidemarkv1.CreateHoldRequest)
 	release, isRelease := request.(*tidemarkv1.ReleaseHoldRequest)
 	if !isCreation && !isRelease {
 		return nil
 	}
-	caller, requestErr := f.guard.AuthorizeContext(ctx, grpcPolicy, method)
+	caller, requestErr := authorize()
 	switch {
 	case requestErr != nil:
 		return requestErr

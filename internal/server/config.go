@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/cluster/settings"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/kv/store"
+	"github.com/tidemark-db/tidemark/internal/net/security"
 	"github.com/tidemark-db/tidemark/internal/net/socket"
 )
 
@@ -39,6 +40,8 @@ type Config struct {
 	CertsDirectory string
 	// IsInsecure (--insecure) allows addresses other than loopback without CertsDirectory.
 	IsInsecure bool
+	// HTTPAllowedOrigins (--http-allowed-origins) lists the origins whose web pages may call the data API.
+	HTTPAllowedOrigins []string
 
 	// Retention (--retention) is how long overwritten and deleted versions stay readable.
 	Retention time.Duration
@@ -147,7 +150,7 @@ func (c *Config) checkValues() (problems []error) {
 	require(c.SplitBytes >= minSplitBytes, "--split-size %d is below %d bytes", c.SplitBytes, minSplitBytes)
 	require(c.MemoryBytes >= minMemoryBytes, "--memory %d is below %d bytes (128MiB)", c.MemoryBytes, minMemoryBytes)
 	require(c.ShutdownTimeout >= 0, "--shutdown-timeout %s is negative", c.ShutdownTimeout)
-	return problems
+	return append(problems, security.CheckAllowedOrigins(c.HTTPAllowedOrigins, c.CertsDirectory))
 }
 
 // getMaxLag returns how far a healthy follower's closed timestamp can be behind a reader's clock.

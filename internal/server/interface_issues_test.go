@@ -30,21 +30,6 @@ func TestKnownIssueEquallyWrongClocksShiftAnRFC3339Read(t *testing.T) {
 	testkit.RequireKnownIssue(t, violation)
 }
 
-func TestKnownIssueHTTPCommitLacksExpiresAt(t *testing.T) {
-	const write = `{"key": "a", "value": "1", "expires_at": "4102444800000000000"}`
-	n := startCluster(t, 1)[0]
-	n.expectHTTP("/v1/put", write, http.StatusOK, "timestamp")
-	n.expectHTTP("/v1/commit", `{"writes": [{"key": "a", "value": "1", "ttl": "1h"}]}`, http.StatusOK, "timestamp")
-	var violation error
-	if status, reply := n.callHTTP("/v1/commit", `{"writes": [`+write+`]}`); status != http.StatusOK {
-		if status != http.StatusBadRequest || !strings.Contains(reply, "expires_at") {
-			t.Fatalf("the commit returned %d %s, expected status 400 for the field expires_at", status, reply)
-		}
-		violation = fmt.Errorf("a commit refuses the expires_at that a put accepts: %s", reply)
-	}
-	testkit.RequireKnownIssue(t, violation)
-}
-
 // The token's prefixes permit only the key billing/1.
 func TestFailedImportExitsWithUnknownOutcomeOnlyAfterAWrite(t *testing.T) {
 	testkit.SkipIfShort(t)

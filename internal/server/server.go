@@ -24,6 +24,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/net/security"
 	"github.com/tidemark-db/tidemark/internal/net/socket"
 	"github.com/tidemark-db/tidemark/internal/server/hotspots"
+	"github.com/tidemark-db/tidemark/internal/server/httpapi"
 	"github.com/tidemark-db/tidemark/internal/storage/datadir"
 	"github.com/tidemark-db/tidemark/internal/storage/diskspace"
 )
@@ -111,6 +112,8 @@ func newProcess(config Config) (*process, error) {
 		IsInsecure:       config.IsInsecure,
 		ListenAddresses:  []string{config.ListenAddress, config.HTTPAddress},
 		AdvertiseAddress: config.AdvertiseAddress,
+		AllowedOrigins:   config.HTTPAllowedOrigins,
+		CrossOriginPaths: httpapi.ListPaths(),
 		ClientLoad:       p.clientLoad,
 		Logger:           config.Logger,
 	})

@@ -89,7 +89,7 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 		Replicas: r.node.Store, Gateway: r.gateway, Member: r.node.Member, Forwarder: r.forwarder,
 	})
 	r.httpAPI = http.NewServeMux()
-	httpapi.Register(r.httpAPI, r.gateway)
+	httpapi.Register(r.httpAPI, r.gateway, httpHolds{front, r.admin}.callMethod)
 	r.admin.RegisterHTTP(r.httpAPI)
 	console.RegisterRelay(r.httpAPI, console.RelayConfig{
 		ClusterID: clusterID, NodeID: r.id, GetView: r.node.GetView, TLS: p.guard.NewPeerTLSConfig(),

@@ -195,7 +195,7 @@ function encodeCommitWrite(write: CommitWrite): kv.CommitWrite {
   checkOptionNames(write, ["key", "value", "isDelete", "ifTimestamp", "ttlMs"]);
   const isDeleted = checkBoolean("isDelete", write.isDelete);
   const value = encodeData("value", isDeleted ? (write.value ?? "") : write.value);
-  return { key: encodeKey(write.key), value, isDeleted, ttl: encodeTtl(write) };
+  return { key: encodeKey(write.key), value, isDeleted, ttl: encodeTtl(write), expiresAt: 0n };
 }
 
 export function encodeCommit(writes: readonly CommitWrite[], options: CommitOptions): kv.KVCommitRequest {

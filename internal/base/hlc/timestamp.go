@@ -2,6 +2,7 @@
 package hlc
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"strconv"
@@ -22,13 +23,29 @@ func FromTime(t time.Time) Timestamp { return Timestamp(t.UnixNano()) }
 // ParseTimestamp accepts decimal Unix nanoseconds or RFC 3339.
 func ParseTimestamp(text string) (Timestamp, error) {
 	if nanoseconds, err := strconv.ParseInt(text, 10, 64); err == nil && nanoseconds >= 0 {
+		if unit := FindCoarserUnit(Timestamp(nanoseconds)); unit != "" {
+			return 0, fmt.Errorf("the number looks like Unix %s, expected Unix nanoseconds or an RFC 3339 time", unit)
+		}
 		return Timestamp(nanoseconds), nil
 	}
 	parsed, err := time.Parse(time.RFC3339Nano, text)
 	if err != nil || parsed.Before(time.Unix(0, 0)) || parsed.After(MaxTimestamp.Time()) {
-		return 0, fmt.Errorf("timestamp %q is neither Unix nanoseconds nor an RFC 3339 time from 1970 to 2262", text)
+		return 0, errors.New("expected Unix nanoseconds or an RFC 3339 time from 1970 to 2262")
 	}
 	return FromTime(parsed), nil
+}
+
+// FindCoarserUnit returns "seconds", "milliseconds" or "microseconds" if timestamp is a Unix time between the years 2001 and 2286 in that unit.
+// Otherwise it returns "".
+func FindCoarserUnit(timestamp Timestamp) string {
+	lowest := Timestamp(1e9)
+	for _, unit := range []string{"seconds", "milliseconds", "microseconds"} {
+		if lowest <= timestamp && timestamp < 10*lowest {
+			return unit
+		}
+		lowest *= 1000
+	}
+	return ""
 }
 
 // IsTimeOfDay reports whether text, which ParseTimestamp accepts, is in RFC 3339.

@@ -1,7 +1,6 @@
 package meta
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -41,15 +40,10 @@ func (w *Write) validateExpiry() *Error {
 		return NewError(CodeInvalidArgument, "ttl %v and expires_at %s are both set, expected at most one", w.TTL, w.ExpiresAt)
 	case w.ExpiresAt < 0:
 		return NewError(CodeInvalidArgument, "expires_at %s must not be negative", w.ExpiresAt)
-	case IsInCoarserUnit(w.ExpiresAt):
-		return NewError(CodeInvalidArgument, "expires_at %s is in the year 1970, which would delete the key; expected Unix nanoseconds", w.ExpiresAt)
+	case hlc.FindCoarserUnit(w.ExpiresAt) != "":
+		return NewError(CodeInvalidArgument, "expires_at %s looks like Unix %s, and would delete the key; expected Unix nanoseconds", w.ExpiresAt, hlc.FindCoarserUnit(w.ExpiresAt))
 	}
 	return nil
-}
-
-// IsInCoarserUnit reports whether timestamp is a time between the years 2001 and 2286 in Unix seconds, milliseconds or microseconds.
-func IsInCoarserUnit(timestamp hlc.Timestamp) bool {
-	return slices.ContainsFunc([]hlc.Timestamp{1e9, 1e12, 1e15}, func(lowest hlc.Timestamp) bool { return lowest <= timestamp && timestamp < 10*lowest })
 }
 
 // Lifetime describes the version that a read returns. It is zero if the key is absent.

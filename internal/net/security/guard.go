@@ -26,6 +26,8 @@ type Config struct {
 	ListenAddresses []string
 	// AdvertiseAddress names a host that HTTP requests may use besides localhost and IP addresses.
 	AdvertiseAddress string
+	// AllowedOrigins lists the origins whose pages may request CrossOriginPaths with a token. It needs CertsDirectory.
+	AllowedOrigins, CrossOriginPaths []string
 	// Logger receives reload failures, the expiration, administrative actions and denials. Nil discards them.
 	Logger *slog.Logger
 	// ClientLoad may be nil.
@@ -36,6 +38,7 @@ type Config struct {
 type Guard struct {
 	credentials    *reloader // nil without TLS
 	advertisedHost string
+	crossOrigin    crossOriginPolicy
 	audit          auditLog
 	clientLoad     LoadSampler
 	identities     identityCache
@@ -45,6 +48,10 @@ type Guard struct {
 func NewGuard(config Config) (*Guard, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	guard := &Guard{advertisedHost: stripPort(config.AdvertiseAddress), audit: auditLog{logger: config.Logger}, clientLoad: config.ClientLoad}
+	if err := CheckAllowedOrigins(config.AllowedOrigins, config.CertsDirectory); err != nil {
+		return nil, err
+	}
+	guard.crossOrigin = crossOriginPolicy{origins: config.AllowedOrigins, paths: config.CrossOriginPaths}
 	if config.CertsDirectory == "" {
 		for _, address := range config.ListenAddresses {
 			if !config.IsInsecure && !isLoopbackAddress(address) {

@@ -6,14 +6,13 @@ import (
 	"fmt"
 	"net/http"
 	"net/netip"
-	"net/url"
 	"path"
 	"strings"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
-// WrapHandler returns a handler that refuses requests made by web pages of other origins, enforces policy,
+// WrapHandler returns a handler that refuses requests made by web pages of other origins than Config.AllowedOrigins, enforces policy,
 // and passes the remaining requests to next. Clients send a token as "Authorization: Bearer TOKEN" or,
 // so that a browser can prompt for it, as the password of basic authentication.
 func (g *Guard) WrapHandler(policy Policy, next http.Handler) http.Handler {
@@ -38,15 +37,17 @@ func (g *Guard) WrapHandler(policy Policy, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		header := writer.Header()
 		header["X-Content-Type-Options"], header["X-Frame-Options"] = noSniffing, noFraming
-		if requestErr := g.checkOrigin(request); requestErr != nil {
-			g.denyRequest(writer, request, requestErr)
-			return
-		}
 		// A ServeMux would redirect, with the whole query in a header that a proxy may take for a failure of the node.
 		if cleaned := cleanPath(request.URL.Path); cleaned != request.URL.Path {
 			request.URL.Path, request.URL.RawPath = cleaned, ""
 		}
-		authorized.ServeHTTP(writer, request)
+		if origin, isAllowed := g.crossOrigin.findOrigin(request); isAllowed {
+			g.serveCrossOrigin(writer, request, origin, authorized)
+		} else if requestErr := g.checkOrigin(request); requestErr != nil {
+			g.denyRequest(writer, request, requestErr)
+		} else {
+			authorized.ServeHTTP(writer, request)
+		}
 	})
 }
 
@@ -123,10 +124,8 @@ func (g *Guard) checkOrigin(request *http.Request) *meta.Error {
 		return meta.NewError(meta.CodePermissionDenied,
 			"the Host header %.64q does not name this node; use localhost, an IP address or the --advertise host", request.Host)
 	}
-	if origin := request.Header.Get("Origin"); origin != "" {
-		if parsed, err := url.Parse(origin); err != nil || !strings.EqualFold(parsed.Host, request.Host) {
-			return meta.NewError(meta.CodePermissionDenied, "requests from the origin %.64q are not allowed", origin)
-		}
+	if origin := request.Header.Get("Origin"); origin != "" && !isSameOrigin(origin, request) {
+		return meta.NewError(meta.CodePermissionDenied, "requests from the origin %.64q are not allowed; --http-allowed-origins admits origins to the data API", origin)
 	}
 	site := request.Header.Get("Sec-Fetch-Site")
 	isConsoleLink := request.Method == http.MethodGet && request.URL.Path == "/" && request.Header.Get("Sec-Fetch-Dest") == "document"
@@ -147,7 +146,9 @@ func writeRequestError(writer http.ResponseWriter, requestErr *meta.Error) {
 	statusCode := http.StatusForbidden
 	if requestErr.Code == meta.CodeUnauthenticated {
 		statusCode = http.StatusUnauthorized
-		writer.Header().Set("WWW-Authenticate", `Basic realm="Tidemark: enter a token as the password"`)
+		if writer.Header().Get("WWW-Authenticate") == "" {
+			writer.Header().Set("WWW-Authenticate", `Basic realm="Tidemark: enter a token as the password"`)
+		}
 	}
 	writer.Header().Set("Content-Type", "application/json")
 	writer.WriteHeader(statusCode)

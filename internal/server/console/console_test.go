@@ -184,16 +184,21 @@ func TestCutOffRegion(t *testing.T) {
 	}
 }
 
+// startTrustingBrowser starts a browser that accepts the nodes' certificate.
+func (c testCluster) startTrustingBrowser() *browser {
+	directory := c.GetManifest().CertsDirectory
+	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, "node.crt"), filepath.Join(directory, "node.key"))
+	testkit.RequireNoError(c.t, err)
+	keyHash := sha256.Sum256(certificate.Leaf.RawSubjectPublicKeyInfo)
+	return startBrowser(c.t, "--ignore-certificate-errors-spki-list="+base64.StdEncoding.EncodeToString(keyHash[:]))
+}
+
 func TestTokensAndRoles(t *testing.T) {
 	t.Parallel()
 	clustertest.FindProgram(t, "chromium")
 	cluster := startCluster(t, localcluster.Config{HasFaultInjection: true, HasTLS: true})
-	directory := cluster.GetManifest().CertsDirectory
-	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, "node.crt"), filepath.Join(directory, "node.key"))
-	testkit.RequireNoError(t, err)
-	keyHash := sha256.Sum256(certificate.Leaf.RawSubjectPublicKeyInfo)
 	openAs := func(role security.Role) *browser {
-		page := startBrowser(t, "--ignore-certificate-errors-spki-list="+base64.StdEncoding.EncodeToString(keyHash[:]))
+		page := cluster.startTrustingBrowser()
 		page.openPage("https://user:" + cluster.createToken(role) + "@" + cluster.FindProcess(1).GetNode().HTTPAddress)
 		page.waitForText("#summary", "3 of 3")
 		return page

@@ -46,7 +46,9 @@ func decodeCommit(encoded *tidemarkv1.KVCommitRequest) (router.CommitRequest, er
 		if err != nil {
 			return request, err
 		}
-		request.Writes[i] = router.CommitWrite{Key: write.GetKey(), Value: write.GetValue(), IsDelete: write.GetIsDeleted(), TTL: ttl}
+		request.Writes[i] = router.CommitWrite{
+			Key: write.GetKey(), Value: write.GetValue(), IsDelete: write.GetIsDeleted(), TTL: ttl, ExpiresAt: router.Timestamp(write.GetExpiresAt()),
+		}
 	}
 	for _, check := range encoded.GetChecks() {
 		request.Checks = append(request.Checks, router.Check{Key: check.GetKey(), IfTimestamp: router.Timestamp(check.GetIfTimestamp())})
@@ -61,7 +63,7 @@ func decodeCommit(encoded *tidemarkv1.KVCommitRequest) (router.CommitRequest, er
 func EncodeCommit(request *router.CommitRequest) *tidemarkv1.KVCommitRequest {
 	return &tidemarkv1.KVCommitRequest{
 		Writes: encodeAll(request.Writes, func(message *tidemarkv1.CommitWrite, write *router.CommitWrite) {
-			message.Key, message.Value, message.IsDeleted = write.Key, write.Value, write.IsDelete
+			message.Key, message.Value, message.IsDeleted, message.ExpiresAt = write.Key, write.Value, write.IsDelete, int64(write.ExpiresAt)
 			if write.TTL != 0 {
 				message.Ttl = durationpb.New(write.TTL)
 			}

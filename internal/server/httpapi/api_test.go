@@ -36,13 +36,13 @@ func startAPI(t *testing.T) *testAPI {
 	cluster := fakecluster.Start(fakecluster.Config{Regions: fakecluster.ThreeRegions, SplitKeys: []string{"m"}})
 	api := &testAPI{t, cluster, http.NewServeMux()}
 	t.Cleanup(api.cluster.Close)
-	Register(api.mux, api.cluster.GetNode(3).GetGateway())
+	Register(api.mux, api.cluster.GetNode(3).GetGateway(), nil)
 	return api
 }
 
 func (a *testAPI) recordResponse(target, body string) *httptest.ResponseRecorder {
 	method := http.MethodGet
-	if strings.HasPrefix(target, "/v1/put") || strings.HasPrefix(target, "/v1/delete") {
+	if body != "" || strings.HasPrefix(target, "/v1/put") || strings.HasPrefix(target, "/v1/delete") {
 		method = http.MethodPost
 	}
 	recorder := httptest.NewRecorder()

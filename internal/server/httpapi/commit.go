@@ -8,7 +8,6 @@ import (
 	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
 )
@@ -27,6 +26,7 @@ type commitBody struct {
 	ConflictCount      uint32                       `json:"conflict_count"`
 	FirstReadTimestamp *string                      `json:"first_read_timestamp"`
 	optionFields
+	requestFields
 }
 
 type checkBody struct {
@@ -35,10 +35,8 @@ type checkBody struct {
 }
 
 type commitWriteBody struct {
-	Key       *string `json:"key"`
-	Value     *string `json:"value"`
-	IsDeleted bool    `json:"is_deleted"`
-	TTL       *string `json:"ttl"`
+	rowFields
+	IsDeleted bool `json:"is_deleted"`
 }
 
 type intervalBody struct {
@@ -47,7 +45,7 @@ type intervalBody struct {
 	End    string `json:"end"`
 }
 
-// boundedList stops decoding beyond the limit of a commit, because an element takes many times the size of its JSON.
+// boundedList stops decoding beyond the limit of a request, because an element takes many times the size of its JSON.
 type boundedList[Element any] []Element
 
 // UnmarshalJSONFrom implements jsonv2.UnmarshalerFrom.
@@ -58,7 +56,7 @@ func (l *boundedList[Element]) UnmarshalJSONFrom(decoder *jsontext.Decoder) erro
 	}
 	for decoder.PeekKind() != ']' {
 		if len(*l) == meta.MaxRequestKeys {
-			return newArgumentError("field %q has more than %d elements, which is the limit of a commit", name, meta.MaxRequestKeys)
+			return newArgumentError("field %q has more than %d elements, which is the limit of a request", name, meta.MaxRequestKeys)
 		}
 		var element Element
 		if err := jsonv2.UnmarshalDecode(decoder, &element); err != nil {
@@ -98,6 +96,7 @@ func ParseCommit(text []byte, encoding Encoding) (router.CommitRequest, WriteTim
 	if body.Timeout != nil {
 		q.recordError(newArgumentError(`field "timeout" applies only to an HTTP request`))
 	}
+	q.applyRequestFields(&body.requestFields)
 	request := q.getCommit(&body)
 	return request, q.timesOfDay, q.err
 }
@@ -106,34 +105,23 @@ func (q *query) getCommit(body *commitBody) router.CommitRequest {
 	options := q.getWriteOptions(&body.optionFields, nil)
 	request := router.CommitRequest{
 		MinTimestamp: options.MinTimestamp, MaxTimestamp: options.MaxTimestamp, RequestID: options.RequestID,
-		ReadTimestamp:      q.parseOptionalTimestamp("read_timestamp", body.ReadTimestamp),
+		ReadTimestamp:      q.parseReadTime("read_timestamp", body.ReadTimestamp),
 		ConflictCount:      int(body.ConflictCount),
 		FirstReadTimestamp: q.parseOptionalTimestamp("first_read_timestamp", body.FirstReadTimestamp),
 	}
-	if body.ReadTimestamp != nil && hlc.IsTimeOfDay(*body.ReadTimestamp) {
-		q.timesOfDay.ReadTimestamp = request.ReadTimestamp
-	}
-	for _, check := range body.Checks {
-		request.Checks = append(request.Checks, router.Check{
-			Key:         q.decodeData("key", q.requireField("checks.key", check.Key)),
-			IfTimestamp: q.parseTimestamp("if_timestamp", q.requireField("checks.if_timestamp", check.IfTimestamp)),
-		})
-	}
-	for _, write := range body.Writes {
-		decoded := router.CommitWrite{Key: q.decodeData("key", q.requireField("writes.key", write.Key)), IsDelete: write.IsDeleted, TTL: q.parseTTL(write.TTL)}
-		if !write.IsDeleted || write.Value != nil {
-			decoded.Value = q.decodeData("value", q.requireField("writes.value", write.Value))
+	request.Checks = decodeElements(q, "checks", body.Checks, func(check *checkBody) router.Check {
+		return router.Check{
+			Key:         q.decodeData("key", q.requireField("key", check.Key)),
+			IfTimestamp: q.parseTimestamp("if_timestamp", q.requireField("if_timestamp", check.IfTimestamp)),
 		}
-		request.Writes = append(request.Writes, decoded)
-	}
-	for _, key := range body.ReadKeys {
-		request.ReadKeys = append(request.ReadKeys, q.decodeData("read_keys", key))
-	}
-	for _, read := range body.ReadIntervals {
-		request.ReadIntervals = append(request.ReadIntervals, router.Interval{
-			Prefix: q.decodeData("prefix", read.Prefix), Start: q.decodeData("start", read.Start), End: q.decodeData("end", read.End),
-		})
-	}
+	})
+	request.Writes = decodeElements(q, "writes", body.Writes, func(write *commitWriteBody) router.CommitWrite {
+		return q.getRow(&write.rowFields, write.IsDeleted)
+	})
+	request.ReadKeys = decodeElements(q, "read_keys", body.ReadKeys, func(key *string) []byte { return q.decodeData("key", *key) })
+	request.ReadIntervals = decodeElements(q, "read_intervals", body.ReadIntervals, func(read *intervalBody) router.Interval {
+		return router.Interval{Prefix: q.decodeData("prefix", read.Prefix), Start: q.decodeData("start", read.Start), End: q.decodeData("end", read.End)}
+	})
 	return request
 }
 
@@ -143,6 +131,7 @@ type incrementBody struct {
 	Delta       jsontext.Value `json:"delta"`
 	IfTimestamp *string        `json:"if_timestamp"`
 	optionFields
+	requestFields
 }
 
 func (h *handler) serveIncrement(w http.ResponseWriter, r *http.Request) error {

@@ -12,6 +12,7 @@ type deleteRangeBody struct {
 	End    *string `json:"end"`
 	IsAll  bool    `json:"all"`
 	optionFields
+	requestFields
 }
 
 func (h *handler) serveDeleteRange(w http.ResponseWriter, r *http.Request) error {

@@ -39,7 +39,7 @@ func TestNullAndEmptyOptionsAreRefused(t *testing.T) {
 func TestExpiryAtTheEpochIsNotTakenForNone(t *testing.T) {
 	for _, text := range []string{"0", "1970-01-01T00:00:00Z"} {
 		q := &query{}
-		if write := q.getWrite(&writeBody{Key: new("a"), Value: new("v"), ExpiresAt: &text}, false); write.ExpiresAt != 1 || q.err != nil {
+		if write := q.getRow(&rowFields{Key: new("a"), Value: new("v"), ExpiresAt: &text}, false); write.ExpiresAt != 1 || q.err != nil {
 			t.Errorf("expires_at %q became %d, with error %v; expected the earliest expiry", text, write.ExpiresAt, q.err)
 		}
 	}

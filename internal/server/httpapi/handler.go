@@ -10,7 +10,8 @@ import (
 )
 
 type handler struct {
-	gateway *gateway.Gateway
+	gateway  *gateway.Gateway
+	callHold HoldFunc
 	// encodingGate leaves processor time for the rest of the node while large responses wait to be encoded.
 	encodingGate *budget.Gate
 }
@@ -27,9 +28,14 @@ var operations = []struct {
 	{http.MethodGet, WatchPath, security.RoleReader, (*handler).serveWatch},
 	{http.MethodPost, "/v1/put", security.RoleWriter, (*handler).servePut},
 	{http.MethodPost, "/v1/delete", security.RoleWriter, (*handler).serveDelete},
+	{http.MethodPost, batchPath, security.RoleWriter, (*handler).serveBatch},
 	{http.MethodPost, commitPath, security.RoleWriter, (*handler).serveCommit},
 	{http.MethodPost, "/v1/increment", security.RoleWriter, (*handler).serveIncrement},
 	{http.MethodPost, "/v1/delete-range", security.RoleWriter, (*handler).serveDeleteRange},
+	{http.MethodPost, "/v1/create-hold", security.RoleReader, (*handler).serveCreateHold},
+	{http.MethodPost, "/v1/renew-hold", security.RoleReader, (*handler).serveRenewHold},
+	{http.MethodPost, "/v1/release-hold", security.RoleReader, (*handler).serveReleaseHold},
+	{http.MethodGet, "/v1/openapi.json", security.RoleReader, (*handler).serveOpenAPI},
 }
 
 // AddRoles adds the roles of the data endpoints to policy, and returns it.
@@ -40,10 +46,18 @@ func AddRoles(policy security.Policy) security.Policy {
 	return policy
 }
 
+// ListPaths returns the paths of the data endpoints.
+func ListPaths() (paths []string) {
+	for _, operation := range operations {
+		paths = append(paths, operation.path)
+	}
+	return paths
+}
+
 // Register adds the data endpoints to mux. The caller authorizes the requests with AddRoles,
 // and bounds their memory with EnableAdmission.
-func Register(mux *http.ServeMux, client *router.Client) {
-	h := &handler{gateway: gateway.New(client), encodingGate: budget.NewGate()}
+func Register(mux *http.ServeMux, client *router.Client, callHold HoldFunc) {
+	h := &handler{gateway: gateway.New(client), callHold: callHold, encodingGate: budget.NewGate()}
 	for _, operation := range operations {
 		serve := func(w http.ResponseWriter, r *http.Request) error { return operation.serve(h, w, r) }
 		mux.Handle(operation.method+" "+operation.path, serveData(serve))

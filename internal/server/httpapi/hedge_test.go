@@ -12,7 +12,7 @@ func TestHedgedGetsAndScansReturnTheirRows(t *testing.T) {
 	cluster, gatewayNode := fakecluster.StartWithHedgingGateway(fakecluster.Config{SplitKeys: []string{"b", "c"}})
 	t.Cleanup(cluster.Close)
 	api := &testAPI{t, cluster, http.NewServeMux()}
-	Register(api.mux, gatewayNode.GetGateway())
+	Register(api.mux, gatewayNode.GetGateway(), nil)
 	valueBytes := map[string]int{"a": 1, "b": 2000, "c": 200_000, "d": 10}
 	for key, byteCount := range valueBytes {
 		cluster.Load(key, strings.Repeat(key, byteCount))

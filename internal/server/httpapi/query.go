@@ -84,7 +84,7 @@ func parseQuery(r *http.Request, known []string) *query {
 		case nameErr != nil || valueErr != nil:
 			q.recordError(newArgumentError("parameter %.64q has a malformed percent escape", pair))
 		case !slices.Contains(known, name):
-			q.recordError(newArgumentError("parameter %.64q is not known, expected one of %s", name, strings.Join(known, ", ")))
+			q.recordError(newArgumentError("parameter %.64q is not known, expected one of %s", name, cmp.Or(strings.Join(known, ", "), "none")))
 		case q.hasParameter(name):
 			q.recordError(newArgumentError("parameter %s is repeated", name))
 		case value == "" && !slices.Contains(dataParameters, name):
@@ -156,7 +156,7 @@ func (q *query) parseTimestamp(name, text string) router.Timestamp {
 	// The "+" of a time zone arrives as a space unless it is escaped.
 	timestamp, err := hlc.ParseTimestamp(strings.Replace(text, " ", "+", 1))
 	if err != nil {
-		q.recordError(newArgumentError("%s is %.64q, expected Unix nanoseconds or an RFC 3339 time from 1970 to 2262", name, text))
+		q.recordError(newArgumentError("%s is %.64q: %v", name, text, err))
 	}
 	return timestamp
 }

@@ -28,7 +28,7 @@ func (h *handler) serveGet(w http.ResponseWriter, r *http.Request) error {
 	if err = cmp.Or(err, h.recheckTimeOfDay(q, options, result.ReadTimestamp)); err != nil {
 		return err
 	}
-	return h.writeReadResult(w, &result, q.encoding, false)
+	return h.writeReadResult(w, r, &result, q.encoding, false)
 }
 
 func (h *handler) serveScan(w http.ResponseWriter, r *http.Request) error {
@@ -44,7 +44,7 @@ func (h *handler) serveScan(w http.ResponseWriter, r *http.Request) error {
 	if err = cmp.Or(err, h.recheckTimeOfDay(q, options, page.ReadTimestamp)); err != nil {
 		return err
 	}
-	return h.writeReadResult(w, &page, q.encoding, request.KeysOnly)
+	return h.writeReadResult(w, r, &page, q.encoding, request.KeysOnly)
 }
 
 func (h *handler) getReadOptions(q *query, r *http.Request) router.ReadOptions {
@@ -76,8 +76,8 @@ func (h *handler) recheckTimeOfDay(q *query, options router.ReadOptions, readTim
 }
 
 // writeReadResult ends the lifetime of the rows of result.
-func (h *handler) writeReadResult(w http.ResponseWriter, result *router.ReadResult, encoding Encoding, omitsValues bool) error {
-	const fieldsBytes, maxUngatedBytes = 128, 16 << 10
+func (h *handler) writeReadResult(w http.ResponseWriter, r *http.Request, result *router.ReadResult, encoding Encoding, omitsValues bool) error {
+	const fieldsBytes = 128
 	overheadBytes, dataBytes := fieldsBytes*(1+len(result.ServedBy))+fieldsBytes/2*len(result.Items)+len(result.Cursor), 0
 	for _, item := range result.Items {
 		if dataBytes += len(item.Key) + len(item.Value); item.ExpiresAt != 0 {
@@ -115,10 +115,7 @@ func (h *handler) writeReadResult(w http.ResponseWriter, result *router.ReadResu
 	if !reserveResponse(w, max(size, len(body))) {
 		return budget.ErrExhausted
 	}
-	header := w.Header()
-	header["Content-Type"], header["Content-Length"] = jsonContentTypes, []string{strconv.Itoa(len(body))}
-	// This fails only if the client has gone.
-	_, _ = w.Write(body)
+	h.sendBody(w, r, body)
 	return nil
 }
 

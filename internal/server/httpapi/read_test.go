@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"errors"
+	"net/http"
 	"net/http/httptest"
 	"runtime"
 	"slices"
@@ -19,7 +20,7 @@ func TestEscapesAreAdmittedBeforeTheyAreAllocated(t *testing.T) {
 	writer := &admittedWriter{ResponseWriter: httptest.NewRecorder(), conn: &clientConn{memory: budget.NewPool(poolBytes).NewShare().NewReservation()}}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	err := (&handler{encodingGate: budget.NewGate()}).writeReadResult(writer, &result, EncodingText, false)
+	err := (&handler{encodingGate: budget.NewGate()}).writeReadResult(writer, httptest.NewRequest(http.MethodGet, "/v1/get", nil), &result, EncodingText, false)
 	runtime.ReadMemStats(&after)
 	if allocatedBytes := after.TotalAlloc - before.TotalAlloc; !errors.Is(err, budget.ErrExhausted) || allocatedBytes > poolBytes {
 		t.Errorf("error is %v after %d allocated bytes, expected overloaded within %d", err, allocatedBytes, poolBytes)

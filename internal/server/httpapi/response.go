@@ -78,27 +78,35 @@ func encodeError(header http.Header, err error) (status int, wrapped map[string]
 // WriteJSON sends body with status 200.
 func WriteJSON(w http.ResponseWriter, body any) { writeStatusAndJSON(w, http.StatusOK, body) }
 
-func writeStatusAndJSON(w http.ResponseWriter, status int, body any) {
+func encodeJSON(body any) []byte {
 	var encoded bytes.Buffer
 	encoder := json.NewEncoder(&encoded)
 	encoder.SetEscapeHTML(false)
 	_ = encoder.Encode(body) // Every body is a type that JSON can represent.
-	if status == http.StatusOK && !reserveResponse(w, encoded.Len()) {
+	return encoded.Bytes()
+}
+
+func writeStatusAndJSON(w http.ResponseWriter, status int, body any) {
+	encoded := encodeJSON(body)
+	if status == http.StatusOK && !reserveResponse(w, len(encoded)) {
 		WriteError(w, budget.ErrExhausted)
 		return
 	}
 	w.Header().Set("Content-Type", jsonContentType)
 	w.WriteHeader(status)
 	// This fails only if the client has gone.
-	_, _ = w.Write(encoded.Bytes())
+	_, _ = w.Write(encoded)
 }
 
 // maxBodyBytes admits the largest key and value with every byte escaped as \u00XX.
 const maxBodyBytes = 6*(meta.MaxKeyBytes+meta.MaxValueBytes) + 64<<10
 
 func getMaxBodyBytes(r *http.Request) int64 {
-	if r.URL.Path == commitPath {
+	switch r.URL.Path {
+	case commitPath:
 		return MaxCommitBodyBytes
+	case batchPath:
+		return maxBatchBodyBytes
 	}
 	return maxBodyBytes
 }
@@ -117,8 +125,8 @@ func DecodeBody(w http.ResponseWriter, r *http.Request, target any, nullableFiel
 		_, err = body.ReadFrom(http.MaxBytesReader(w, r.Body, maxBytes))
 	}
 	if _, isOversized := errors.AsType[*http.MaxBytesError](err); isOversized || r.ContentLength > maxBytes {
-		return newArgumentError("request body exceeds %d bytes; a value may have at most %d bytes, and a commit %d",
-			maxBytes, meta.MaxValueBytes, meta.MaxTransactionBytes)
+		return newArgumentError("request body exceeds %d bytes; a value may have at most %d bytes, a commit %d, and a batch %d",
+			maxBytes, meta.MaxValueBytes, meta.MaxTransactionBytes, meta.MaxRequestBytes)
 	}
 	if errors.Is(err, budget.ErrExhausted) {
 		return err

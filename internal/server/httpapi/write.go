@@ -8,29 +8,49 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
+	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 	"github.com/tidemark-db/tidemark/internal/net/socket"
 )
 
 // writeBody is the JSON of a put or a delete. Timestamps are strings, because many JSON libraries
 // round numbers of this size.
 type writeBody struct {
-	Key         *string `json:"key"`
-	Value       *string `json:"value"`
+	writeFields
+	requestFields
+}
+
+// writeFields describe one put or delete.
+type writeFields struct {
+	rowFields
 	IfTimestamp *string `json:"if_timestamp"`
-	TTL         *string `json:"ttl"`
-	ExpiresAt   *string `json:"expires_at"`
 	optionFields
 }
 
-// optionFields are part of the body of every write.
+// rowFields are what a put stores. A delete has only a key.
+type rowFields struct {
+	Key       *string `json:"key"`
+	Value     *string `json:"value"`
+	TTL       *string `json:"ttl"`
+	ExpiresAt *string `json:"expires_at"`
+}
+
+// optionFields are part of every write.
 type optionFields struct {
 	MinTimestamp *string `json:"min_timestamp"`
 	MaxTimestamp *string `json:"max_timestamp"`
 	RequestID    *string `json:"request_id"`
-	// Encoding and Timeout may be given here or in the query.
+}
+
+// requestFields are part of every body. They may be given in the query instead.
+type requestFields struct {
 	Encoding *string `json:"encoding"`
 	Timeout  *string `json:"timeout"`
 }
+
+// requestBody is the JSON of a POST.
+type requestBody interface{ getRequestFields() *requestFields }
+
+func (f *requestFields) getRequestFields() *requestFields { return f }
 
 func (h *handler) servePut(w http.ResponseWriter, r *http.Request) error {
 	return h.serveWrite(w, r, false)
@@ -49,7 +69,7 @@ type writeResponse struct {
 func (h *handler) serveWrite(w http.ResponseWriter, r *http.Request, isDelete bool) error {
 	var body writeBody
 	var write router.Write
-	q, err := h.receiveWrite(w, r, &body, func(q *query) { write = q.getWrite(&body, isDelete) })
+	q, err := h.receiveWrite(w, r, &body, func(q *query) { write = q.getWrite(&body.writeFields, isDelete) })
 	if err != nil {
 		return err
 	}
@@ -73,7 +93,7 @@ func CheckClientConnected(r *http.Request) error {
 }
 
 // receiveWrite decodes body, and then calls parseFields. The result has the rest of the request's timeout.
-func (h *handler) receiveWrite(w http.ResponseWriter, r *http.Request, body any, parseFields func(*query)) (*query, error) {
+func (h *handler) receiveWrite(w http.ResponseWriter, r *http.Request, body requestBody, parseFields func(*query)) (*query, error) {
 	q := parseQuery(r, writeParameters)
 	if q.err != nil {
 		return nil, q.err
@@ -83,6 +103,7 @@ func (h *handler) receiveWrite(w http.ResponseWriter, r *http.Request, body any,
 	if err := DecodeBody(w, r, body); err != nil {
 		return nil, err
 	}
+	q.applyRequestFields(body.getRequestFields())
 	if parseFields(q); q.err != nil {
 		return nil, q.err
 	}
@@ -99,20 +120,37 @@ func (h *handler) receiveWrite(w http.ResponseWriter, r *http.Request, body any,
 	return q, nil
 }
 
-func (q *query) getWrite(body *writeBody, isDelete bool) router.Write {
-	write := router.Write{IsDelete: isDelete, WriteOptions: q.getWriteOptions(&body.optionFields, body.IfTimestamp)}
-	write.Key = q.decodeData("key", q.requireField("key", body.Key))
-	if !isDelete || body.Value != nil {
-		write.Value = q.decodeData("value", q.requireField("value", body.Value))
+func (q *query) getWrite(fields *writeFields, isDelete bool) router.Write {
+	write := router.Write{IsDelete: isDelete, WriteOptions: q.getWriteOptions(&fields.optionFields, fields.IfTimestamp)}
+	row := q.getRow(&fields.rowFields, isDelete)
+	write.Key, write.Value, write.TTL, write.ExpiresAt = row.Key, row.Value, row.TTL, row.ExpiresAt
+	return write
+}
+
+func (q *query) getRow(fields *rowFields, isDelete bool) router.CommitWrite {
+	row := router.CommitWrite{Key: q.decodeData("key", q.requireField("key", fields.Key)), IsDelete: isDelete}
+	if !isDelete || fields.Value != nil {
+		row.Value = q.decodeData("value", q.requireField("value", fields.Value))
 	}
-	if write.TTL = q.parseTTL(body.TTL); body.ExpiresAt != nil {
+	if row.TTL = q.parseTTL(fields.TTL); fields.ExpiresAt != nil {
 		// The Go client would take zero for no expiry.
-		write.ExpiresAt = cmp.Or(q.parseWriteTime("expires_at", *body.ExpiresAt), 1)
-		if hlc.IsTimeOfDay(*body.ExpiresAt) && meta.IsInCoarserUnit(write.ExpiresAt) {
-			write.ExpiresAt = 1 // RFC 3339 has no unit to mistake, and both times have passed.
+		row.ExpiresAt = cmp.Or(q.parseWriteTime("expires_at", *fields.ExpiresAt), 1)
+		if hlc.FindCoarserUnit(row.ExpiresAt) != "" {
+			row.ExpiresAt = 1 // It was in RFC 3339, which has no unit to mistake, and both times have passed.
 		}
 	}
-	return write
+	return row
+}
+
+// decodeElements calls decode for each element of the list name. Its error names the element.
+func decodeElements[Element, Decoded any](q *query, name string, elements []Element, decode func(*Element) Decoded) []Decoded {
+	decoded := make([]Decoded, 0, len(elements))
+	for index := 0; index < len(elements) && q.err == nil; index++ {
+		if decoded = append(decoded, decode(&elements[index])); q.err != nil {
+			q.err = newArgumentError("%s[%d]: %s", name, index, apiconvert.ToUserError(q.err).Message)
+		}
+	}
+	return decoded
 }
 
 // parseTTL returns zero for nil.
@@ -129,11 +167,14 @@ func (q *query) parseTTL(text *string) time.Duration {
 	return ttl
 }
 
-// getWriteOptions also applies the encoding, so it precedes the decoding of keys and values.
-func (q *query) getWriteOptions(fields *optionFields, ifTimestamp *string) (options router.WriteOptions) {
+// applyRequestFields sets the encoding, so it precedes the decoding of keys and values.
+func (q *query) applyRequestFields(fields *requestFields) {
 	q.mergeField("encoding", fields.Encoding)
 	q.mergeField("timeout", fields.Timeout)
 	q.parseCommonParameters()
+}
+
+func (q *query) getWriteOptions(fields *optionFields, ifTimestamp *string) (options router.WriteOptions) {
 	if fields.RequestID != nil {
 		if options.RequestID = *fields.RequestID; options.RequestID == "" {
 			q.recordError(newEmptyOptionError("request_id"))

@@ -38,6 +38,15 @@ func (q *query) parseWriteTime(name, text string) router.Timestamp {
 	return q.parseTimestamp(name, text)
 }
 
+// parseReadTime is for a time whose rows the request relies on. It returns zero for nil.
+func (q *query) parseReadTime(name string, text *string) router.Timestamp {
+	timestamp := q.parseOptionalTimestamp(name, text)
+	if text != nil && hlc.IsTimeOfDay(*text) {
+		q.timesOfDay.ReadTimestamp = timestamp
+	}
+	return timestamp
+}
+
 // checkWriteTimesOfDay leaves q.timeout unchanged, because the age of the request includes its wait.
 func (h *handler) checkWriteTimesOfDay(q *query, r *http.Request) error {
 	return q.timesOfDay.CheckTimes(func(timestamp router.Timestamp) error {

@@ -55,6 +55,7 @@ func registerNodeFlags(command *cobra.Command, config *server.Config) {
 	flags.StringVar(&config.ClusterID, "cluster-id", "", "the only cluster `ID` that the node creates or joins; guards against a repeated init")
 	flags.StringVar(&config.CertsDirectory, "certs-dir", "", "`directory` with ca.crt, node.crt, node.key and tokens; enables TLS and roles")
 	flags.BoolVar(&config.IsInsecure, "insecure", false, "allow addresses other than loopback without TLS; anyone who can connect has full access")
+	flags.StringSliceVar(&config.HTTPAllowedOrigins, "http-allowed-origins", nil, "`origins` whose web pages may call the data API with a token, such as https://ops.example.com; needs --certs-dir")
 	flags.Var((*byteSizeValue)(&config.MemoryBytes), "memory", "memory budget of the storage engine, caches and queues; a container's limit lowers it")
 	registerTimeoutFlags(command, config)
 	flags.Var((*byteSizeValue)(&config.SplitBytes), "split-size", "size above which a range splits")

@@ -1385,8 +1385,9 @@ type CommitWrite struct {
 	Key       []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Value     []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	IsDeleted bool                   `protobuf:"varint,3,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
-	// As in PutRequest.
+	// As in PutRequest. Releases before 0.7 ignore expires_at.
 	Ttl           *durationpb.Duration `protobuf:"bytes,4,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	ExpiresAt     int64                `protobuf:"varint,5,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1447,6 +1448,13 @@ func (x *CommitWrite) GetTtl() *durationpb.Duration {
 		return x.Ttl
 	}
 	return nil
+}
+
+func (x *CommitWrite) GetExpiresAt() int64 {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return 0
 }
 
 // Interval is either prefix, or [start, end). An empty end is the end of the keyspace.
@@ -2645,13 +2653,15 @@ const file_tidemark_v1_kv_proto_rawDesc = "" +
 	"\aresults\x18\x01 \x03(\v2\x18.tidemark.v1.WriteResultR\aresults\"<\n" +
 	"\x05Check\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
-	"\fif_timestamp\x18\x02 \x01(\x03R\vifTimestamp\"\x81\x01\n" +
+	"\fif_timestamp\x18\x02 \x01(\x03R\vifTimestamp\"\xa0\x01\n" +
 	"\vCommitWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1d\n" +
 	"\n" +
 	"is_deleted\x18\x03 \x01(\bR\tisDeleted\x12+\n" +
-	"\x03ttl\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\"J\n" +
+	"\x03ttl\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12\x1d\n" +
+	"\n" +
+	"expires_at\x18\x05 \x01(\x03R\texpiresAt\"J\n" +
 	"\bInterval\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -2744,7 +2754,7 @@ const file_tidemark_v1_kv_proto_rawDesc = "" +
 	"\x06Commit\x12\x1c.tidemark.v1.KVCommitRequest\x1a\x1d.tidemark.v1.KVCommitResponse\x12J\n" +
 	"\tIncrement\x12\x1d.tidemark.v1.IncrementRequest\x1a\x1e.tidemark.v1.IncrementResponse\x12P\n" +
 	"\vDeleteRange\x12\x1f.tidemark.v1.DeleteRangeRequest\x1a .tidemark.v1.DeleteRangeResponse\x12K\n" +
-	"\bPipeline\x12\x1c.tidemark.v1.PipelineRequest\x1a\x1d.tidemark.v1.PipelineResponse(\x010\x01B>Z<github.com/tidemark-db/tidemark/proto/tidemark/v1;tidemarkv1b\x06proto3"
+	"\bPipeline\x12\x1c.tidemark.v1.PipelineRequest\x1a\x1d.tidemark.v1.PipelineResponse(\x010\x01BGB\aKvProtoZ<github.com/tidemark-db/tidemark/proto/tidemark/v1;tidemarkv1b\x06proto3"
 
 var (
 	file_tidemark_v1_kv_proto_rawDescOnce sync.Once

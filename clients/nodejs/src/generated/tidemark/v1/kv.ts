@@ -144,6 +144,7 @@ export interface CommitWrite {
   value: Buffer;
   isDeleted: boolean;
   ttl?: Duration | undefined;
+  expiresAt: bigint;
 }
 
 export interface Interval {
@@ -1656,7 +1657,7 @@ export const Check: MessageFns<Check> = {
 };
 
 function createBaseCommitWrite(): CommitWrite {
-  return { key: Buffer.alloc(0), value: Buffer.alloc(0), isDeleted: false, ttl: undefined };
+  return { key: Buffer.alloc(0), value: Buffer.alloc(0), isDeleted: false, ttl: undefined, expiresAt: 0n };
 }
 
 export const CommitWrite: MessageFns<CommitWrite> = {
@@ -1672,6 +1673,12 @@ export const CommitWrite: MessageFns<CommitWrite> = {
     }
     if (message.ttl !== undefined) {
       Duration.encode(message.ttl, writer.uint32(34).fork()).join();
+    }
+    if (message.expiresAt !== 0n) {
+      if (BigInt.asIntN(64, message.expiresAt) !== message.expiresAt) {
+        throw new globalThis.Error("value provided for field message.expiresAt of type int64 too large");
+      }
+      writer.uint32(40).int64(message.expiresAt);
     }
     return writer;
   },
@@ -1719,6 +1726,14 @@ export const CommitWrite: MessageFns<CommitWrite> = {
             }
 
             message.ttl = Duration.decode(reader, reader.uint32());
+            continue;
+          }
+          case 5: {
+            if (tag !== 40) {
+              break;
+            }
+
+            message.expiresAt = reader.int64() as bigint;
             continue;
           }
         }
