@@ -136,7 +136,7 @@ var stallMutations = []Mutation{
 	newMutation("A replaced leaseholder keeps requests waiting", inPackage("testing/sim", "TestReplacedLeaseholderRefusesWithoutWaiting"),
 		newEdit("kv/store/write.go", " || wt.availability.mayBeReplaced(r)", "")),
 	newMutation("A member with an outdated directory hides a moved replica", inPackage("kv/router", "TestCallsFindMovedReplicasAlthoughTheNearestDirectoryIsOutdated"),
-		newEdit("kv/router/ranges.go", "refreshPageRanges, skipOutdated)", "refreshPageRanges, acceptOutdated)")),
+		newEdit("kv/router/directory/ranges.go", "refreshPageRanges, skipOutdated)", "refreshPageRanges, acceptOutdated)")),
 	newMutation("A move of several replicas leaves a region without a voter", inPackage("testing/sim", "TestMoveOfSeveralReplicasKeepsAVoterInEachRegion"),
 		newEdit("kv/store/replica_change.go", "isReplacement(incoming) || outgoing == 0 && !slices.ContainsFunc(members, isReplacement)", "outgoing == 0 || isReplacement(voter)"),
 		newEdit("kv/store/replica_change.go", " || !isAllowed(voter)", "")),
@@ -145,7 +145,7 @@ var stallMutations = []Mutation{
 	newMutation("The leaseholder refuses a fallback read as the follower did", randomSeeds,
 		newEdit("kv/store/ondemand.go", "\tr.history.Raise(c.timestamp)\n", "")),
 	newMutation("Clients keep reading remotely after the local replica is back", inPackage("kv/router", "TestReadsLeaveAFailedReplicaAndReturn"),
-		newEdit("kv/router/routing.go", "\t\tcandidate.startProbe(now)\n", "")),
+		newEdit("kv/router/routing.go", "\t\tcandidate.StartProbe(now)\n", "")),
 	newMutation("Reads that fall back to a leaseholder queue without bound", inPackage("kv/store", "TestPendingReadsAreBounded"),
 		newEdit("kv/flowcontrol/admission.go", "if pendingBytes <= limitBytes", "if pendingBytes > 0")),
 }
