@@ -64,7 +64,11 @@ func (rd *Reader[R]) readPointGroup(reads []meta.PointRead, output meta.PointWri
 	previousCount, interval := rd.pointReadCount.Add(uint32(len(allowed)))-uint32(len(allowed)), rd.config.SampleInterval
 	sampledIndex := int(interval - 1 - previousCount%interval)
 	for index, read := range allowed {
-		read.IsUncached = !lookups[index].IsCached
+		if read.IsUncached = !lookups[index].IsCached; read.IsUncached {
+			// The Read that follows needs these.
+			prefetch.LoadObject(rd.replicas.GetView(views[index].Replica))
+			prefetch.LoadObject(views[index].Info.Descriptor)
+		}
 		// Data is deleted only after the view is replaced.
 		if v, lookup := views[index], &lookups[index]; lookup.IsCached && !v.IsReplaced() {
 			version := lookup.GetVersion()

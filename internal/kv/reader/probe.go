@@ -8,11 +8,22 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
 )
 
+// probeInterval is the time between the gets that are made to wait for the disk, so that it is timed.
+const probeInterval = 20 * time.Millisecond
+
 // readProbe times one uncached get of a single key at a time. Larger reads take long on a healthy disk too.
 // It is safe for concurrent use.
 type readProbe struct {
 	// startedAt is the hlc.Instant of the read in progress, or zero. endedAt and lastDuration describe the one before it.
 	startedAt, endedAt, lastDuration atomic.Int64
+	// claimedAt is the hlc.Instant of the last successful tryClaim.
+	claimedAt atomic.Int64
+}
+
+// tryClaim reports whether the caller's read, which may not wait, should be left to an attempt that does.
+func (p *readProbe) tryClaim(clock *hlc.ClusterClock) bool {
+	now, claimedAt := clock.ReadMonotonic(), p.claimedAt.Load()
+	return now.Sub(hlc.Instant(claimedAt)) >= probeInterval && p.claimedAt.CompareAndSwap(claimedAt, int64(now))
 }
 
 // tryStart reports whether the caller's read is the one to be timed.

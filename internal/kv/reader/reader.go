@@ -81,18 +81,21 @@ func (rd *Reader[R]) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult
 		return meta.ReadResult{}, NewNotClosedError(before.Info, closed, result.Timestamp)
 	}
 
-	if !read.IsCacheOnly && !read.IsScan && len(read.Keys) == 1 && rd.probe.tryStart(rd.config.Time) {
-		defer rd.probe.finishRead(rd.config.Time)
+	if !read.IsScan && len(read.Keys) == 1 {
+		switch {
+		case !read.IsCacheOnly && rd.probe.tryStart(rd.config.Time):
+			defer rd.probe.finishRead(rd.config.Time)
+		case read.IsCacheOnly && read.Blocks != nil && read.Blocks.IsFirstAttempt() && rd.probe.tryClaim(rd.config.Time):
+			return meta.ReadResult{}, meta.ErrNotCached
+		}
 	}
 	// The storage view opens only now, so it includes everything that the closed timestamp covers.
 	var resumeKey []byte
 	var rowCount int
 	var err error
 	switch {
-	case !read.IsScan && read.IsCacheOnly:
-		err = rd.config.Data.GetCached(read.Keys, result.Timestamp, rows)
 	case !read.IsScan:
-		err = rd.config.Data.Get(read.Keys, result.Timestamp, rows)
+		err = rd.config.Data.ReadKeys(read, result.Timestamp, rows)
 	case read.RowLimit > 0:
 		resumeKey, rowCount, err = rd.config.Data.ReadSpan(read, result.Timestamp, rows)
 	}

@@ -32,6 +32,7 @@ type connection struct {
 	// Reads that take long leave the goroutine. Those that the cache can answer never queue behind the others.
 	largeReads, uncachedReads largeReadQueue
 	misses, scanMisses        missQueue
+	polled                    polledReads
 	burst                     replyBurst
 
 	// Used only by the connection's goroutine.
@@ -154,6 +155,7 @@ func (c *connection) appendPong(buffer []byte) []byte {
 // serveRequests alternates between one read of the stream and one write, until either fails.
 func (c *connection) serveRequests() {
 	defer c.inline.resetBuffer()
+	defer c.service.diskQueue.Submit()
 	defer c.flushDeferred()
 	defer c.isDisconnected.Store(true)
 	for {
@@ -176,9 +178,9 @@ func (c *connection) serveRequests() {
 
 // serveFrames answers the frames that have arrived, and reports whether the connection is still usable.
 func (c *connection) serveFrames() bool {
-	needsInspection := c.caller.NeedsInspection()
+	needsInspection, frameCount := c.caller.NeedsInspection(), 0
 	for frame, isComplete := c.reader.TakeFrame(); isComplete; frame, isComplete = c.reader.TakeFrame() {
-		if needsInspection && !c.inspectFrame(frame) {
+		if frameCount++; needsInspection && !c.inspectFrame(frame) {
 			if !c.flushIfFull() {
 				return false
 			}
@@ -195,7 +197,10 @@ func (c *connection) serveFrames() bool {
 	c.recordLoad()
 	isUsable := c.servePoints()
 	c.flushDeferred()
-	return isUsable && c.flushReplies(&c.inline)
+	c.finishPolledReads(frameCount)
+	isUsable = isUsable && c.flushReplies(&c.inline)
+	c.service.diskQueue.Submit()
+	return isUsable
 }
 
 func (c *connection) flushIfFull() bool { return !c.inline.needsFlush() || c.flushReplies(&c.inline) }

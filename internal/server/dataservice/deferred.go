@@ -1,6 +1,7 @@
 package dataservice
 
 import (
+	"github.com/tidemark-db/tidemark/internal/base/blockio"
 	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -38,6 +39,11 @@ type deferredRead struct {
 	outcome  readOutcome
 	// queuedAt is when the read entered a missQueue.
 	queuedAt hlc.Instant
+	// blocks is that of request from the read's first miss on. mustWait is true if the diskQueue cannot load what it lacks.
+	blocks   blockio.Set
+	mustWait bool
+	// isPolled is true while the diskQueue has the read, and it belongs to polledReads.
+	isPolled bool
 }
 
 // deferRead takes over c.request.
@@ -66,7 +72,7 @@ func (c *connection) deferRead(frame dataprotocol.Frame, outcome readOutcome) {
 		}
 	case outcome != outcomeNotCached || hasGoroutine || read.request.IsScan:
 		read.continueRead(outcome)
-	default:
+	case !c.tryMissInline(read):
 		if c.newMisses = append(c.newMisses, read); len(c.newMisses) == maxMissGroupLength {
 			c.flushMisses()
 		}
@@ -86,7 +92,11 @@ func (c *connection) flushDeferred() {
 
 // continueRead starts the next step, or follows the write of the reply.
 func (r *deferredRead) continueRead(outcome readOutcome) {
-	switch {
+	if outcome != outcomeNotCached {
+		r.blocks.Release()
+		r.request.Blocks, r.mustWait = nil, false
+	}
+	switch queue := &r.conn.service.diskQueue; {
 	case outcome == outcomeAnswered:
 		r.memory.Close()
 	case outcome == outcomeNotClosed && r.memory.MarkWaiting():
@@ -99,9 +109,25 @@ func (r *deferredRead) continueRead(outcome readOutcome) {
 	case r.request.IsLarge():
 		r.conn.getLargeQueue(outcome).length.Add(1)
 		go r.runLarge(outcome)
-	case !r.conn.queueMisses(r):
+	case r.request.Blocks == nil:
+		r.queueAttempt()
+	case queue.Add(&r.blocks, r, true):
+		queue.Submit()
+	default:
+		r.queueWaitingAttempt()
+	}
+}
+
+// queueAttempt leaves the next attempt to a worker.
+func (r *deferredRead) queueAttempt() {
+	if !r.conn.queueMisses(r) {
 		r.completeRequest(0, errMissesCongested)
 	}
+}
+
+func (r *deferredRead) queueWaitingAttempt() {
+	r.mustWait = true
+	r.queueAttempt()
 }
 
 func (r *deferredRead) completeRequest(timestamp hlc.Timestamp, requestErr *meta.Error) {

@@ -1,7 +1,6 @@
 package dataservice
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -56,33 +55,15 @@ func (g *InlineGetter) AppendResponse(reply, encodedRequest []byte, caller *secu
 	if !isLocal {
 		return nil, nil
 	}
-	extended, isMiss := g.readResponse(reply, &read, g.service.config.Store, true)
+	get := &deferredGet{getter: InlineGetter{service: g.service, gateway: g.gateway}, read: read}
+	if len(read.Keys) <= maxInlineKeyCount && g.service.diskQueue.HasCapacity() {
+		get.read.Blocks = &get.blocks
+	}
+	extended, isMiss := get.tryAnswer(reply, g.service.config.Store)
 	if !isMiss {
 		return extended, nil
 	}
-	return nil, g.deferGet(read.Keys, func() []byte {
-		response, _ := (&InlineGetter{service: g.service, gateway: g.gateway}).readResponse(nil, &read, &g.service.backgroundReader, false)
-		return response
-	})
-}
-
-// deferGet runs getResponse on one worker, where the way through grpc-go takes three goroutines and two timers.
-// It first replaces keys with copies.
-func (g *InlineGetter) deferGet(keys [][]byte, getResponse func() []byte) inlinegrpc.DeferFunc {
-	for i, key := range keys {
-		keys[i] = bytes.Clone(key)
-	}
-	return func(finish func(response []byte)) bool {
-		s := g.service
-		if !s.deferredGetTokens.TryAcquire(1) {
-			return false
-		}
-		s.missWorkers.startTask(func() {
-			defer s.deferredGetTokens.Release(1)
-			finish(getResponse())
-		})
-		return true
-	}
+	return nil, get.startGet
 }
 
 // readResponse returns nil unless it has answered. isMiss is true if only isCacheOnly has prevented that.

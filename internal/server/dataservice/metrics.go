@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/tidemark-db/tidemark/internal/base/blockio"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
@@ -32,6 +33,13 @@ func newReadMetrics(registerer prometheus.Registerer) *readMetrics {
 		followerReads:    reads.WithLabelValues(roleFollower, outcomeOK),
 		leaseholderReads: reads.WithLabelValues(roleLeaseholder, outcomeOK),
 	}
+}
+
+func registerDiskMetrics(registerer prometheus.Registerer, queue *blockio.Queue) {
+	promauto.With(registerer).NewCounterFunc(prometheus.CounterOpts{
+		Name: "tidemark_asynchronous_disk_reads_total",
+		Help: "Reads from the disk, for misses of the read cache, that have occupied no thread.",
+	}, func() float64 { return float64(queue.GetLoadedCount()) })
 }
 
 func (m *readMetrics) countError(requestErr *meta.Error, nodeID meta.NodeID) {

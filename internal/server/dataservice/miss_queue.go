@@ -27,7 +27,7 @@ const (
 
 var errMissesCongested = meta.NewError(meta.CodeOverloaded, "too many reads of this connection wait for the disk")
 
-// missQueue holds the small reads of one connection that the cache cannot answer. It is safe for concurrent use.
+// missQueue holds the small reads of one connection that the cache cannot answer, and that its goroutine does not attempt. It is safe for concurrent use.
 type missQueue struct {
 	mutex       sync.Mutex
 	queued      []*deferredRead
@@ -91,34 +91,55 @@ func (c *connection) serveMisses(queue *missQueue) {
 	service, memory := c.service, c.memory.NewReservation()
 	replies := service.acquireResponder(&memory)
 	defer service.releaseResponder(replies)
-	replies.mayReadDisk, replies.freeBytes = true, c.client.GetBufferBytes()
+	replies.freeBytes = c.client.GetBufferBytes()
 	var buffer [maxMissGroupLength]*deferredRead
 	for {
 		group, cutoff := queue.takeGroup(buffer[:], service.config.Time.ReadMonotonic())
 		if len(group) == 0 {
 			return
 		}
-		var outcomes [maxMissGroupLength]readOutcome
-		for index, read := range group {
-			if read.queuedAt < cutoff {
-				outcomes[index] = replies.settleError(read.callID, &read.request, errMissesCongested)
-				continue
-			}
-			service.diskReadTokens <- struct{}{}
-			outcomes[index] = read.tryAnswer(replies)
-			<-service.diskReadTokens
-			if replies.needsFlush() {
-				c.flushReplies(replies)
-			}
-		}
-		c.flushReplies(replies)
-		for index, read := range group {
-			read.continueRead(outcomes[index])
-		}
+		c.serveMissGroup(group, cutoff, replies)
 		if len(group) == maxMissGroupLength {
 			// Connections take turns by groups, instead of by the runtime's time slices of 10 ms for each worker.
 			runtime.Gosched()
 		}
+	}
+}
+
+// serveMissGroup first makes the attempts that do not wait, and starts their loads together.
+func (c *connection) serveMissGroup(group []*deferredRead, cutoff hlc.Instant, replies *responder) {
+	service, keptCount := c.service, 0
+	replies.mayReadDisk = false
+	for _, read := range group {
+		read.request.Blocks, read.outcome = &read.blocks, outcomeNotCached
+		if read.queuedAt < cutoff {
+			read.outcome = replies.settleError(read.callID, &read.request, errMissesCongested)
+		} else if !read.mustWait && (service.diskQueue.HasCapacity() || !read.blocks.IsFirstAttempt()) {
+			if read.appendReply(replies); read.outcome == outcomeNotCached && service.diskQueue.Add(&read.blocks, read, true) {
+				continue
+			}
+		}
+		if group[keptCount], keptCount = read, keptCount+1; replies.needsFlush() {
+			c.flushReplies(replies)
+		}
+	}
+	service.diskQueue.Submit()
+	replies.mayReadDisk = true
+	for _, read := range group[:keptCount] {
+		if read.outcome != outcomeNotCached {
+			continue
+		}
+		read.blocks.AllowWaiting()
+		service.diskReadTokens <- struct{}{}
+		read.appendReply(replies)
+		<-service.diskReadTokens
+		if replies.needsFlush() {
+			c.flushReplies(replies)
+		}
+	}
+	c.flushReplies(replies)
+	for _, read := range group[:keptCount] {
+		read.continueRead(read.outcome)
 	}
 }
 

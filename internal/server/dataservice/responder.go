@@ -25,7 +25,7 @@ const (
 	outcomeLarge
 	// outcomeNotClosed needs the leaseholder to close a timestamp.
 	outcomeNotClosed
-	// outcomeNotCached needs a responder with mayReadDisk.
+	// outcomeNotCached needs the blocks that it has requested, or a responder with mayReadDisk.
 	outcomeNotCached
 )
 
@@ -169,7 +169,7 @@ func (r *responder) addClosedTimestamp(requestErr *meta.Error, request *dataprot
 // appendRows appends a KindRows or KindReplySize frame, or nothing. isClosedOnDemand means that this node closed the
 // timestamp for this request, and so answers as the leaseholder even if the lease has moved since.
 func (r *responder) appendRows(callID dataprotocol.CallID, request *dataprotocol.ReadRequest, isClosedOnDemand bool) *meta.Error {
-	if r.mayReadDisk || request.IsLarge() {
+	if r.mayReadDisk || request.IsLarge() || request.IsScan && request.Blocks != nil {
 		defer processors.RecordBlocking(time.Now(), request.IsLarge())
 	}
 	r.replyStart, r.rowError, request.IsCacheOnly = len(r.buffer), nil, !r.mayReadDisk

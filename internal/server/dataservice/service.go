@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tidemark-db/tidemark/internal/base/blockio"
 	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -74,6 +75,7 @@ type Service struct {
 	// largeReadGate leaves processor time for point reads while large reads queue. Those that need the disk have their own gate.
 	largeReadGate, uncachedReadGate *budget.Gate
 	diskReadTokens                  chan struct{}
+	diskQueue                       blockio.Queue
 	// deferredGetTokens bounds the workers of InlineGetters, which may wait for their clients.
 	deferredGetTokens *semaphore.Weighted
 	missWorkers       workerPool
@@ -105,6 +107,7 @@ func New(config Config) *Service {
 		connections:       map[*connection]struct{}{},
 		drained:           make(chan struct{}),
 	}
+	registerDiskMetrics(config.Registerer, &s.diskQueue)
 	s.missWorkers = workerPool{tasks: make(chan func()), stopped: s.drained}
 	s.inlineMemory = s.memory.NewShare().NewReservation()
 	s.backgroundReader.store = config.Store
@@ -153,6 +156,7 @@ func (s *Service) Shutdown(ctx context.Context) {
 func (s *Service) Close() {
 	s.Shutdown(context.Background())
 	s.backgroundReader.closeReader()
+	s.diskQueue.Close()
 }
 
 func (s *Service) addConnection(conn *connection) *meta.Error {

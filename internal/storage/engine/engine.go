@@ -3,7 +3,11 @@
 // An engine has no log and no write buffer. It changes only by ingestions of sorted tables, which are atomic and durable.
 package engine
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/tidemark-db/tidemark/internal/base/blockio"
+)
 
 // ErrNoSpace ends an optional ingestion. It has changed nothing, and the engine stays usable.
 var ErrNoSpace = errors.New("the disk has too little free space")
@@ -126,6 +130,9 @@ type Iterator interface {
 	SeekPrefixGE(key []byte) bool
 	// SetExpectsAbsence affects only the cost of the next seeks. Reading a table's filter first pays if the key is probably absent.
 	SetExpectsAbsence(expectsAbsence bool)
+	// SetBlocks precedes the first move, and applies to clones too. Unless blocks may wait, a move that needs the disk
+	// requests what it can in blocks, and fails with blockio.ErrWouldBlock.
+	SetBlocks(blocks *blockio.Set)
 	Next() bool
 	// SeekLT moves to the last key below key. Only Prev may follow it or Prev, until the next seek.
 	SeekLT(key []byte) bool

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tidemark-db/tidemark/internal/base/blockio"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/storage/engine"
@@ -118,6 +119,9 @@ type Cursor struct {
 	isLookup   bool
 	layerIndex int
 }
+
+// SetBlocks is that of engine.Iterator.
+func (c *Cursor) SetBlocks(blocks *blockio.Set) { c.lookup.iterator.SetBlocks(blocks) }
 
 // Err returns the error, if any, that ended the iteration.
 func (c *Cursor) Err() error { return c.err }

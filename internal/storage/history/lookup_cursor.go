@@ -25,6 +25,9 @@ func (s *Store) OpenLookupCursor() (*LookupCursor, error) {
 	return c, nil
 }
 
+// PrepareLookup makes the next lookups of key faster.
+func (c *LookupCursor) PrepareLookup(key []byte) { prefetchFilters(c.layerSet.sortedRuns, key) }
+
 // IsProbablyWrittenAfter estimates, without reading a table, whether key has versions above the timestamp after. It can err both ways.
 func (c *LookupCursor) IsProbablyWrittenAfter(key []byte, after hlc.Timestamp) bool {
 	matchCount := 0

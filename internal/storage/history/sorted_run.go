@@ -6,12 +6,12 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"sort"
 
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/keytree"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/storage/engine"
@@ -63,6 +63,8 @@ type sortedRun struct {
 	sizeBytes      int64
 	// intervals cover all keys, in order. Each range has its own, so the reads of unwritten ranges skip the sorted run.
 	intervals []keyInterval
+	// lastKeys has the last key of each interval, except in a sortedRunWriter.
+	lastKeys keytree.Tree
 	// filter is a Bloom filter of the keys, or empty if they are too many.
 	filter     []byte
 	fences     fenceSet
@@ -79,9 +81,13 @@ func (g *sortedRun) getFences() fenceSet { return g.fences }
 
 func (g *sortedRun) getTombstones() *tombstoneTree { return g.tombstones }
 
+func (g *sortedRun) indexIntervals() {
+	g.lastKeys = keytree.Build(len(g.intervals), func(index int) []byte { return g.intervals[index].last })
+}
+
 // findInterval returns the first interval that does not end before key, or nil.
 func (g *sortedRun) findInterval(key []byte) *keyInterval {
-	index := sort.Search(len(g.intervals), func(index int) bool { return bytes.Compare(g.intervals[index].last, key) >= 0 })
+	index := g.lastKeys.FindKey(key, nil)
 	if index == len(g.intervals) {
 		return nil
 	}
@@ -138,7 +144,7 @@ func (g *sortedRun) cutBefore(key []byte, remainingShare float64) *sortedRun {
 	if len(rest.intervals) > 0 && bytes.Compare(rest.intervals[0].first, key) < 0 {
 		rest.intervals[0].first = key
 	}
-	if rest.isEmpty() {
+	if rest.indexIntervals(); rest.isEmpty() {
 		return nil
 	}
 	return &rest
@@ -199,6 +205,7 @@ func decodeSummary(id sortedRunID, encoded []byte) (*sortedRun, error) {
 	for i := range g.intervals {
 		g.intervals[i] = keyInterval{first: decoder.ReadBytes(), last: decoder.ReadBytes()}
 	}
+	g.indexIntervals()
 	for decoder.HasMore() {
 		g.fences = g.fences.withFence(fence{Span: meta.Span{Start: decoder.ReadBytes(), End: decoder.ReadBytes()}})
 	}

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/blockio"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/storage/history"
@@ -45,6 +46,8 @@ type runLimits struct {
 	stopsAtCachedRows bool
 	// reloadsDiscardedRows loads again the rows that concurrent commits have kept out of the cache.
 	reloadsDiscardedRows bool
+	// blocks is that of the read that waits for the fill.
+	blocks *blockio.Set
 }
 
 // loadedRun describes a run fill.
@@ -66,12 +69,13 @@ func (s *Store) fillRun(span meta.Span, at hlc.Timestamp, limits runLimits) (loa
 	if fill == nil {
 		return loadedRun{}, nil
 	}
-	s.engineReadCount.Add(1)
 	rows := s.cache.AcquireRows(at)
 	defer rows.Release()
 	loaded, err := s.loadRun(rows, span, at, limits)
 	if err != nil {
 		rows = nil
+	} else {
+		s.engineReadCount.Add(1)
 	}
 	s.cache.FinishRunFill(fill, rows, loaded.nextKey, loaded.validFrom)
 	if err == nil && limits.reloadsDiscardedRows {
@@ -92,6 +96,7 @@ func (s *Store) loadRun(rows *rowcache.Rows, span meta.Span, at hlc.Timestamp, l
 	if err != nil {
 		return loaded, err
 	}
+	useBlocks(c, limits.blocks, limits.keyCount)
 	keyCount, listBytes := 0, 0
 	for c.SeekKey(span.Start); c.SkipAbsentKeys(); {
 		isCached := limits.stopsAtCachedRows && (keyCount+1)%cachedRowSampleInterval == 0 && s.cache.HasVersion(c.Key, at)

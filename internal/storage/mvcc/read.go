@@ -5,24 +5,37 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/tidemark-db/tidemark/internal/base/blockio"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/storage/history"
 	"github.com/tidemark-db/tidemark/internal/storage/rowcache"
 )
 
-// ErrNotCached ends a read that may use only the cache, and needs more.
-var ErrNotCached = errors.New("the read cache cannot answer the read")
+// ErrNotCached ends a read that may not wait, and needs the disk.
+var ErrNotCached = blockio.ErrWouldBlock
 
 // Get writes to rows the keys that exist at the timestamp at, in the order of keys.
 // After an error, discard the rows written.
 func (s *Store) Get(keys [][]byte, at hlc.Timestamp, rows meta.RowWriter) error {
-	return s.getKeys(keys, at, rows, maxRunFillsPerRead)
+	return s.ReadKeys(&meta.Read{Keys: keys}, at, rows)
+}
+
+// ReadKeys is Get with the keys and the options of read. With IsCacheOnly, it may return ErrNotCached.
+func (s *Store) ReadKeys(read *meta.Read, at hlc.Timestamp, rows meta.RowWriter) error {
+	if read.IsCacheOnly && read.Blocks == nil {
+		return s.GetCached(read.Keys, at, rows)
+	}
+	readAheadCount := 0
+	if read.Blocks.IsFirstAttempt() {
+		readAheadCount = maxRunFillsPerRead
+	}
+	return s.getKeys(read.Keys, at, rows, readAheadCount, read.Blocks)
 }
 
 // getKeys reads from the cache what it can, and loads the rest. Up to readAheadCount misses have their neighbours loaded too.
-func (s *Store) getKeys(keys [][]byte, at hlc.Timestamp, rows meta.RowWriter, readAheadCount int) error {
-	loader := rowLoader{store: s, at: max(at, 0)}
+func (s *Store) getKeys(keys [][]byte, at hlc.Timestamp, rows meta.RowWriter, readAheadCount int, blocks *blockio.Set) error {
+	loader := rowLoader{store: s, at: max(at, 0), blocks: blocks}
 	for groupLength := rowcache.MaxLookupCount; len(keys) > 0 && loader.err == nil; {
 		group := keys[:min(len(keys), groupLength)]
 		cachedCount := s.getCachedPrefix(group, loader.at, rows)
@@ -84,7 +97,7 @@ func (s *Store) GetCached(keys [][]byte, at hlc.Timestamp, rows meta.RowWriter) 
 // GetVersionLifetime describes the version of key that a read at the timestamp at returns.
 func (s *Store) GetVersionLifetime(key []byte, at hlc.Timestamp) (meta.Lifetime, error) {
 	var row meta.Lifetime
-	err := s.getKeys([][]byte{key}, at, &row, 0) // the caller is applying a write, so load no neighbours
+	err := s.getKeys([][]byte{key}, at, &row, 0, nil) // the caller is applying a write, so load no neighbours
 	return row, err
 }
 
@@ -96,8 +109,11 @@ func (s *Store) FindCachedVersionLifetime(key []byte, at hlc.Timestamp) (row met
 
 // rowLoader serves the cache misses of one read from the engine, and fills the cache.
 type rowLoader struct {
-	store *Store
-	at    hlc.Timestamp
+	store  *Store
+	at     hlc.Timestamp
+	blocks *blockio.Set
+	// isBlocked is true once a key has needed the disk, in an attempt that may not wait.
+	isBlocked bool
 	// The first miss acquires rows, if there is a cache, and then opens cursor.
 	rows   *rowcache.Rows
 	cursor *history.LookupCursor
@@ -105,22 +121,36 @@ type rowLoader struct {
 }
 
 // loadVersion returns key's visible version, which may have expired, or a tombstone. It is valid until the next call.
+// It is meaningless if closeLoader returns an error.
 func (l *rowLoader) loadVersion(key []byte) history.Version {
-	cache := l.store.cache
 	if l.cursor == nil {
-		if cache != nil {
-			l.rows = cache.AcquireRows(l.at)
+		if l.rows == nil && l.store.cache != nil {
+			l.rows = l.store.cache.AcquireRows(l.at)
 		}
 		if l.cursor, l.err = l.store.versions.OpenLookupCursor(); l.err != nil {
 			return history.Version{IsTombstone: true}
 		}
+		l.cursor.SetBlocks(l.blocks)
+	}
+	visible := l.lookUpVersion(key)
+	if l.err = l.cursor.Err(); errors.Is(l.err, ErrNotCached) {
+		// The next keys get a new cursor and request their blocks too, so that all are loaded together.
+		_ = l.cursor.Close() // The engine keeps any other error.
+		l.cursor, l.err, l.isBlocked = nil, nil, true
+		return history.Version{IsTombstone: true}
 	}
 	l.store.engineReadCount.Add(1)
+	return visible
+}
+
+func (l *rowLoader) lookUpVersion(key []byte) history.Version {
+	cache := l.store.cache
+	l.cursor.PrepareLookup(key)
 	// The cache would not keep a version that was overwritten long ago, so such a read seeks it directly.
 	if cache != nil && l.seekCacheableRow(key) {
 		l.rows.Clear()
 		visible, isLoaded := loadRow(l.rows, &l.cursor.Cursor, key, l.at)
-		if l.err = l.cursor.Err(); l.err != nil {
+		if l.cursor.Err() != nil {
 			return history.Version{IsTombstone: true}
 		}
 		if cache.TryFillRows(l.rows); isLoaded {
@@ -146,8 +176,11 @@ func (l *rowLoader) closeLoader() error {
 	if l.rows != nil {
 		l.rows.Release()
 	}
-	if l.cursor == nil {
-		return l.err
+	if l.cursor != nil {
+		l.err = cmp.Or(l.cursor.Close(), l.err)
 	}
-	return cmp.Or(l.cursor.Close(), l.err)
+	if l.err == nil && l.isBlocked {
+		return ErrNotCached
+	}
+	return l.err
 }

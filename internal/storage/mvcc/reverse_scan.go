@@ -53,11 +53,11 @@ func (s *Store) scanReverse(span meta.Span, at hlc.Timestamp, output *rowcache.S
 func (s *Store) readWindow(span meta.Span, at hlc.Timestamp, fillsCache bool, window *rowBuffer) error {
 	window.rows, window.data = window.rows[:0], window.data[:0]
 	if !fillsCache {
-		return s.scanEngine(span, at, &rowcache.ScanOutput{Rows: window, RowLimit: math.MaxInt})
+		return s.scanEngine(span, at, &rowcache.ScanOutput{Rows: window, RowLimit: math.MaxInt}, nil)
 	}
 	for {
 		output := rowcache.ScanOutput{Rows: window, RowLimit: maxFillingRowLimit}
-		if err := s.scanForward(span, at, &output); err != nil || output.ResumeKey == nil {
+		if err := s.scanForward(span, at, &output, nil); err != nil || output.ResumeKey == nil {
 			return err
 		}
 		span.Start = output.ResumeKey

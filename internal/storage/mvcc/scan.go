@@ -1,10 +1,10 @@
 package mvcc
 
 import (
-	"cmp"
-
+	"github.com/tidemark-db/tidemark/internal/base/blockio"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/storage/history"
 	"github.com/tidemark-db/tidemark/internal/storage/rowcache"
 )
 
@@ -39,20 +39,21 @@ func (s *Store) ReadSpan(read *meta.Read, at hlc.Timestamp, rows meta.RowWriter)
 		output.Rows = nil
 	}
 	switch at = max(at, 0); {
-	case read.IsCacheOnly:
+	case read.IsCacheOnly && (read.Blocks == nil || read.IsReverse):
 		err = s.scanCache(read, at, &output)
 	case read.IsReverse:
 		err = s.scanReverse(read.Span, at, &output)
 	default:
-		err = s.scanForward(read.Span, at, &output)
+		err = s.scanForward(read.Span, at, &output, read.Blocks)
 	}
 	return output.ResumeKey, read.RowLimit - output.RowLimit, err
 }
 
-func (s *Store) scanForward(span meta.Span, at hlc.Timestamp, output *rowcache.ScanOutput) error {
-	scan := fillingScan{rowLoader: rowLoader{store: s, at: at}, span: span, remainingRunFills: maxRunFillsPerRead, output: *output}
-	if s.cache == nil || !scan.scanThroughCache() {
-		scan.err = cmp.Or(scan.err, s.scanEngine(scan.span, at, &scan.output))
+func (s *Store) scanForward(span meta.Span, at hlc.Timestamp, output *rowcache.ScanOutput, blocks *blockio.Set) error {
+	loader := rowLoader{store: s, at: at, blocks: blocks}
+	scan := fillingScan{rowLoader: loader, span: span, remainingRunFills: maxRunFillsPerRead, output: *output}
+	if (s.cache == nil || !scan.scanThroughCache()) && scan.err == nil {
+		scan.err = s.scanEngine(scan.span, at, &scan.output, blocks)
 	}
 	*output = scan.output
 	return scan.closeLoader()
@@ -71,17 +72,28 @@ func (s *Store) scanCache(read *meta.Read, at hlc.Timestamp, output *rowcache.Sc
 	return nil
 }
 
-func (s *Store) scanEngine(span meta.Span, at hlc.Timestamp, output *rowcache.ScanOutput) error {
-	s.engineReadCount.Add(1)
+func (s *Store) scanEngine(span meta.Span, at hlc.Timestamp, output *rowcache.ScanOutput, blocks *blockio.Set) error {
 	c, err := s.versions.OpenScanCursor(span, at)
 	if err != nil {
 		return err
 	}
 	c.RestrictToTimestamp()
+	useBlocks(c, blocks, output.RowLimit)
 	for c.SeekKey(span.Start); c.MoveToRow() && output.AddVersion(c.Key, c.Version, at); {
 		c.MoveToNextKey()
 	}
-	return c.Close()
+	if err = c.Close(); err == nil {
+		s.engineReadCount.Add(1)
+	}
+	return err
+}
+
+// useBlocks precedes the first move of a cursor that will probably pass rowCount rows. blocks may be nil.
+func useBlocks(c *history.ScanCursor, blocks *blockio.Set, rowCount int) {
+	if blocks != nil {
+		blocks.ExpectedRowCount = min(rowCount, maxRunKeyCount)
+		c.SetBlocks(blocks)
+	}
 }
 
 // fillingScan is a scan that loads what the cache lacks.
@@ -121,6 +133,17 @@ func (s *fillingScan) scanThroughCache() (isComplete bool) {
 	return true
 }
 
+// isAdmitted reports whether the scan may fill a full cache. All attempts of a read get the same answer.
+func (s *fillingScan) isAdmitted() bool {
+	if s.blocks == nil {
+		return s.store.uncoveredScanCount.Add(1)%scanAdmissionInterval == 0
+	}
+	if s.blocks.SequenceNumber == 0 {
+		s.blocks.SequenceNumber = s.store.uncoveredScanCount.Add(1)
+	}
+	return s.blocks.SequenceNumber%scanAdmissionInterval == 0
+}
+
 // tryRunFill loads the next run, if that is worthwhile.
 func (s *fillingScan) tryRunFill() bool {
 	store, hasCapacity := s.store, s.store.cache.HasCapacity()
@@ -128,7 +151,7 @@ func (s *fillingScan) tryRunFill() bool {
 	if store.versions.HasSortedRunAbove(s.span, min(s.at, hlc.MaxTimestamp.Add(-maxFillAge)).Add(maxFillAge)) {
 		return false
 	}
-	if hasCapacity && !s.hasFilledRun {
+	if hasCapacity && !s.hasFilledRun && s.blocks.IsFirstAttempt() {
 		store.requestReadAhead(s.span.Start, s.at, true)
 	}
 	// A short scan would load a tiny run, or wait for rows that it does not need.
@@ -139,14 +162,14 @@ func (s *fillingScan) tryRunFill() bool {
 	if !hasCapacity && s.output.RowLimit > maxFillingRowLimit {
 		return false
 	}
-	if s.remainingRunFills == 0 || !hasCapacity && !s.hasFilledRun && store.uncoveredScanCount.Add(1)%scanAdmissionInterval != 0 {
+	if s.remainingRunFills == 0 || !hasCapacity && !s.hasFilledRun && !s.isAdmitted() {
 		return false
 	}
 	keyCount := max(min(s.output.RowLimit, maxRunKeyCount-1)+1, minRunKeyCount)
 	if hasCapacity {
 		keyCount = maxRunKeyCount
 	}
-	loaded, err := store.fillRun(s.span, s.at, runLimits{keyCount: keyCount})
+	loaded, err := store.fillRun(s.span, s.at, runLimits{keyCount: keyCount, blocks: s.blocks})
 	// A run without a visible key costs no more than skipping its keys in the engine, and spares the next scans that.
 	if !loaded.isStarted || loaded.hasVisibleKey || !store.cache.HasRun(s.span.Start, s.at) {
 		s.remainingRunFills--

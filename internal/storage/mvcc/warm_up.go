@@ -44,11 +44,11 @@ const MaxRestoredKeyCount = 64
 // RestoreRows caches the rows of keys, which it loads fastest in ascending order. It then reads them, so that
 // they stay in the working set. The store must have a cache.
 func (s *Store) RestoreRows(keys [][]byte) error {
-	if err := s.getKeys(keys, warmUpTimestamp, &meta.Lifetime{}, 0); err != nil {
+	if err := s.getKeys(keys, warmUpTimestamp, &meta.Lifetime{}, 0, nil); err != nil {
 		return err
 	}
 	// The first read was a miss, and only a hit marks a row as read.
-	return s.getKeys(keys, warmUpTimestamp, &meta.Lifetime{}, 0)
+	return s.getKeys(keys, warmUpTimestamp, &meta.Lifetime{}, 0, nil)
 }
 
 // RestoreRun is RestoreRows for the run that starts at start.

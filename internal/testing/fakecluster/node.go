@@ -236,10 +236,12 @@ func (n *Node) GetGateway() *router.Client { return n.process.Load().gateway }
 func (n *Node) CountReads(outcome string) int {
 	families, _ := n.process.Load().registry.Gather()
 	count := 0
-	for _, metric := range families[0].GetMetric() {
-		// Labels are sorted by name.
-		if metric.GetLabel()[0].GetValue() == outcome {
-			count += int(metric.GetCounter().GetValue())
+	for _, family := range families {
+		for _, metric := range family.GetMetric() {
+			// Labels are sorted by name.
+			if family.GetName() == "tidemark_reads_total" && metric.GetLabel()[0].GetValue() == outcome {
+				count += int(metric.GetCounter().GetValue())
+			}
 		}
 	}
 	return count

@@ -3,6 +3,7 @@ package memengine
 import (
 	"bytes"
 
+	"github.com/tidemark-db/tidemark/internal/base/blockio"
 	"github.com/tidemark-db/tidemark/internal/storage/engine"
 )
 
@@ -19,6 +20,8 @@ func (i *iterator) SeekGE(key []byte) bool { return i.seekKey(key, 0) }
 func (i *iterator) SeekPrefixGE(key []byte) bool { return i.seekKey(key, engine.GetPrefixLength(key)) }
 
 func (*iterator) SetExpectsAbsence(bool) {}
+
+func (*iterator) SetBlocks(*blockio.Set) {}
 
 func (i *iterator) seekKey(key []byte, prefixLength int) bool {
 	i.prefix = append(i.prefix[:0], key[:prefixLength]...)

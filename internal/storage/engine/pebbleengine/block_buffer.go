@@ -5,6 +5,8 @@ import (
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/sstable/block"
+
+	"github.com/tidemark-db/tidemark/internal/base/blockio"
 )
 
 // blockBuffer holds consecutive blocks of one file.
@@ -14,6 +16,8 @@ type blockBuffer struct {
 	storedOffset                 uint64
 	// readAheadEnd is the offset up to which the next read from the file continues beyond its block.
 	readAheadEnd uint64
+	// blocks is that of the iterator.
+	blocks *blockio.Set
 }
 
 type blockSource interface {
@@ -33,7 +37,7 @@ func (b *blockBuffer) prepareRead(start, end, alignment uint64) []byte {
 func (b *blockBuffer) readBlock(source blockSource, handle block.Handle, checksumType block.ChecksumType) ([]byte, error) {
 	end := handle.Offset + handle.Length + block.TrailerLen
 	if handle.Offset < b.storedOffset || end > b.storedOffset+uint64(len(b.stored)) {
-		if err := source.fillBuffer(b, handle.Offset, max(end, b.readAheadEnd)); err != nil {
+		if err := source.fillBuffer(b, handle.Offset, end); err != nil {
 			b.stored = nil
 			return nil, err
 		}

@@ -2,9 +2,11 @@ package pebbleengine
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"sync"
 
+	"github.com/tidemark-db/tidemark/internal/base/blockio"
 	"github.com/tidemark-db/tidemark/internal/storage/engine"
 )
 
@@ -13,6 +15,8 @@ const (
 	maxDirectBlockCount = 16
 	// A sorted run has no deleted ranges, so its scan instead continues in reads of readAheadBytes. That keeps merges out of the block cache.
 	readAheadBytes = 128 << 10
+	// maxGuessedBytes bounds a read that is sized by the rows that a short scan expects.
+	maxGuessedBytes = 56 << 10
 	// maxPooledBlockBytes keeps the blocks of large values out of the pool.
 	maxPooledBlockBytes = 64 << 10
 )
@@ -25,6 +29,7 @@ type directReader struct {
 	// key is empty at the end. It and value are valid until the next move.
 	key, value []byte
 	levels     []level
+	blocks     *blockio.Set
 	// cursors starts with one for each element of levelIndexes. The rest is unused.
 	cursors      []*levelCursor
 	levelIndexes []int
@@ -34,18 +39,18 @@ type directReader struct {
 	mayMeetDeletions bool
 }
 
-func acquireDirectReader(levels []level) *directReader {
+func acquireDirectReader(levels []level, blocks *blockio.Set) *directReader {
 	r := directReaders.Get().(*directReader)
-	r.levels = levels
+	r.levels, r.blocks = levels, blocks
 	return r
 }
 
 func (r *directReader) releaseReader() {
 	r.cursors = slices.DeleteFunc(r.cursors, func(c *levelCursor) bool {
-		c.tables = nil
+		c.tables, c.buffer.blocks = nil, nil
 		return cap(c.buffer.memory)+cap(c.buffer.decompressed) > maxPooledBlockBytes
 	})
-	r.levels = nil
+	r.levels, r.blocks = nil, nil
 	directReaders.Put(r)
 }
 
@@ -59,7 +64,9 @@ func (r *directReader) addCursor(levelIndex int) *levelCursor {
 	if r.levelIndexes = append(r.levelIndexes, levelIndex); len(r.levelIndexes) > len(r.cursors) {
 		r.cursors = append(r.cursors, new(levelCursor))
 	}
-	return r.cursors[len(r.levelIndexes)-1]
+	c := r.cursors[len(r.levelIndexes)-1]
+	c.buffer.blocks, c.expectedRowCount = r.blocks, 0
+	return c
 }
 
 // seekKey moves to the first key in [key, upper).
@@ -67,10 +74,25 @@ func (r *directReader) seekKey(key, upper []byte) error {
 	r.levelIndexes, r.mayMeetDeletions = r.levelIndexes[:0], true
 	for levelIndex, l := range r.levels {
 		if tables := l.skipTo(key); len(tables) > 0 && bytes.Compare(tables[0].start, upper) < 0 {
-			if err := r.addCursor(levelIndex).seekEntry(tables, key, upper); err != nil {
-				return err
-			}
+			r.addCursor(levelIndex).tables = tables
 		}
+	}
+	cursors := r.cursors[:len(r.levelIndexes)]
+	// Most rows are in the oldest level of the base.
+	if r.blocks != nil && len(cursors) > 0 && len(key) > 0 && key[0] == engine.PrefixBase {
+		cursors[len(cursors)-1].expectedRowCount = r.blocks.ExpectedRowCount
+	}
+	var blockedErr error
+	for _, c := range cursors {
+		// The other levels request their blocks too, so that all are loaded together.
+		if err := c.seekEntry(c.tables, key, upper); errors.Is(err, blockio.ErrWouldBlock) {
+			blockedErr = err
+		} else if err != nil {
+			return err
+		}
+	}
+	if blockedErr != nil {
+		return blockedErr
 	}
 	return r.findVisibleKey()
 }
@@ -86,12 +108,16 @@ func (r *directReader) seekPrefix(key []byte, expectsAbsence bool) error {
 			continue
 		}
 		file := tables[0].file
-		index := file.getIndex()
+		index := file.getIndex(r.blocks.MayWait())
 		if index == nil {
 			return errNotDirect
 		}
 		r.mayMeetDeletions = r.mayMeetDeletions || len(index.deletions) > 0
-		if (expectsAbsence || levelIndex < len(r.levels)-1) && !file.mayContain(index, prefix) {
+		usesFilter := expectsAbsence || levelIndex < len(r.levels)-1
+		if usesFilter && !r.blocks.MayWait() && file.needsFilterLoad(index) {
+			return blockio.ErrWouldBlock
+		}
+		if usesFilter && !file.mayContain(index, prefix, r.blocks.MayWait()) {
 			if !engine.HasVersions(key[0]) {
 				continue
 			}
@@ -147,7 +173,7 @@ func (r *directReader) findVisibleKey() error {
 			newerLevels = nil
 		}
 		if r.key, r.value = append(r.key, lowest.key...), lowest.value; !lowest.isDeleted {
-			if isDeleted, err := hasRangeDeletion(newerLevels, r.key); err != nil || !isDeleted {
+			if isDeleted, err := r.hasRangeDeletion(newerLevels, r.key); err != nil || !isDeleted {
 				return err
 			}
 		}
@@ -157,10 +183,10 @@ func (r *directReader) findVisibleKey() error {
 	}
 }
 
-func hasRangeDeletion(levels []level, key []byte) (bool, error) {
+func (r *directReader) hasRangeDeletion(levels []level, key []byte) (bool, error) {
 	for _, l := range levels {
 		if tables := l.skipTo(key); len(tables) > 0 && bytes.Compare(tables[0].start, key) <= 0 {
-			index := tables[0].file.getIndex()
+			index := tables[0].file.getIndex(r.blocks.MayWait())
 			if index == nil {
 				return false, errNotDirect
 			}

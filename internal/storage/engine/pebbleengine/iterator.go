@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tidemark-db/tidemark/internal/base/blockio"
 	"github.com/tidemark-db/tidemark/internal/storage/engine"
 )
 
@@ -28,6 +29,7 @@ type iterator struct {
 	engine       *Engine
 	state        *visibleState
 	lower, upper []byte
+	blocks       *blockio.Set
 	// direct and inner are nil until they are needed. isDirect says which one made the last move.
 	direct                             *directReader
 	inner                              *pebble.Iterator
@@ -43,6 +45,8 @@ func (i *iterator) SeekPrefixGE(key []byte) bool { return i.seekKey(key, true) }
 
 func (i *iterator) SetExpectsAbsence(expectsAbsence bool) { i.expectsAbsence = expectsAbsence }
 
+func (i *iterator) SetBlocks(blocks *blockio.Set) { i.blocks = blocks }
+
 func (i *iterator) seekKey(key []byte, isPrefix bool) bool {
 	if i.key, i.isPrefix = nil, isPrefix; bytes.Compare(key, i.lower) < 0 {
 		if isPrefix && !bytes.Equal(comparer.Split.Prefix(key), comparer.Split.Prefix(i.lower)) {
@@ -54,7 +58,7 @@ func (i *iterator) seekKey(key []byte, isPrefix bool) bool {
 		return false
 	}
 	if i.direct == nil {
-		i.direct = acquireDirectReader(i.state.levels)
+		i.direct = acquireDirectReader(i.state.levels, i.blocks)
 	}
 	key = i.direct.saveOrigin(key)
 	var err error
@@ -100,6 +104,10 @@ func (i *iterator) Prev() bool { return len(i.key) > 0 && i.finishInnerMove(i.in
 
 // switchToInner precedes a seek of Pebble's iterator. It returns false after an error.
 func (i *iterator) switchToInner() bool {
+	if !i.blocks.MayWait() {
+		i.key, i.err = nil, blockio.ErrWouldBlock
+		return false
+	}
 	i.engine.indirectSeekCount.Add(1)
 	if i.key, i.isDirect = nil, false; i.inner == nil && i.err == nil {
 		var err error
@@ -137,7 +145,9 @@ func (i *iterator) finishInnerMove(isValid bool) bool {
 
 func (i *iterator) Clone(lower, upper []byte) (engine.Iterator, error) {
 	i.state.referenceCount.Add(1)
-	return i.engine.newIterator(i.state, lower, upper), nil
+	clone := i.engine.newIterator(i.state, lower, upper)
+	clone.blocks = i.blocks
+	return clone, nil
 }
 
 func (i *iterator) Key() []byte   { return i.key }
@@ -153,7 +163,7 @@ func (i *iterator) Close() (err error) {
 	}
 	err = cmp.Or(err, i.state.releaseReference())
 	i.direct, i.inner, i.state = nil, nil, nil
-	return cmp.Or(i.err, i.engine.checkError(err))
+	return cmp.Or(i.engine.checkError(err), i.err)
 }
 
 // GetIndirectSeekCount returns how often Pebble's iterator has taken over since Open: for a long scan, or a table without a resident index.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/tidemark-db/tidemark/internal/base/keytree"
 	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 )
 
@@ -12,7 +13,7 @@ import (
 type level struct {
 	tables []table
 	// ends has the end of each table.
-	ends keyTree
+	ends keytree.Tree
 }
 
 // table is the part of a file that an excise has left.
@@ -41,12 +42,12 @@ func newLevel(tables []table) level {
 			*bound = buffer[len(buffer)-len(*bound):]
 		}
 	}
-	return level{tables, buildKeyTree(len(tables), func(index int) []byte { return tables[index].end })}
+	return level{tables, keytree.Build(len(tables), func(index int) []byte { return tables[index].end })}
 }
 
 // skipTo returns the tables that do not end before key.
 func (l *level) skipTo(key []byte) []table {
-	tables := l.tables[l.ends.findKey(key, nil):]
+	tables := l.tables[l.ends.FindKey(key, nil):]
 	if len(tables) > 0 && tables[0].isEndExclusive && tables[0].endsBefore(key) {
 		tables = tables[1:]
 	}

@@ -32,6 +32,8 @@ type levelCursor struct {
 	buffer      blockBuffer
 	// readCount counts the blocks that were read since the last seek.
 	readCount int
+	// expectedRowCount is how many entries will probably follow a seek, or zero.
+	expectedRowCount int
 }
 
 // seekEntry moves to the first entry in [key, upper). tables is a result of level.skipTo.
@@ -46,7 +48,7 @@ func (c *levelCursor) enterTable(key []byte) error {
 		c.key = nil
 		return nil
 	}
-	if c.index = c.tables[0].file.getIndex(); c.index == nil {
+	if c.index = c.tables[0].file.getIndex(c.buffer.blocks.MayWait()); c.index == nil {
 		return errNotDirect
 	}
 	if c.index.getBlockCount() == 0 {
@@ -93,6 +95,22 @@ func (c *levelCursor) finishMove(isInBlock bool) error {
 	return nil
 }
 
+// guessScanEnd returns the offset up to which a short scan will probably read. It covers the expected rows that are left,
+// or else as many bytes again as the scan has read, since each further read repeats the scan.
+func (c *levelCursor) guessScanEnd(blockIndex int) uint64 {
+	offsets := c.index.offsets
+	start, blockBytes := int(offsets[blockIndex]), int(offsets[blockIndex+1]-offsets[blockIndex])
+	passedBytes := (c.readCount - 1) * blockBytes
+	sizeBytes := c.expectedRowCount*int(c.index.meanEntryBytes) - passedBytes
+	if sizeBytes <= 0 {
+		sizeBytes = passedBytes
+	}
+	if sizeBytes == 0 {
+		return 0
+	}
+	return uint64(min(start+min(sizeBytes+2*blockBytes, maxGuessedBytes), int(offsets[c.index.findBlock(c.upper)+1])))
+}
+
 func (c *levelCursor) loadBlock(blockIndex int) error {
 	if c.loadedIndex == c.index && c.blockIndex == blockIndex {
 		return nil
@@ -101,11 +119,13 @@ func (c *levelCursor) loadBlock(blockIndex int) error {
 		c.buffer.stored = c.buffer.stored[:0]
 	}
 	c.buffer.readAheadEnd = 0
-	if c.readCount++; c.readCount > maxDirectBlockCount {
+	if c.readCount++; c.readCount > maxDirectBlockCount+c.expectedRowCount {
 		if c.tables[0].start[0] != engine.PrefixHistory {
 			return errNotDirect
 		}
 		c.buffer.readAheadEnd = min(uint64(c.index.offsets[blockIndex])+readAheadBytes, uint64(c.index.offsets[c.index.getBlockCount()]))
+	} else if c.buffer.blocks != nil && c.buffer.blocks.ExpectedRowCount > 0 {
+		c.buffer.readAheadEnd = c.guessScanEnd(blockIndex)
 	}
 	c.loadedIndex = nil
 	content, err := c.buffer.readBlock(c.tables[0].file, c.index.getBlockHandle(blockIndex), c.index.checksumType)

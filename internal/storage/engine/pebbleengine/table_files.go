@@ -148,11 +148,11 @@ func (f *tableFile) chargeMemory(sizeBytes int64) {
 }
 
 // getIndex returns nil if Pebble has to read the file. After an error, Pebble meets and reports it too, unless the file is obsolete.
-func (f *tableFile) getIndex() *tableIndex {
+func (f *tableFile) getIndex(mayWait bool) *tableIndex {
 	if !f.isUsed.Load() {
 		f.isUsed.Store(true)
 	}
-	if index := f.index.Load(); index != nil || !f.owner.hasFreeMemory() {
+	if index := f.index.Load(); index != nil || !mayWait || !f.owner.hasFreeMemory() {
 		return index
 	}
 	f.mutex.Lock()
@@ -173,16 +173,23 @@ func (f *tableFile) loadIndex() error {
 	if err != nil {
 		return err
 	}
-	f.access = getFileAccess(file)
+	if f.access = getFileAccess(file); f.access.sectorBytes > 0 {
+		f.missScore.Store(initialScore)
+	}
 	f.chargeMemory(index.getSizeBytes())
 	f.index.Store(index)
 	return nil
 }
 
+// needsFilterLoad reports whether the filter is absent although there is memory for it.
+func (f *tableFile) needsFilterLoad(index *tableIndex) bool {
+	return f.filter.Load() == nil && index.filterHandle.Length > 0 && f.owner.usedBytes.Load() < f.owner.maxBytes.Load()
+}
+
 // mayContain returns false only if no key of the file has prefix.
-func (f *tableFile) mayContain(index *tableIndex, prefix []byte) bool {
+func (f *tableFile) mayContain(index *tableIndex, prefix []byte, mayWait bool) bool {
 	filter := f.filter.Load()
-	if filter == nil && index.filterHandle.Length > 0 && f.owner.hasFreeMemory() {
+	if filter == nil && mayWait && index.filterHandle.Length > 0 && f.owner.hasFreeMemory() {
 		filter = f.loadFilter(index)
 	}
 	return filter == nil || filterPolicy.MayContain(sstable.TableFilter, *filter, prefix)

@@ -14,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidemark-db/tidemark/internal/base/keytree"
 )
 
 // indexShareDivisor is the size of a table over that of its end, which holds the index unless the keys are long.
@@ -27,10 +29,12 @@ type tableIndex struct {
 	// offsets has the start of each block, and the end of the last.
 	offsets []uint32
 	// Each block but the last has a separator, which is at or above its keys and below those of the next block.
-	separators keyTree
+	separators keytree.Tree
 	// deletions is ordered, and its ranges are disjoint.
 	deletions    []rangeDeletion
 	filterHandle block.Handle
+	// meanEntryBytes is the size of the data blocks over the number of entries.
+	meanEntryBytes uint32
 }
 
 // rangeDeletion hides the entries of older tables, and those of its own table that have a lower sequence number.
@@ -78,6 +82,11 @@ func loadTableIndex(file vfs.File, options sstable.ReaderOptions) (_ *tableIndex
 		}
 		x.offsets[index+1] = uint32(handle.Offset + handle.Length + block.TrailerLen)
 	}
+	properties, err := reader.ReadPropertiesBlock(context.Background(), nil)
+	if err != nil {
+		return nil, err
+	}
+	x.meanEntryBytes = uint32(uint64(x.offsets[len(layout.Data)]) / max(properties.NumEntries, 1))
 	if len(layout.Filter) > 0 {
 		x.filterHandle = layout.Filter[0].Handle
 	}
@@ -102,7 +111,7 @@ func (x *tableIndex) loadSeparators(file vfs.File, indexBlocks []block.Handle) e
 			offsets = append(offsets, uint32(len(separators)))
 		}
 	}
-	x.separators = buildKeyTree(max(len(offsets)-2, 0), func(index int) []byte { return separators[offsets[index]:offsets[index+1]] })
+	x.separators = keytree.Build(max(len(offsets)-2, 0), func(index int) []byte { return separators[offsets[index]:offsets[index+1]] })
 	return nil
 }
 
@@ -121,7 +130,7 @@ func (x *tableIndex) loadDeletions(reader *sstable.Reader) error {
 
 func (x *tableIndex) getSizeBytes() int64 {
 	const fixedBytes, deletionBytes, offsetBytes = 512, 64, 4
-	sizeBytes := fixedBytes + cap(x.separators.encoded) + offsetBytes*len(x.offsets)
+	sizeBytes := fixedBytes + x.separators.GetSizeBytes() + offsetBytes*len(x.offsets)
 	for _, deletion := range x.deletions {
 		sizeBytes += deletionBytes + len(deletion.Start) + len(deletion.End)
 	}
@@ -135,7 +144,7 @@ func (x *tableIndex) getBlockHandle(index int) block.Handle {
 }
 
 // findBlock returns the index of the first block that may have an entry at or after key.
-func (x *tableIndex) findBlock(key []byte) int { return x.separators.findKey(key, x.offsets) }
+func (x *tableIndex) findBlock(key []byte) int { return x.separators.FindKey(key, x.offsets) }
 
 // findDeletion returns the deletion that contains key, or nil.
 func (x *tableIndex) findDeletion(key []byte) *rangeDeletion {

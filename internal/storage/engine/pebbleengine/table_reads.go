@@ -2,13 +2,17 @@ package pebbleengine
 
 import (
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidemark-db/tidemark/internal/base/blockio"
 )
 
 // The page cache reads whole pages, which is twice the size of a block, and evicts as many. So while it answers less than one in
 // hitWeight reads of a file, only one in probeInterval uses it. journal/uncached-reads.md has the measurements.
 const (
-	hitWeight, probeInterval     = 16, 8
+	hitWeight, probeInterval     = 16, 16
 	minBypassScore, maxMissScore = 2 * hitWeight, 6 * hitWeight
+	// A new file is in the page cache, unless that is small. So a few misses are enough, and one hit undoes them.
+	initialScore = minBypassScore - hitWeight/4
 )
 
 // readMode selects one of a file's descriptors.
@@ -46,6 +50,8 @@ func (d descriptor) closeDescriptor() {
 type fileAccess struct {
 	// isNative is true for a file of the operating system that openNative supports.
 	isNative bool
+	// isInMemory is true on tmpfs, whose reads never wait for a disk.
+	isInMemory bool
 	// sectorBytes is the alignment that modeUnbuffered needs, or zero if that is not available.
 	sectorBytes uint32
 }
@@ -79,20 +85,63 @@ func (f *tableFile) closeDescriptorsLocked() {
 	}
 }
 
+// TryLockDescriptor implements blockio.File.
+func (f *tableFile) TryLockDescriptor() (number int, isLocked bool) {
+	if d := f.tryLockDescriptor(modeUnbuffered); d != nil {
+		return int(d.number), true
+	}
+	return 0, false
+}
+
+// UnlockDescriptor implements blockio.File.
+func (f *tableFile) UnlockDescriptor() { f.mutex.RUnlock() }
+
+// tryLockDescriptor returns nil unless a native descriptor is open, and no writer holds or awaits mutex.
+func (f *tableFile) tryLockDescriptor(mode readMode) *descriptor {
+	if !f.mutex.TryRLock() {
+		return nil
+	}
+	if d := f.descriptors[mode].Load(); d != nil && d.file == nil {
+		return d
+	}
+	f.mutex.RUnlock()
+	return nil
+}
+
+// fillBuffer continues up to buffer.readAheadEnd, unless an earlier attempt has asked for the bytes.
 func (f *tableFile) fillBuffer(buffer *blockBuffer, start, end uint64) error {
+	mayWait := buffer.blocks.MayWait()
+	switch loaded, location := buffer.blocks.FindBytes(f, start, end); {
+	case location == blockio.LocationSet:
+		// A pooled cursor keeps its last block, and so outlives the set.
+		copy(buffer.prepareRead(start, end, 1), loaded)
+		return nil
+	case location == blockio.LocationPageCache:
+		return f.fillBufferIn(modeBuffered, buffer, start, end, true)
+	case location == blockio.LocationRequested && !mayWait:
+		return blockio.ErrWouldBlock
+	}
+	end = max(end, buffer.readAheadEnd)
 	if f.missScore.Load() >= minBypassScore && f.bypassCount.Add(1)%probeInterval != 0 {
-		if f.fillBufferIn(modeUnbuffered, buffer, start, end) == nil {
-			return nil
+		if err := f.fillBufferIn(modeUnbuffered, buffer, start, end, false); err == nil || !mayWait {
+			return err
 		}
 		f.missScore.Store(0)
 	}
-	return f.fillBufferIn(modeBuffered, buffer, start, end)
+	return f.fillBufferIn(modeBuffered, buffer, start, end, false)
 }
 
-func (f *tableFile) fillBufferIn(mode readMode, buffer *blockBuffer, start, end uint64) (err error) {
-	f.mutex.RLock()
+// fillBufferIn takes isPrefetched for bytes whose presence in the page cache says nothing about its hit rate.
+func (f *tableFile) fillBufferIn(mode readMode, buffer *blockBuffer, start, end uint64, isPrefetched bool) (err error) {
+	var d *descriptor
+	mayWait := buffer.blocks.MayWait()
+	if mayWait {
+		f.mutex.RLock()
+		d = f.descriptors[mode].Load()
+	} else if d = f.tryLockDescriptor(mode); d == nil {
+		return blockio.ErrWouldBlock
+	}
 	defer f.mutex.RUnlock()
-	d := f.descriptors[mode].Load()
 	if d == nil {
 		if d, err = f.openDescriptorLocked(mode); err != nil {
 			return err
@@ -101,22 +150,39 @@ func (f *tableFile) fillBufferIn(mode readMode, buffer *blockBuffer, start, end 
 			defer d.closeDescriptor()
 		}
 	}
-	if d.file != nil {
+	switch {
+	case d.file != nil:
 		return d.fillBuffer(buffer, start, end)
+	case mode == modeBuffered:
+		return f.readThroughPageCache(d, buffer, start, end, isPrefetched)
+	case !mayWait:
+		buffer.blocks.RequestBytes(f, start, end, uint64(f.access.sectorBytes))
+		return blockio.ErrWouldBlock
 	}
-	if mode == modeUnbuffered {
-		mask := uint64(f.access.sectorBytes - 1)
-		start &^= mask
-		sectors := buffer.prepareRead(start, (end+mask)&^mask, mask+1)
-		buffer.stored = sectors[:end-start] // The file may end within the last sector.
-		return readFromDisk(d.number, sectors, start, len(buffer.stored))
-	}
-	destination := buffer.prepareRead(start, end, 1)
-	isCached, err := readBuffered(d.number, destination, start)
-	if score := f.missScore.Load(); isCached && score > 0 {
+	mask := uint64(f.access.sectorBytes - 1)
+	start &^= mask
+	sectors := buffer.prepareRead(start, (end+mask)&^mask, mask+1)
+	buffer.stored = sectors[:end-start] // The file may end within the last sector.
+	return readFromDisk(d.number, sectors, start, len(buffer.stored))
+}
+
+func (f *tableFile) readThroughPageCache(d *descriptor, buffer *blockBuffer, start, end uint64, isPrefetched bool) error {
+	destination, mayWait := buffer.prepareRead(start, end, 1), buffer.blocks.MayWait()
+	isCached, isStarted := tryReadCached(d.number, destination, start, mayWait || f.access.isInMemory)
+	switch score := f.missScore.Load(); {
+	case isPrefetched:
+	case isCached && score > 0:
 		f.missScore.Store(score - min(score, hitWeight))
-	} else if !isCached && f.access.sectorBytes > 0 {
+	case isStarted && f.access.sectorBytes > 0:
 		f.missScore.Store(min(score+1, maxMissScore))
 	}
-	return err
+	switch {
+	case isCached:
+		return nil
+	case mayWait:
+		return readFromDisk(d.number, destination, start, len(destination))
+	case isStarted && !isPrefetched:
+		buffer.blocks.RecordPrefetch(f, start, end)
+	}
+	return blockio.ErrWouldBlock
 }

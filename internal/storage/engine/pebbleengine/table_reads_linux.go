@@ -19,6 +19,8 @@ func getFileAccess(file vfs.File) fileAccess {
 	if access.isNative && unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status) == nil && status.Mask&unix.STATX_DIOALIGN != 0 {
 		access.sectorBytes = max(status.Dio_offset_align, status.Dio_mem_align)
 	}
+	var fileSystem unix.Statfs_t
+	access.isInMemory = access.isNative && unix.Fstatfs(int(file.Fd()), &fileSystem) == nil && fileSystem.Type == unix.TMPFS_MAGIC
 	return access
 }
 
@@ -43,17 +45,16 @@ func openNative(path string, mode readMode) (int32, error) {
 
 func closeNative(number int32) { _ = unix.Close(int(number)) }
 
-// readBuffered fills destination through the page cache. isCached is false if that is known to have needed the disk.
-func readBuffered(number int32, destination []byte, offset uint64) (isCached bool, err error) {
+// tryReadCached fills destination from the page cache, or else starts to read it from the disk.
+// Some file systems, such as tmpfs, cannot tell the two apart. They are read only if mayWait is true, and count as cached.
+func tryReadCached(number int32, destination []byte, offset uint64, mayWait bool) (isCached, isStarted bool) {
 	vector := unix.Iovec{Base: &destination[0], Len: uint64(len(destination))}
 	byteCount, _, errno := syscall.Syscall6(unix.SYS_PREADV2, uintptr(number), uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), 0, unix.RWF_NOWAIT)
-	if errno != 0 && errno != unix.EAGAIN { // The file system lacks RWF_NOWAIT, as tmpfs does.
+	if errno != 0 && errno != unix.EAGAIN && mayWait {
 		byteCount, _, errno = syscall.Syscall6(unix.SYS_PREAD64, uintptr(number), uintptr(unsafe.Pointer(vector.Base)), uintptr(vector.Len), uintptr(offset), 0, 0)
 	}
-	if errno == 0 && int(byteCount) == len(destination) {
-		return true, nil
-	}
-	return false, readFromDisk(number, destination, offset, len(destination))
+	isCached = errno == 0 && int(byteCount) == len(destination)
+	return isCached, !isCached && (errno == 0 || errno == unix.EAGAIN)
 }
 
 // readFromDisk fills at least minBytes of destination.

@@ -34,11 +34,11 @@ func TestBothReadModesReturnTheBytesOfAnEvictedFile(t *testing.T) {
 		}
 		end := min(start+1+random.IntN(20_000), len(content))
 		testkit.RequireNoError(t, unix.Fadvise(int(file.Fd()), int64(random.IntN(len(content))), 0, unix.FADV_DONTNEED))
-		testkit.RequireNoError(t, f.fillBufferIn(mode, &buffer, uint64(start), uint64(end)))
+		testkit.RequireNoError(t, f.fillBufferIn(mode, &buffer, uint64(start), uint64(end), false))
 		if offset := int(buffer.storedOffset); offset > start || offset+len(buffer.stored) < end || !bytes.HasPrefix(content[offset:], buffer.stored) {
 			t.Fatalf("a read of [%d, %d) in mode %d stored %d bytes from offset %d, or other bytes than the file's", start, end, mode, len(buffer.stored), offset)
 		}
-		if f.fillBufferIn(mode, &buffer, uint64(start), uint64(len(content)+1)) == nil {
+		if f.fillBufferIn(mode, &buffer, uint64(start), uint64(len(content)+1), false) == nil {
 			t.Fatalf("a read beyond the end of the file in mode %d has no error", mode)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 // getFileAccess reports no file as native, so the other functions are never called.
 func getFileAccess(vfs.File) fileAccess { return fileAccess{} }
 
-func openNative(string, readMode) (int32, error)       { return 0, errors.ErrUnsupported }
-func closeNative(int32)                                {}
-func readBuffered(int32, []byte, uint64) (bool, error) { return false, errors.ErrUnsupported }
-func readFromDisk(int32, []byte, uint64, int) error    { return errors.ErrUnsupported }
+func openNative(string, readMode) (int32, error)            { return 0, errors.ErrUnsupported }
+func closeNative(int32)                                     {}
+func tryReadCached(int32, []byte, uint64, bool) (_, _ bool) { return false, false }
+func readFromDisk(int32, []byte, uint64, int) error         { return errors.ErrUnsupported }

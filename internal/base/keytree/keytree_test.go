@@ -1,4 +1,4 @@
-package pebbleengine
+package keytree
 
 import (
 	"bytes"
@@ -23,15 +23,15 @@ func TestKeyTreeMatchesABinarySearch(t *testing.T) {
 				keys[index] = drawTreeKey()
 			}
 			slices.SortFunc(keys, bytes.Compare)
-			tree, searched := buildKeyTree(keyCount, func(index int) []byte { return keys[index] }), slices.Clone(keys)
+			tree, searched := Build(keyCount, func(index int) []byte { return keys[index] }), slices.Clone(keys)
 			for range 2000 {
 				searched = append(searched, drawTreeKey())
 			}
 			values := make([]uint32, keyCount)
 			for _, key := range append(searched, bytes.Repeat([]byte{0xff}, 20)) {
 				expected, _ := slices.BinarySearchFunc(keys, key, bytes.Compare)
-				if actual := tree.findKey(key, values); actual != expected {
-					t.Fatalf("findKey(%q) among %d keys returned %d, expected %d", key, keyCount, actual, expected)
+				if actual := tree.FindKey(key, values); actual != expected {
+					t.Fatalf("FindKey(%q) among %d keys returned %d, expected %d", key, keyCount, actual, expected)
 				}
 			}
 		}

@@ -1,4 +1,5 @@
-package pebbleengine
+// Package keytree searches ascending keys with few misses of the processor's cache.
+package keytree
 
 import (
 	"bytes"
@@ -14,19 +15,20 @@ const (
 	childOffsetBytes                      = 4
 )
 
-// keyTree is an immutable B-tree of ascending keys, which a search reaches in two rounds of memory accesses.
+// Tree is an immutable B-tree of ascending keys, which a search reaches in two rounds of memory accesses.
 // A binary search over a terabyte's keys would miss the processor's cache at every step.
 //
 // An entry has the length of the prefix that its key shares with the previous key of its tree level, the length of the rest, and the rest.
 // In an inner node, that is the last key of a child, whose offset follows. The leaves come first, and the root last.
-type keyTree struct {
+type Tree struct {
 	encoded                 []byte
 	innerOffset, rootOffset uint32
 	keyCount, innerDepth    int32
 }
 
-func buildKeyTree(keyCount int, getKey func(index int) []byte) keyTree {
-	tree := keyTree{keyCount: int32(keyCount)}
+// Build returns a tree with copies of the keyCount keys that getKey returns.
+func Build(keyCount int, getKey func(index int) []byte) Tree {
+	tree := Tree{keyCount: int32(keyCount)}
 	var encoded []byte
 	var childOffsets []uint32
 	for stride := 1; ; stride *= keysPerNode {
@@ -62,9 +64,9 @@ func getSharedLength(a, b []byte) (length int) {
 	return length
 }
 
-// findKey returns the index of the first key at or after key, or the number of keys.
+// FindKey returns the index of the first key at or after key, or the number of keys.
 // values is empty or has an element for each key. The one at that index is prefetched together with its leaf.
-func (t *keyTree) findKey(key []byte, values []uint32) int {
+func (t *Tree) FindKey(key []byte, values []uint32) int {
 	prefetch.LoadWholeSlice(t.encoded[max(int(t.innerOffset), len(t.encoded)-innerPrefetchBytes):])
 	// The previous entry is below key, and shares matchedLength bytes with it.
 	entries, depth, index, matchedLength := t.encoded[t.rootOffset:], t.innerDepth, 0, 0
@@ -101,6 +103,9 @@ func (t *keyTree) findKey(key []byte, values []uint32) int {
 	}
 	return int(t.keyCount)
 }
+
+// GetSizeBytes returns the memory of the keys.
+func (t *Tree) GetSizeBytes() int { return cap(t.encoded) }
 
 func cutLength(encoded []byte) (length int, rest []byte) {
 	value, byteCount := binary.Uvarint(encoded)

@@ -1,0 +1,210 @@
+package blockio
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+const (
+	sectorBytes, fileBytes = 4096, 1<<20 + 100
+	// testTimeout only ends a test that hangs.
+	testTimeout = 30 * time.Second
+)
+
+type testFile struct {
+	content    []byte
+	descriptor int
+	lockCount  atomic.Int32
+	isClosed   bool
+}
+
+func (f *testFile) TryLockDescriptor() (int, bool) {
+	if !f.isClosed {
+		f.lockCount.Add(1)
+	}
+	return f.descriptor, !f.isClosed
+}
+
+func (f *testFile) UnlockDescriptor() { f.lockCount.Add(-1) }
+
+func createFile(t *testing.T, seed byte) *testFile {
+	t.Helper()
+	f, path := &testFile{content: make([]byte, fileBytes)}, filepath.Join(t.TempDir(), "table")
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(f.content)
+	testkit.RequireNoError(t, os.WriteFile(path, f.content, 0o600))
+	var status unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_DIOALIGN, &status) != nil || status.Mask&unix.STATX_DIOALIGN == 0 {
+		t.Skip("the temporary directory has no direct I/O")
+	}
+	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_DIRECT, 0)
+	testkit.RequireNoError(t, err)
+	testkit.RequireNoError(t, file.Sync())
+	f.descriptor = int(file.Fd())
+	t.Cleanup(func() {
+		testkit.WaitUntil(t, testTimeout, "the descriptor is unlocked", func() bool { return f.lockCount.Load() == 0 })
+		testkit.RequireNoError(t, file.Close())
+	})
+	return f
+}
+
+type channelWaiter chan struct{}
+
+func (w channelWaiter) FinishLoad() { w <- struct{}{} }
+
+// loadSet returns false if queue refuses set.
+func loadSet(queue *Queue, set *Set, isUrgent bool) bool {
+	waiter := make(channelWaiter, 1)
+	if !queue.Add(set, waiter, isUrgent) {
+		return false
+	}
+	for queue.Submit(); !isUrgent && len(waiter) == 0; time.Sleep(minSubmitInterval / 4) {
+		queue.TakeCompletions()
+		queue.Submit()
+	}
+	<-waiter
+	return true
+}
+
+func newQueue(t *testing.T) *Queue {
+	t.Helper()
+	queue := new(Queue)
+	t.Cleanup(func() {
+		if queue.Close(); queue.usedBytes.Load() != 0 || queue.pendingCount.Load() != 0 {
+			t.Errorf("the queue keeps %d bytes and %d reads", queue.usedBytes.Load(), queue.pendingCount.Load())
+		}
+	})
+	return queue
+}
+
+func TestConcurrentSetsGetTheBytesOfTheirFiles(t *testing.T) {
+	files, queue := []*testFile{createFile(t, 1), createFile(t, 2)}, newQueue(t)
+	var readers sync.WaitGroup
+	for seed := range uint64(8) {
+		readers.Go(func() {
+			random := rand.New(rand.NewPCG(seed, 0))
+			for range 50 {
+				checkRandomSet(t, random, queue, files)
+			}
+		})
+	}
+	readers.Wait()
+	if count := queue.GetLoadedCount(); count < 8*50 {
+		t.Errorf("%d blocks were loaded, expected at least one for each set", count)
+	}
+}
+
+func checkRandomSet(t *testing.T, random *rand.Rand, queue *Queue, files []*testFile) {
+	t.Helper()
+	var set Set
+	defer set.Release()
+	var requested []extent
+	for range 1 + random.IntN(8) {
+		// Some reads end with the file, within its last sector.
+		start := fileBytes - 1 - random.Uint64N(1<<random.IntN(21))
+		e := extent{file: files[random.IntN(len(files))], start: start, end: min(start+1+random.Uint64N(20_000), fileBytes)}
+		set.RequestBytes(e.file, e.start, e.end, sectorBytes)
+		requested = append(requested, e)
+	}
+	if !loadSet(queue, &set, random.IntN(2) == 0) {
+		t.Error("the queue has refused a set")
+	}
+	for _, e := range requested {
+		if loaded, _ := set.FindBytes(e.file, e.start, e.end); !bytes.Equal(loaded, e.file.(*testFile).content[e.start:e.end]) {
+			t.Errorf("the set has %d other bytes for [%d, %d)", len(loaded), e.start, e.end)
+		}
+	}
+}
+
+func TestFailedReadLeavesItsBytesMissing(t *testing.T) {
+	intact, queue := createFile(t, 1), newQueue(t)
+	for name, failing := range map[string]extent{
+		"short read":         {file: intact, start: fileBytes - 10, end: fileBytes + 1},
+		"beyond the end":     {file: intact, start: 2 * fileBytes, end: 2*fileBytes + 1},
+		"closed descriptor":  {file: &testFile{isClosed: true}, end: 1},
+		"refused submission": {file: &testFile{descriptor: -1}, end: 1},
+	} {
+		var set Set
+		set.RequestBytes(intact, 0, 10, sectorBytes)
+		set.RequestBytes(failing.file, failing.start, failing.end, sectorBytes)
+		set.RequestBytes(intact, 3*sectorBytes, 4*sectorBytes, sectorBytes)
+		if !loadSet(queue, &set, true) {
+			t.Fatalf("%s: the queue has refused the set", name)
+		}
+		if loaded, location := set.FindBytes(failing.file, failing.start, failing.end); location == LocationSet {
+			t.Errorf("%s: the set has %d bytes, expected none", name, len(loaded))
+		}
+		if loaded, _ := set.FindBytes(intact, 3*sectorBytes, 4*sectorBytes); !bytes.Equal(loaded, intact.content[3*sectorBytes:4*sectorBytes]) {
+			t.Errorf("%s: the read after the failed one has %d other bytes", name, len(loaded))
+		}
+		if set.RequestBytes(intact, 0, 1, sectorBytes); loadSet(queue, &set, true) {
+			t.Errorf("%s: the queue takes the set again", name)
+		}
+		set.Release()
+	}
+}
+
+func TestQueueBoundsTheLoadsOfASetAndItsPendingBlocks(t *testing.T) {
+	file, queue := createFile(t, 1), newQueue(t)
+	var set Set
+	for count := range maxLoadCount + 1 {
+		if loadSet(queue, &set, true) {
+			t.Fatal("the queue takes a set without a new request")
+		}
+		if set.RequestBytes(file, 0, 1, sectorBytes); loadSet(queue, &set, true) != (count < maxLoadCount) {
+			t.Fatalf("load %d was not treated as under a limit of %d", count+1, maxLoadCount)
+		}
+	}
+	set.Release()
+
+	sets, waiter := make([]Set, 3), make(channelWaiter, 3)
+	for index, requestCount := range []int{maxPendingCount - 1, 2 * maxSetExtentCount, 1} {
+		for range requestCount {
+			sets[index].RequestBytes(file, 0, 1, sectorBytes)
+		}
+		if isAdded := queue.Add(&sets[index], waiter, true); isAdded != (index < 2) {
+			t.Fatalf("Add of set %d returns %t", index, isAdded)
+		}
+	}
+	// A closed queue finishes what it has.
+	queue.Close()
+	queue.Submit()
+	<-waiter
+	<-waiter
+	if queue.Add(&sets[2], waiter, true) {
+		t.Error("a closed queue takes a set")
+	}
+	for index := range sets {
+		sets[index].Release()
+	}
+}
+
+func TestPrefetchedSetIsOnlyPolled(t *testing.T) {
+	file, queue := &testFile{}, newQueue(t)
+	var set Set
+	defer set.Release()
+	if set.RecordPrefetch(file, 10, 20); loadSet(queue, &set, true) || !loadSet(queue, &set, false) {
+		t.Error("the queue takes a prefetched set as urgent, or refuses to poll it")
+	}
+	if _, location := set.FindBytes(file, 10, 20); location != LocationPageCache {
+		t.Errorf("the location is %d, expected %d", location, LocationPageCache)
+	}
+}
+
+func TestQueueWithoutADeviceRefusesAllSets(t *testing.T) {
+	queue := &Queue{openDevice: func() (device, error) { return nil, errors.ErrUnsupported }}
+	var set Set
+	if set.RequestBytes(&testFile{}, 0, 1, sectorBytes); loadSet(queue, &set, true) || queue.HasCapacity() {
+		t.Error("the queue takes a set, or reports capacity")
+	}
+}

@@ -1,0 +1,61 @@
+# Asynchronous reads
+
+## The problem
+
+On thirty machines, misses of the read cache took 37% of the CPU time, at 69 µs each. On `benchmarks/slice`, where a fifth of the reads miss, they took 55%,
+or 76 µs each before the scheduler's share. Half was system calls: a `pread` that blocks, and the handoff of its processor. Each group of misses also woke a worker and wrote its own reply.
+A prototype by an independent tester (a model), without real lookups, took 29 µs with reads submitted together through Linux AIO, and found that io_uring adds nothing.
+Containers refuse io_uring by default, and allow AIO.
+
+## How a lookup waits
+
+| Option | For | Against |
+|---|---|---|
+| A goroutine per miss, parked on the queue | No change to the lookup | Each completion wakes a thread, and writes its own reply. Not built |
+| A coroutine per miss (`iter.Pull`) | No repeated work | It holds a view, write buffers and locks while it waits, and reads the keys of a get, or the layers of a scan, one after the other. Not built |
+| A second, resumable lookup | The least work | Two implementations of the rules for versions, tombstones and fences. Not built |
+| **Fail, load, and start again** | One implementation. Nothing is held. All keys and layers request their blocks in one pass | The searches run twice |
+
+The last one makes the loaded blocks a mere cache of immutable files, keyed by the file's object and verified by the usual checksum. The attempt that answers is an ordinary read.
+Two things could still give a wrong row, and are excluded by construction:
+
+- A descriptor that is closed between the attempt and the submission could be reused by another table, whose block at that offset has a valid checksum. So the queue looks the descriptor up at the submission, under the file's lock.
+- A pooled cursor remembers its last block. It gets a copy, because the set's memory is reused.
+
+A degraded disk is noticed by timing a read that waits. So one get in 20 ms still does.
+
+## Who finishes a read
+
+A loop with a fixed tick would add a millisecond to a caller that waits for each reply. Instead a connection whose batches keep coming finishes its reads with the next batch, which costs no wake-up and no write.
+All others are woken through an eventfd. A closed loop looks like an open one until all its callers wait, so each such stall of 3 ms costs the connection 100 ms of credit.
+
+## The page cache
+
+The prototype used `O_DIRECT` throughout, which would have raised the disk reads of a node with a small `--memory` by 17 to 45%. The rule for bypassing the page cache stays as it was.
+A hit there is answered within the first attempt. A miss there starts the read, and is repeated with the next batch.
+Such a miss costs about 25 µs, and they were a quarter of the slice's misses: the probes, and the first 32 reads of each new table. Now one read in 16 probes, and a new table gets four.
+
+## Lookups
+
+With the system calls halved, the searches were as large as those, and now ran twice. Per miss, the Bloom filters of the sorted runs took 9 µs and the binary search of their intervals 8 µs, all of it misses of the processor's cache.
+The filters' lines are now prefetched together, and the intervals use the B-tree of the table indexes. Skipping the intervals after a filter's match was tried first. It left the runs without a filter, and scans, as they were.
+
+## Admission
+
+A simulation of the real cache gave 9 to 19% fewer misses if a full cache admits a row at its second miss.
+
+- A direct-mapped filter never admits two keys that share a slot and are read in turn. A test of the warm-up found that. The filter has groups of four, and admits one miss in 31 anyway.
+- Filtering from the moment that the cache is full **raised** the slice's misses from 29,700 to 35,900 a second, between 25 and 40 s of load. The cache then holds what the load wrote, and any row that is read is better. So the filter starts once reads have replaced that content.
+- The filter precedes the search of the vacant spans, so only admitted rows pay for that. Trusting the replica's view instead would have made the cache's invariant depend on the store.
+
+## Measurements
+
+`benchmarks/slice --warm-up 25s`, in thousand reads per CPU-second of all nodes. No run had a wrong answer.
+
+| Build | Runs | Method |
+|---|---|---|
+| Before | 34.3 | 8 cores of a busy machine, 20 s, one run each |
+| Asynchronous misses | 38.2 | |
+| And prefetched filters, without the interval search | 41.8 | |
+| Before | 25.7, 33.3, 31.3 | 16 cores of a quiet machine, 15 s, alternating |
+| All, with the first admission filter | 34.7, 41.8, 37.8 | |
