@@ -67,7 +67,7 @@ spec:
             - --http=0.0.0.0:7500
             - --advertise=$(POD_NAME).nodes.tidemark.svc.cluster.local:7400
             - --join=tidemark-0.nodes.tidemark.svc.cluster.local:7400,tidemark-1.nodes.tidemark.svc.cluster.local:7400,tidemark-2.nodes.tidemark.svc.cluster.local:7400
-            - --memory=4GiB
+            - --memory=6GiB
             - --log-format=json
           env:
             - name: POD_NAME
@@ -94,7 +94,7 @@ spec:
             timeoutSeconds: 2
           # A terminating pod keeps getting connections until its removal from the service has propagated.
           lifecycle: {preStop: {sleep: {seconds: 5}}}
-          # The memory above --memory is the page cache.
+          # --memory is three quarters of the limit. A node can exceed it by a quarter.
           resources:
             requests: {cpu: 2, memory: 8Gi}
             limits: {memory: 8Gi}

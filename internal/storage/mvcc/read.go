@@ -126,6 +126,7 @@ func (l *rowLoader) loadVersion(key []byte) history.Version {
 	if l.cursor == nil {
 		if l.rows == nil && l.store.cache != nil {
 			l.rows = l.store.cache.AcquireRows(l.at)
+			l.rows.IsPopular = l.at == warmUpTimestamp
 		}
 		if l.cursor, l.err = l.store.versions.OpenLookupCursor(); l.err != nil {
 			return history.Version{IsTombstone: true}

@@ -57,6 +57,7 @@ type Cache struct {
 	segments  segmentSet
 	cleaner   cleaner
 	vacancies vacantSpans
+	admission admissionFilter
 	// lastChanges holds, by key hash, the last commit that wrote a key, and lastFence the last one that replaced a span.
 	// A fill whose view may be older is discarded.
 	lastChanges [changeStripeCount]CommitNumber

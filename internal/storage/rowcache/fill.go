@@ -18,6 +18,8 @@ const maxRunFillCount = 4
 
 // Rows holds copies of rows between storage, which is read without the cache's mutex, and the cache.
 type Rows struct {
+	// IsPopular spares the rows the admission of TryFillRows.
+	IsPopular bool
 	// at is the timestamp of the read that needs the rows, and viewedAfter a commit that precedes its view of storage.
 	at          hlc.Timestamp
 	viewedAfter CommitNumber
@@ -32,7 +34,7 @@ var rowsPool = sync.Pool{New: func() any { return new(Rows) }}
 // AcquireRows returns no rows, for a read at the timestamp at. The caller opens its view of storage afterwards.
 func (c *Cache) AcquireRows(at hlc.Timestamp) *Rows {
 	rows := rowsPool.Get().(*Rows)
-	rows.at, rows.viewedAfter = at, CommitNumber(c.commitCount.Load())
+	rows.IsPopular, rows.at, rows.viewedAfter = false, at, CommitNumber(c.commitCount.Load())
 	return rows
 }
 
@@ -80,19 +82,23 @@ func (l *Rows) getVersions(index int) []history.Version {
 }
 
 // TryFillRows adds rows, unless it would have to wait: a few rows are not worth that, or delaying a commit.
+// A full cache adds the row of a new key only if that has been offered recently.
 func (c *Cache) TryFillRows(rows *Rows) {
 	if c.mutex.TryLock() {
 		defer c.publishAndUnlock()
-		c.fillRowsLocked(rows)
+		c.fillRowsLocked(rows, !rows.IsPopular && !c.hasCapacity.Load())
 	}
 }
 
-func (c *Cache) fillRowsLocked(rows *Rows) {
+func (c *Cache) fillRowsLocked(rows *Rows, needsAdmission bool) {
 	var hashes [prefetch.GroupSize]keyHash
 	for start := 0; start < len(rows.keys) && rows.viewedAfter >= c.lastFence; start += len(hashes) {
 		keys := rows.keys[start:min(start+len(hashes), len(rows.keys))]
 		c.table.prefetchRows(keys, &hashes)
 		for offset, key := range keys {
+			if needsAdmission && c.table.findNewest(hashes[offset], key) == nil && !c.admission.admitKey(hashes[offset], c.segments.rowCount) {
+				continue
+			}
 			if c.lastChanges[hashes[offset]%changeStripeCount] <= rows.viewedAfter && !c.fences.containsKey(key) && !c.vacancies.containsKey(key) {
 				c.fillRowLocked(hashes[offset], key, rows.getVersions(start+offset), rows.at)
 				c.maintainSegmentsLocked()
@@ -174,7 +180,7 @@ func (c *Cache) FinishRunFill(fill *RunFill, rows *Rows, nextKey []byte, validFr
 	if rows == nil {
 		return
 	}
-	c.fillRowsLocked(rows)
+	c.fillRowsLocked(rows, false)
 	if nextKey != nil && fill.span.ContainsKey(nextKey) {
 		fill.truncateSpan(nextKey)
 	}
