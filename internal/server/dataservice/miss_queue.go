@@ -25,7 +25,7 @@ const (
 	maxMissBurstDuration, maxMissWait = time.Second, 50 * time.Millisecond
 )
 
-var errMissesCongested = meta.NewError(meta.CodeOverloaded, "too many reads of this connection wait for the disk")
+var errMissesCongested = meta.NewOverloadedError(meta.ReasonReads, "too many reads of this connection wait for the disk")
 
 // missQueue holds the small reads of one connection that the cache cannot answer, and that its goroutine does not attempt. It is safe for concurrent use.
 type missQueue struct {
