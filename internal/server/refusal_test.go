@@ -39,6 +39,9 @@ func TestEveryInterfaceNamesAndCountsTheReasonOfARefusal(t *testing.T) {
 			t.Errorf("%s: the refusal was not counted", name)
 		}
 	}
+	if body := c.expectStatus("throttled", http.StatusTooManyRequests, "/v1/get?key=a"); !strings.Contains(body, `"reason":"rate","retry_after":"1s"`) {
+		t.Errorf("the HTTP reply is %s, expected the reason rate and a delay of 1s", body)
+	}
 	metrics, series := c.expectStatus("admin", http.StatusOK, "/metrics"), `tidemark_refusals_total{reason="rate"} `
 	if !strings.Contains(metrics, series) || strings.Contains(metrics, series+"0\n") {
 		t.Errorf("the metrics lack a positive %s", series)

@@ -6,8 +6,10 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"math"
 	"net/http"
 	"slices"
+	"strconv"
 
 	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -15,6 +17,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/refusals"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 )
 
@@ -32,6 +35,9 @@ type errorBody struct {
 	OldestTimestamp  int64  `json:"oldest_timestamp,omitempty,string"`
 	// ExpirationTimestamp is for outcome_unknown.
 	ExpirationTimestamp int64 `json:"expiration_timestamp,omitempty,string"`
+	// Reason and RetryAfter are for overloaded.
+	Reason     meta.Reason `json:"reason,omitempty"`
+	RetryAfter string      `json:"retry_after,omitempty"`
 }
 
 // encodedKeyError is an error whose key is sent in the encoding of its request.
@@ -70,7 +76,9 @@ func encodeError(header http.Header, err error) (status int, wrapped map[string]
 	case meta.CodeOutcomeUnknown:
 		body.ExpirationTimestamp = int64(requestErr.Timestamp)
 	case meta.CodeOverloaded:
-		header.Set("Retry-After", "1")
+		refusals.CountError(requestErr)
+		body.Reason, body.RetryAfter = requestErr.Reason, requestErr.RetryAfter.String()
+		header.Set("Retry-After", strconv.Itoa(max(int(math.Ceil(requestErr.RetryAfter.Seconds())), 1)))
 	}
 	return apiconvert.GetHTTPStatus(requestErr.Code), map[string]errorBody{"error": body}
 }
