@@ -79,6 +79,9 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 - [Routing](client-routing.md)
 - [Python and Node.js clients](python-and-nodejs-clients.md)
 - [Hedging](hedging.md)
+- [Reads that stay in their region](reads-in-region.md)
+- [Writes that were replicated twice](repeated-writes.md)
+- [The reason of `overloaded`](overload-reasons.md)
 - [The retry decision](retry-policy.md)
 - [gRPC pipeline](grpc-pipeline.md)
 - [HTTP gets](http-get.md)
