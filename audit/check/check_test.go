@@ -78,6 +78,7 @@ const (
 	cutOffRead
 	heldRead
 	hedgedRead
+	transactRead
 )
 
 // hideWrite makes the read during the failover, at 21 s, miss the put that was acknowledged at 6.1 s.
@@ -129,7 +130,13 @@ func createHistory() *history.History {
 			cutOffRead:       createRead(createCall(31000, 29000), history.ModeMaxStaleness, follower, "a", secondA),
 			heldRead:         createRead(createCall(70000, 2000), history.ModeTimestamp, follower, "a", firstA),
 			hedgedRead:       createRead(createCall(21000, 18000), history.ModeStaleness, follower, "a", secondA),
+			transactRead:     createRead(createCall(8000, 8000), history.ModeTransact, follower, "a", secondA),
 		},
+		Watches: []history.Watch{{Keys: []string{"a"}, Batches: []history.WatchBatch{
+			{ReceivedAt: newInstant(3000), Resolved: newTimestamp(2900)},
+			{ReceivedAt: newInstant(6200), Changes: []history.Item{secondA}},
+			{ReceivedAt: newInstant(9000), Changes: []history.Item{secondA}, Resolved: newTimestamp(7000)},
+		}}},
 		Phases: []history.Phase{
 			{Expectation: history.Expectation{IsHealthy: true}, Start: newInstant(0), End: newInstant(15000)},
 			{Expectation: history.Expectation{ResumeTime: time.Second, IsNodeDown: true}, AffectedNodes: []history.NodeIndex{1}, Start: newInstant(20000), End: newInstant(29000)},
@@ -141,7 +148,7 @@ func createHistory() *history.History {
 	h.Reads[cutOffRead].Staleness = time.Minute
 	h.Reads[multiRangeRead].Keys, h.Reads[multiRangeRead].ServedBy = []string{"a", "c"}, []history.Server{follower, follower}
 	h.Reads[multiRangeRead].Bound, h.Reads[laterPage].Bound, h.Reads[laterPage].Limit = newTimestamp(7000), newTimestamp(7000), 1
-	h.Reads[export].ServedBy = nil
+	h.Reads[export].ServedBy, h.Reads[transactRead].ServedBy = nil, nil
 	h.Reads[heldRead].Bound, h.Reads[heldRead].IsHeld = newTimestamp(2000), true
 	h.WrongClockSamples = []history.ClockSample{{Node: 1, At: newInstant(40000), HasKeptEpoch: true}}
 	h.MemorySamples = []history.MemorySample{{ResidentBytes: 5, LimitBytes: 5}}
@@ -314,6 +321,19 @@ var defects = []struct {
 	}},
 	{"a node reports", "healthy clock", func(h *record) { h.WrongClockSamples[0].IsClockHealthy = true }},
 	{"a node reports", "lost epoch", func(h *record) { h.WrongClockSamples[0].HasKeptEpoch = false }},
+	{"Transact", "old snapshot", func(h *record) {
+		h.Reads[transactRead].Timestamp, h.Reads[transactRead].Items[0] = newTimestamp(5000), firstA
+	}},
+	{"Transact", "old row", func(h *record) { h.Reads[transactRead].Items[0] = firstA }},
+	{"a watch from now", "missing put", func(h *record) { h.Watches[0].Batches[1].Changes, h.Watches[0].Batches[2].Changes = nil, nil }},
+	{"a watch from now", "put after its resolved timestamp", func(h *record) {
+		h.Watches[0].Batches[1] = history.WatchBatch{ReceivedAt: newInstant(6200), Resolved: secondA.Timestamp}
+	}},
+	{"a watch from now", "start above a later put", func(h *record) {
+		h.Watches[0].Batches = []history.WatchBatch{{ReceivedAt: newInstant(5900), Resolved: secondA.Timestamp}}
+	}},
+	{"a watch delivers", "refused put", func(h *record) { h.Watches[0].Batches[1].Changes = []history.Item{createItem("a", "a4", 6100)} }},
+	{"a watch delivers", "another key", func(h *record) { h.Watches[0].Batches[1].Changes = []history.Item{createItem("b", "b1", 9050)} }},
 	{"every replica serves", "no recovery", func(h *record) { h.Phases[1].RecoveryError = "not ready" }},
 }
 

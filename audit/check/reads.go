@@ -31,6 +31,10 @@ func (m *model) observeSnapshot(result *Result, read *history.Read) {
 	result.addObservation(slices.Equal(read.Items, expected), read, "expected", expected)
 }
 
+func hasServedBy(read *history.Read) bool {
+	return read.Mode != history.ModeExport && read.Mode != history.ModeTransact
+}
+
 func hasRole(read *history.Read, role string) bool {
 	return slices.ContainsFunc(read.ServedBy, func(server history.Server) bool { return server.Role == role })
 }
@@ -45,7 +49,7 @@ func checkFollowerReads(m *model, result *Result) {
 
 func checkLeaseholderReads(m *model, result *Result) {
 	for _, read := range m.successfulReads {
-		if read.Mode != history.ModeExport && !hasRole(read, roleFollower) {
+		if hasServedBy(read) && !hasRole(read, roleFollower) {
 			m.observeSnapshot(result, read)
 		}
 	}
@@ -99,6 +103,19 @@ func checkStrongReads(m *model, result *Result) {
 	}
 }
 
+func checkReadOnlyTransactions(m *model, result *Result) {
+	for _, read := range m.successfulReads {
+		if read.Mode != history.ModeTransact {
+			continue
+		}
+		m.observeSnapshot(result, read)
+		for _, key := range read.Keys {
+			later := m.versions[key][m.countVersions(key, read.Timestamp):]
+			result.addObservation(!slices.ContainsFunc(later, func(v *version) bool { return v.AcknowledgedAt < read.Start }), read, "missed a version of", key)
+		}
+	}
+}
+
 // checkExports requires that an export with --max-staleness succeeds: the recorder runs it only with a bound that is promised.
 func checkExports(m *model, result *Result) {
 	for i := range m.Reads {
@@ -135,7 +152,7 @@ func (m *model) isOnRoute(read *history.Read, server history.Server) bool {
 
 func checkRoutes(m *model, result *Result) {
 	for _, read := range m.successfulReads {
-		if read.Mode != history.ModeExport {
+		if hasServedBy(read) {
 			isOffRoute := slices.ContainsFunc(read.ServedBy, func(server history.Server) bool { return !m.isOnRoute(read, server) })
 			result.addObservation(len(read.ServedBy) > 0 && !isOffRoute, read)
 		}

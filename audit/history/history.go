@@ -48,8 +48,9 @@ const (
 	ModeTimestamp    Mode = "timestamp"
 	ModeMinTimestamp Mode = "min_timestamp"
 	ModeStrong       Mode = "strong"
-	ModeCursor       Mode = "cursor" // A later page of a scan.
-	ModeExport       Mode = "export" // A run of `tidemark export`. Its items have no timestamps. Staleness is its --max-staleness.
+	ModeTransact     Mode = "transact" // A Transact that only reads. It has no ServedBy.
+	ModeCursor       Mode = "cursor"   // A later page of a scan.
+	ModeExport       Mode = "export"   // A run of `tidemark export`. Its items have no timestamps. Staleness is its --max-staleness.
 )
 
 // Route is the read option of that name.
@@ -142,6 +143,21 @@ type Write struct {
 // IsDelete reports whether the write is a delete.
 func (w *Write) IsDelete() bool { return w.Value == "" }
 
+// Watch is a watch from now of the interval that holds Keys.
+type Watch struct {
+	Gateway   NodeIndex
+	Interface Interface
+	Keys      []string
+	Batches   []WatchBatch
+}
+
+// WatchBatch is one message of a watch.
+type WatchBatch struct {
+	ReceivedAt Instant
+	Changes    []Item    `json:",omitempty"` // An empty value is a delete.
+	Resolved   Timestamp `json:",omitempty"`
+}
+
 // Expectation is the availability that the documentation promises during a phase.
 type Expectation struct {
 	IsHealthy bool
@@ -227,6 +243,7 @@ type History struct {
 	Boundaries     map[string]Instant
 	Reads          []Read
 	Writes         []Write
+	Watches        []Watch
 	Ledger         Ledger
 	Phases         []Phase
 	Administration []AdminCall

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/tidemark-db/tidemark/audit/history"
 	"github.com/tidemark-db/tidemark/client"
@@ -122,4 +123,33 @@ func (r *recorder) runSession(random *rand.Rand, key string) {
 	options := chooseElement(random, client.ReadOptions{Staleness: followerStaleness}, client.ReadOptions{MaxStaleness: followerStaleness})
 	start = r.getNow()
 	r.recordRead(read, decodeGoGet(session.Get(context.Background(), []byte(key), options)), to, start)
+}
+
+// runReadOnlyTransactions writes a key, and then reads it as the last key of a Transact in another client, whose first read fixes the timestamp.
+func (r *recorder) runReadOnlyTransactions(ctx context.Context, random *rand.Rand) {
+	startPeriodically(ctx, random, 200*time.Millisecond, func(random *rand.Rand) {
+		keyIndex := r.chooseKeyIndex(random)
+		keys := r.chooseKeys(random, keyIndex, 3)
+		if random.Float64() < getWriteProbability(keyIndex, len(r.keys)) {
+			r.runWrite(ctx, random, r.chooseWrite(random, keys[0]))
+		}
+		slices.Reverse(keys)
+		var reply client.ReadResult
+		to, start := selectGo(r.chooseNode(random)), r.getNow()
+		timestamp, err := r.goClients[to.gateway].db.Transact(ctx, func(transaction *client.Transaction) error {
+			reply.Items = nil
+			for _, key := range keys {
+				item, isFound, err := transaction.Get(ctx, []byte(key))
+				if err != nil {
+					return err
+				} else if isFound {
+					reply.Items = append(reply.Items, item)
+				}
+			}
+			return nil
+		})
+		if reply.ReadTimestamp = timestamp; err == nil {
+			r.recordRead(history.Read{Keys: keys, Route: history.RouteNearest, Mode: history.ModeTransact}, decodeGoPage(reply, nil), to, start)
+		}
+	})
 }

@@ -132,7 +132,9 @@ func (in *injection) runUnderLoad(runFaults func() error) error {
 	}
 	ctx, stopLoad := context.WithCancel(in.ctx)
 	var group sync.WaitGroup
-	for i, run := range []func(context.Context, *rand.Rand){in.runLoad, in.runAdministration, in.runExports, in.runRetentionReads, in.runHolds, in.runTransactions} {
+	for i, run := range []func(context.Context, *rand.Rand){
+		in.runLoad, in.runAdministration, in.runExports, in.runRetentionReads, in.runHolds, in.runTransactions, in.runWatches, in.runReadOnlyTransactions,
+	} {
 		random := rand.New(rand.NewPCG(in.random.Uint64(), uint64(i)))
 		group.Go(func() { run(ctx, random) })
 	}
