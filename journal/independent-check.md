@@ -425,3 +425,26 @@ A full run at 85b05a0 drew other faults, and had 3,022 violations:
 | 193 | One gRPC connection was silent until 4.7 s into the next fault. The end came 12.61 s after one of its last replies, which is the injected backoff of a packet that is lost seven times |
 | 67 | A disk with five operations a second made requests up to 750 ms late |
 | 27 | After six failures of a node, 26 strong reads ended up to 630 ms late, and one write 90 ms |
+
+## Earlier violations
+
+A run at commit 0d025749 with `--seed 1 --rate 300` on 32 cores at a load average of 70 to 90, had 286 violations:
+
+| Violations | Fault | What was wrong |
+|---|---|---|
+| 154 | A suspension that also stops the wall clock, shown as `clock_offset:-6s` | HTTP and gRPC reads with a staleness were too old. Two checks count them |
+| 113 | `step most clocks and fail the system leader` | Writes and reads were late or failed |
+| 11 | `degrade the system leader by a delay` | The same |
+| 8 | `open too many connections` and `pause a node with a slow clock` | Writes or strong reads were late or failed. The cause was not traced |
+
+Each run draws other offsets and variants of the faults, so the totals of two runs are not comparable: the same flags gave 3 violations at commit 58f9dc29, all late requests beside a delayed node.
+At commit 2c358e43 they gave 231, among them an export that took clocks set back for [a possible pause](bugs/hidden-pause-fools-export-and-new-commands.md), and two strong reads that timed out beside failed links.
+At commit 8c525252, `--seed 2 --rate 300 --duration 4m --faults 'suspend|step all clocks$|step most'` repeated the faults that have known issues, and had 466 violations.
+271 were reads that were too old. The others were 159 failed or late requests and 36 samples of the nodes' clock health, as [forward steps](bugs/stopped-time-looks-like-a-cut.md) cause them.
+[Earlier runs](late-leaseholders.md#full-runs) also had late or failed requests at a low bandwidth, with 30% packet loss and on a slow disk.
+
+## Watches and read-only transactions
+
+The audit now starts watches from now, through Go and gRPC, and reads a key in a `Transact` just after its write. One full run had 23,000 observations of watches and 16,000 of transactions.
+It showed 33 missed writes, all of gRPC watches whose keepalive had preceded their start. The API did not say that such a response starts nothing. It does now, the recorder omits it, and the same record then has no such violation.
+The audit still has no check of delayed administrative commands, of rollbacks to sealed snapshots, or of backups.

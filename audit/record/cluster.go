@@ -127,7 +127,7 @@ func (c *cluster) stopAll() error {
 
 // runCommand runs the binary, and returns its standard output. An error includes the end of its standard error.
 func (r *recorder) runCommand(ctx context.Context, gateway history.NodeIndex, arguments ...string) ([]byte, error) {
-	const maxMessageBytes = 500
+	const maxMessageBytes = 2000
 	output, err := exec.CommandContext(ctx, r.config.Binary, append(arguments, "--host", r.cluster.Nodes[gateway].Address)...).Output()
 	if exit, isExit := errors.AsType[*exec.ExitError](err); isExit {
 		err = fmt.Errorf("tidemark %s: %w: %s", arguments[0], err, exit.Stderr[max(0, len(exit.Stderr)-maxMessageBytes):])

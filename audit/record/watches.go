@@ -28,7 +28,11 @@ func (r *recorder) runWatches(ctx context.Context, random *rand.Rand) {
 	})
 }
 
+// appendBatch omits a keepalive, which can precede the start of the watch.
 func (r *recorder) appendBatch(watch *history.Watch, changes []history.Item, resolved history.Timestamp) {
+	if len(changes) == 0 && resolved == 0 {
+		return
+	}
 	watch.Batches = append(watch.Batches, history.WatchBatch{ReceivedAt: r.getNow(), Changes: abbreviateValues(changes), Resolved: resolved})
 }
 

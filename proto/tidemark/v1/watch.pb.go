@@ -84,6 +84,7 @@ type WatchRequest struct {
 	Start  []byte `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
 	End    []byte `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
 	// The watch has the changes above this. Zero is the timestamp of a strong read.
+	// Each write that begins after the first response with a change or a cursor is then above it. An empty response is only a keepalive.
 	Timestamp int64 `protobuf:"varint,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// Continues an earlier watch of the same keys. It overrides timestamp and snapshot.
 	Cursor string `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
