@@ -36,7 +36,7 @@ var layers = [][]string{
 }
 
 // protocolComponents take time, randomness, disks and networks as dependencies, so that the simulation can replay them.
-var protocolComponents = []string{"cluster/recovery", "server/node", "kv/store", "kv/nodelog", "kv/peers", "kv/reader", "cluster/system", "kv/replica", "kv/raftdriver", "kv/closedts", "kv/election", "kv/routepolicy", "kv/retrypolicy", "kv/lease", "cluster/liveness", "cluster/clustertime", "cluster/directory", "cluster/placement", "kv/restartcheck", "kv/flowcontrol", "kv/peerhealth", "kv/snapshot", "storage/mvcc", "storage/history"}
+var protocolComponents = []string{"cluster/recovery", "server/node", "kv/store", "kv/nodelog", "kv/peers", "kv/reader", "cluster/system", "kv/replica", "kv/raftdriver", "kv/closedts", "kv/election", "kv/routepolicy", "kv/retrypolicy", "kv/lease", "cluster/liveness", "cluster/clustertime", "cluster/directory", "cluster/placement", "kv/restartcheck", "kv/flowcontrol", "kv/peerhealth", "kv/snapshot", "kv/catchup", "storage/mvcc", "storage/history"}
 
 var (
 	inputOutputPackages   = []string{"net", "os", "syscall", "crypto/rand", "google.golang.org/grpc"}

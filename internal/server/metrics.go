@@ -119,6 +119,8 @@ func (o metricOutput) addStoreStatus(status *store.Status) {
 	o.addCounter("tidemark_range_merges_total", "Ranges merged into their left neighbor.", status.MergeCount)
 	o.addCounter("tidemark_aborted_range_merges_total", "Attempts to merge two ranges that have failed.", status.AbortedMergeCount)
 	o.addCounter("tidemark_snapshots_total", "Range snapshots.", status.SnapshotCount)
+	o.addGauge("tidemark_catch_up_queue_bytes", "Disk space of the log entries that this node keeps for peers that have missed them.", status.CatchUpQueueBytes)
+	o.addCounter("tidemark_catch_up_entries_total", "Log entries that have arrived in catch-up streams.", status.CatchUpEntryCount)
 	o.addCounter("tidemark_full_updates_total", "Full closed timestamp updates.", status.FullUpdateCount)
 }
 

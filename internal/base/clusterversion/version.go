@@ -55,6 +55,8 @@ const (
 	HistoryChecks Version = 9
 	// ExpandedRanges lets a range have five voters while one of its regions is absent.
 	ExpandedRanges Version = 9
+	// CatchUpStreams lets a leader stream the entries that a peer has missed from a queue on its disk.
+	CatchUpStreams Version = 9
 
 	// Oldest is the lowest version that this binary can write. It is at most the Latest of the previous release.
 	Oldest = First

@@ -87,7 +87,7 @@ type Sender struct {
 
 // link is the way to one node.
 type link struct {
-	window
+	Window
 	target  meta.NodeID
 	waiting []*sizedRequest
 	// isUnsorted means that a priority in waiting has risen.
@@ -111,6 +111,7 @@ type sizedRequest struct {
 	// unsentBytes is an estimate.
 	unsentBytes int64
 	priority    Priority
+	isCanceled  bool
 }
 
 type outgoing struct {
@@ -142,7 +143,8 @@ func (m sentMessage) mayTakeParallelLink() bool {
 
 // AddRequest queues a snapshot of about sizeBytes, unless it is queued or being sent.
 func (s *Sender) AddRequest(request Request, sizeBytes int64) {
-	if _, isRequested := s.requested[s.findOriginalRequest(request)]; isRequested {
+	if queued := s.requested[s.findOriginalRequest(request)]; queued != nil {
+		queued.isCanceled = false
 		return
 	}
 	if s.requested == nil {
@@ -150,7 +152,7 @@ func (s *Sender) AddRequest(request Request, sizeBytes int64) {
 	}
 	index := slices.IndexFunc(s.links, func(l *link) bool { return l.target == request.Target.NodeID })
 	if index < 0 {
-		index, s.links = len(s.links), append(s.links, &link{window: window{limitBytes: minWindowBytes}, target: request.Target.NodeID})
+		index, s.links = len(s.links), append(s.links, &link{Window: NewWindow(), target: request.Target.NodeID})
 	}
 	added := &sizedRequest{Request: request, link: s.links[index], unsentBytes: sizeBytes}
 	s.requested[request], added.link.waiting = added, append(added.link.waiting, added)
@@ -167,6 +169,13 @@ func (s *Sender) AddUrgentRequest(request Request, sizeBytes int64) {
 func (s *Sender) RaisePriority(request Request, priority Priority) {
 	if queued := s.requested[s.findOriginalRequest(request)]; queued != nil && priority > queued.priority {
 		queued.priority, queued.link.isUnsorted = priority, true
+	}
+}
+
+// CancelRequest ends a waiting request at its turn, unless it is added again.
+func (s *Sender) CancelRequest(request Request) {
+	if queued := s.requested[s.findOriginalRequest(request)]; queued != nil {
+		queued.isCanceled = true
 	}
 }
 
@@ -230,7 +239,7 @@ func (s *Sender) AdvanceTransfers() hlc.Instant {
 }
 
 func (s *Sender) getChunkBytes(t *outgoing) int {
-	return min(s.MaxChunkBytes, int(t.link.limitBytes/maxInflightChunks))
+	return min(s.MaxChunkBytes, t.link.GetChunkBytes())
 }
 
 func (s *Sender) needsRead(t *outgoing) bool {
@@ -317,7 +326,11 @@ func (s *Sender) canStart(l *link, sizeBytes int64) bool {
 }
 
 func (s *Sender) sendOffer(request sizedRequest) {
-	offer, exporter := s.Source.OpenSnapshot(request.Request)
+	var offer Offer
+	var exporter *Exporter
+	if !request.isCanceled {
+		offer, exporter = s.Source.OpenSnapshot(request.Request)
+	}
 	if exporter == nil {
 		s.finishRequest(request.Request, false, nil)
 		return
@@ -331,7 +344,7 @@ func (s *Sender) sendMessage(t *outgoing, m *Message) {
 	m.transferID, m.sequence, m.after = t.id, t.acceptedCount+len(t.inflight), t.after
 	sent := sentMessage{sizeBytes: int64(len(m.chunk)), sentAt: s.GetTime()}
 	t.inflight, t.replyDeadline = append(t.inflight, sent), sent.sentAt.Add(progressTimeout)
-	t.link.inflightBytes += sent.sizeBytes
+	t.link.RecordSend(sent.sizeBytes)
 	m.mayBeEarly = slices.ContainsFunc(t.inflight, sentMessage.mayTakeParallelLink) && s.ClusterVersions.IsActive(clusterversion.ParallelSnapshotLinks)
 	s.Send(t.Target.NodeID, m.encodeMessage())
 }
@@ -370,7 +383,7 @@ func (t *outgoing) isAllSent() bool { return t.isExported && len(t.unsent) == 0 
 
 func (t *outgoing) canContinue() bool {
 	maxChunkCount := int(maxInflightChunks * max(t.link.limitBytes, maxWindowBytes) / maxWindowBytes)
-	return !t.isFinished && !t.isReading && !t.isAllSent() && t.acceptedCount > 0 && len(t.inflight) < maxChunkCount && t.link.isOpen()
+	return !t.isFinished && !t.isReading && !t.isAllSent() && t.acceptedCount > 0 && len(t.inflight) < maxChunkCount && t.link.IsOpen()
 }
 
 // HandleReply takes a message for which IsReply is true.
@@ -394,10 +407,10 @@ func (s *Sender) HandleReply(from meta.NodeID, m *Message) {
 			s.Source.RecordRefusal(t.Request)
 		}
 	}
-	t.link.memoryBytes = min(m.maxWindowBytes, s.MemoryBytes/countNodes(s.active, func(t *outgoing) meta.NodeID { return t.Target.NodeID }))
+	t.link.SetMemoryBytes(min(m.maxWindowBytes, s.MemoryBytes/countNodes(s.active, func(t *outgoing) meta.NodeID { return t.Target.NodeID })))
 	s.Throttle.hasDelayedReceiver = s.Throttle.hasDelayedReceiver || m.isDelayed
 	for _, sent := range t.inflight[:count] {
-		t.link.recordReply(sent.sizeBytes, now.Sub(sent.sentAt))
+		t.link.RecordReply(sent.sizeBytes, now.Sub(sent.sentAt))
 	}
 	t.inflight, t.acceptedCount, t.replyDeadline = t.inflight[count:], t.acceptedCount+count, now.Add(progressTimeout)
 	t.isDelivered = m.kind == kindAccept && len(t.inflight) == 0 && t.isAllSent()

@@ -13,18 +13,31 @@ const (
 	maxQueueDelay = 200 * time.Millisecond
 )
 
-// window bounds the unanswered bytes of all transfers to one node, so that they wait only briefly on a link of any speed.
+// Window bounds the unanswered bytes of all transfers to one node, so that they wait only briefly on a link of any speed.
 // It doubles with each round trip that meets no queue, and halves with each that does.
-type window struct {
+type Window struct {
 	limitBytes, inflightBytes int64
 	lowestRoundTrip           time.Duration
-	// memoryBytes is the lower of the two nodes' shares of memory for the link.
-	memoryBytes int64
+	memoryBytes               int64
 }
 
-func (w *window) isOpen() bool { return w.inflightBytes < w.limitBytes }
+// NewWindow returns the window of an unknown link.
+func NewWindow() Window { return Window{limitBytes: minWindowBytes} }
 
-func (w *window) recordReply(sizeBytes int64, roundTrip time.Duration) {
+// IsOpen reports whether another message may be sent.
+func (w *Window) IsOpen() bool { return w.inflightBytes < w.limitBytes }
+
+// GetChunkBytes returns the size of the next message.
+func (w *Window) GetChunkBytes() int { return int(w.limitBytes / maxInflightChunks) }
+
+// SetMemoryBytes takes the lower of the two nodes' shares of memory for the link.
+func (w *Window) SetMemoryBytes(memoryBytes int64) { w.memoryBytes = memoryBytes }
+
+// RecordSend counts a message until its RecordReply.
+func (w *Window) RecordSend(sizeBytes int64) { w.inflightBytes += sizeBytes }
+
+// RecordReply adapts the window to the round trip of a message.
+func (w *Window) RecordReply(sizeBytes int64, roundTrip time.Duration) {
 	if w.lowestRoundTrip == 0 || roundTrip < w.lowestRoundTrip {
 		w.lowestRoundTrip = roundTrip
 	}
@@ -37,10 +50,10 @@ func (w *window) recordReply(sizeBytes int64, roundTrip time.Duration) {
 }
 
 // recordTimeout forgets what was known of the link.
-func (w *window) recordTimeout() { w.limitBytes, w.lowestRoundTrip = minWindowBytes, 0 }
+func (w *Window) recordTimeout() { w.limitBytes, w.lowestRoundTrip = minWindowBytes, 0 }
 
 // ChunkSizer is a window for a transfer with one unanswered chunk at a time. The zero value starts with the smallest chunks.
-type ChunkSizer struct{ window window }
+type ChunkSizer struct{ window Window }
 
 // GetChunkBytes returns the size of the next chunk.
 func (s *ChunkSizer) GetChunkBytes() int {
@@ -51,7 +64,7 @@ func (s *ChunkSizer) GetChunkBytes() int {
 func (s *ChunkSizer) RecordReply(roundTrip time.Duration) {
 	limitBytes := max(s.window.limitBytes, minWindowBytes)
 	s.window.limitBytes, s.window.inflightBytes = limitBytes, limitBytes
-	s.window.recordReply(limitBytes, roundTrip)
+	s.window.RecordReply(limitBytes, roundTrip)
 }
 
 // countNodes returns the number of nodes that transfers involve, or 1 for none.

@@ -37,6 +37,7 @@ type diagnostics struct {
 func (s *Store) GetStatus() Status {
 	s.readClock()
 	status := s.diagnostics.describeStore()
+	status.CatchUpQueueBytes = s.queues.GetDiskBytes()
 	status.StuckTransactions, status.StuckTransactionCount = s.resolver.listStuckTransactions()
 	return status
 }

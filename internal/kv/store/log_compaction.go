@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/catchup"
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
 )
@@ -15,8 +16,10 @@ const maxDroppedLogBytes = 16 << 20
 // logCompactor bounds the log entries that replicas keep in memory.
 type logCompactor struct {
 	*environment
+	health   *health
 	peers    *peerSet
 	outgoing *snapshot.Sender
+	queues   *catchup.Sender
 
 	// logBytes is the size of all entries in memory.
 	logBytes int64
@@ -38,8 +41,9 @@ type retainedSplit struct {
 	copiedBytes int64
 }
 
-// recordSplit follows the split that r has just applied.
+// recordSplit follows the split that r has just applied. In a catch-up queue, it must precede the entries of the right half.
 func (lc *logCompactor) recordSplit(r, right *localReplica) {
+	lc.queueEntries(r, r.state.AppliedIndex)
 	if copiedBytes := int64(min(r.machine.Retries.GetSizeBytes(), right.machine.Retries.GetSizeBytes())); copiedBytes > 0 {
 		lc.splits, lc.copiedBytes = append(lc.splits, retainedSplit{r, r.state.AppliedIndex, copiedBytes}), lc.copiedBytes+copiedBytes
 	}
@@ -55,23 +59,43 @@ func (lc *logCompactor) limitRetainedSplits() {
 				return
 			}
 			oldest.replica.group.CompactLog(min(oldest.index, oldest.replica.state.AppliedIndex))
-		} else if log.GetCompactedIndex() < oldest.index {
+			for _, member := range lc.listQueuedMembers(oldest) {
+				lc.queues.RemoveRange(oldest.replica.getRangeID(), member)
+			}
+		} else if log.GetCompactedIndex() < oldest.index || len(lc.listQueuedMembers(oldest)) > 0 {
 			return
 		}
 		lc.copiedBytes -= oldest.copiedBytes
 	}
 }
 
+// listQueuedMembers returns the members that may get split from their catch-up queue.
+func (lc *logCompactor) listQueuedMembers(split retainedSplit) (members []meta.Replica) {
+	for _, member := range split.replica.state.Descriptor.Replicas {
+		if follower := split.replica.findFollower(member.ID); lc.isQueued(split.replica, member) && (follower == nil || follower.Applied < split.index) {
+			members = append(members, member)
+		}
+	}
+	return members
+}
+
 // compactLog drops the entries that every replica has applied.
 func (lc *logCompactor) compactLog(r *localReplica) {
 	if r.leader != nil {
-		r.compactableIndex = lc.findCompactableIndex(r)
+		r.compactableIndex = r.findCompactableIndex()
 	}
 	r.compactEntries(min(r.compactableIndex, r.state.AppliedIndex))
+	r.hasLaggingMember = r.hasLaggingMember && r.compactableIndex < r.group.Log.GetCompactedIndex()
 	if !r.isRetaining && r.group.Log.GetCompactedIndex() < r.state.AppliedIndex {
 		r.isRetaining = true
 		lc.retaining = append(lc.retaining, r)
 	}
+}
+
+// dropEntries removes the applied entries through index from memory, whether the followers have them or not.
+func (lc *logCompactor) dropEntries(r *localReplica, index meta.LogIndex) {
+	lc.queueEntries(r, index)
+	r.compactEntries(index)
 }
 
 // hasPartialReady reports whether r may have applied entries that Raft does not count as applied yet, and reads before a campaign.
@@ -85,20 +109,15 @@ func (r *localReplica) compactEntries(index meta.LogIndex) {
 }
 
 // findCompactableIndex returns the highest index that the leader r and its followers have applied.
-// Non-voters that have fallen behind get only half of the budget, which leaves the rest to the voters.
-func (lc *logCompactor) findCompactableIndex(r *localReplica) meta.LogIndex {
+func (r *localReplica) findCompactableIndex() meta.LogIndex {
 	index := r.state.AppliedIndex
 	for i := range r.leader.followers {
-		follower := &r.leader.followers[i]
-		isOverBudget := follower.IsNonVoter() && lc.logBytes > lc.config.RetainedLogBytes/2
-		if !isOverBudget || lc.peers.isCaughtUp(r, follower) || lc.hasFollowerRestoringSnapshot(r) {
-			index = min(index, follower.Applied)
-		}
+		index = min(index, r.leader.followers[i].Applied)
 	}
 	return index
 }
 
-// limitRetainedLog drops applied entries once they exceed their budget. A follower that lacks them gets a snapshot.
+// limitRetainedLog drops applied entries once they exceed their budget. A follower that lacks them gets them from its catch-up queue, or gets a snapshot.
 // The largest logs go first, so that a few busy ranges do not cost all idle ones the entries of a takeover.
 func (lc *logCompactor) limitRetainedLog() {
 	lc.limitRetainedSplits()
@@ -111,16 +130,36 @@ func (lc *logCompactor) limitRetainedLog() {
 	}
 	slices.SortFunc(logs, func(a, b retainedLog) int { return cmp.Compare(b.sizeBytes, a.sizeBytes) })
 	targetBytes := lc.config.RetainedLogBytes - min(lc.config.RetainedLogBytes/4, maxDroppedLogBytes)
-	clear(lc.retaining)
-	lc.retaining = lc.retaining[:0]
-	for _, log := range logs {
-		if r := log.replica; log.sizeBytes > 0 && (lc.logBytes <= targetBytes || lc.mustKeepLog(r)) {
-			lc.retaining = append(lc.retaining, r)
-		} else {
-			r.isRetaining = false
-			r.compactEntries(r.state.AppliedIndex)
+	if lc.shrinkLogs(logs, targetBytes, (*localReplica).findReplicatedIndex); lc.logBytes > lc.config.RetainedLogBytes {
+		lc.shrinkLogs(logs, targetBytes, func(r *localReplica) meta.LogIndex { return r.state.AppliedIndex })
+	}
+	lc.retaining = slices.DeleteFunc(lc.retaining, func(r *localReplica) bool {
+		r.isRetaining = r.group.Log.GetCompactedIndex() < r.state.AppliedIndex && !r.hasPartialReady()
+		return !r.isRetaining
+	})
+}
+
+// shrinkLogs drops the entries through findIndex from logs in order, until all logs have at most maxBytes.
+func (lc *logCompactor) shrinkLogs(logs []retainedLog, maxBytes int64, findIndex func(*localReplica) meta.LogIndex) {
+	for ; len(logs) > 0 && lc.logBytes > maxBytes; logs = logs[1:] {
+		if r := logs[0].replica; !lc.mustKeepLog(r) {
+			lc.dropEntries(r, findIndex(r))
 		}
 	}
+}
+
+// findReplicatedIndex returns the highest index that r and its unpaused followers have applied.
+// The entries above it are in flight. No catch-up queue takes them, so their loss would cost a snapshot.
+func (r *localReplica) findReplicatedIndex() meta.LogIndex {
+	index := r.state.AppliedIndex
+	if r.leader != nil {
+		for i := range r.leader.followers {
+			if follower := &r.leader.followers[i]; !r.group.IsPaused(follower.ID) {
+				index = min(index, follower.Applied)
+			}
+		}
+	}
+	return index
 }
 
 // mustKeepLog reports whether r may exceed the budget. Dropping the entries after a snapshot would only call for another,
@@ -128,13 +167,13 @@ func (lc *logCompactor) limitRetainedLog() {
 func (lc *logCompactor) mustKeepLog(r *localReplica) bool {
 	snapshotBytes := min(r.state.SizeBytes, lc.config.SplitBytes) + int64(r.machine.Retries.GetSizeBytes())
 	maxLogBytes := 2*lc.config.RetainedLogBytes + snapshotBytes
-	return lc.logBytes < maxLogBytes && lc.hasFollowerRestoringSnapshot(r)
+	return lc.logBytes < maxLogBytes && lc.hasFollowerFinishingCatchUp(r)
 }
 
-// hasFollowerRestoringSnapshot reports whether a live follower is receiving a snapshot,
+// hasFollowerFinishingCatchUp reports whether a live follower is receiving a snapshot or the end of its catch-up queue,
 // or has yet to apply the entries that committed during the transfer.
-func (lc *logCompactor) hasFollowerRestoringSnapshot(r *localReplica) bool {
+func (lc *logCompactor) hasFollowerFinishingCatchUp(r *localReplica) bool {
 	return lc.outgoing.IsSending(r.getRangeID()) || r.leader != nil && slices.ContainsFunc(r.leader.followers, func(follower raftdriver.Follower) bool {
-		return follower.Applied < follower.CatchUpIndex && lc.peers.IsLive(follower.NodeID)
+		return follower.Applied < follower.CatchUpIndex && lc.peers.IsLive(follower.NodeID) || lc.isFinishingStream(r, &follower)
 	})
 }

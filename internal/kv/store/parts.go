@@ -3,6 +3,7 @@ package store
 import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/catchup"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
 )
 
@@ -69,5 +70,9 @@ func (s *Store) initializeTransfers() {
 	s.incoming = snapshot.Receiver{
 		Environment: environment, Destination: &s.destination,
 		Versions: s.storage.versions, MemoryBytes: s.config.IncomingSnapshotBytes, Logger: s.deps.Logger,
+	}
+	s.queues = catchup.Sender{Environment: environment, Source: &s.queueSource, Disk: s.deps.Engine, Logger: s.deps.Logger, GetLimits: s.getCatchUpLimits}
+	s.streams = catchup.Receiver{
+		Environment: environment, Destination: &s.streamDestination, Logger: s.deps.Logger, MemoryBytes: s.config.IncomingSnapshotBytes,
 	}
 }

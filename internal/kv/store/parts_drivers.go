@@ -43,9 +43,10 @@ func (p *parts) connectPipelineParts(env *environment) {
 
 // persistenceParts compact history, write checkpoints and install snapshots.
 type persistenceParts struct {
-	merges      historyCompactor
-	checkpoints checkpointer
-	destination snapshotDestination
+	merges            historyCompactor
+	checkpoints       checkpointer
+	destination       snapshotDestination
+	streamDestination catchUpDestination
 }
 
 func (p *parts) connectPersistenceParts(env *environment) {
@@ -61,6 +62,9 @@ func (p *parts) connectPersistenceParts(env *environment) {
 		environment: env, replicas: &p.replicas, health: &p.health, storage: &p.storage, watermarks: &p.watermarks, roles: &p.roles,
 		splitter: &p.splitter, checks: &p.checks, early: &p.early, lifecycle: &p.lifecycle, applier: &p.applier, pipeline: &p.pipeline,
 		merges: &p.merges, checkpoints: &p.checkpoints, incoming: &p.incoming,
+	}
+	p.streamDestination = catchUpDestination{
+		environment: env, replicas: &p.replicas, peers: &p.peers, storage: &p.storage, checks: &p.checks, dispatcher: &p.dispatcher,
 	}
 }
 

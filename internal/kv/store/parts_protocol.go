@@ -79,9 +79,10 @@ func (p *parts) connectLeaseParts(env *environment) {
 
 // replicationParts bring followers up to date, and move replicas.
 type replicationParts struct {
-	sources    snapshotSource
-	mover      replicaMover
-	replicator replicator
+	sources     snapshotSource
+	queueSource catchUpSource
+	mover       replicaMover
+	replicator  replicator
 }
 
 func (p *parts) connectReplicationParts(env *environment) {
@@ -91,7 +92,11 @@ func (p *parts) connectReplicationParts(env *environment) {
 	}
 	p.sources = snapshotSource{
 		environment: env, replicas: &p.replicas, scheduler: &p.scheduler, health: &p.health, peers: &p.peers, storage: &p.storage,
-		outgoing: &p.outgoing, proposer: &p.proposer, splitter: &p.splitter,
+		outgoing: &p.outgoing, queues: &p.queues, proposer: &p.proposer, splitter: &p.splitter,
+	}
+	p.queueSource = catchUpSource{
+		environment: env, replicas: &p.replicas, scheduler: &p.scheduler, peers: &p.peers, outgoing: &p.outgoing, compactor: &p.compactor,
+		sources: &p.sources,
 	}
 	p.replicator = replicator{
 		environment: env, replicas: &p.replicas, scheduler: &p.scheduler, peers: &p.peers, outboxes: &p.outboxes, compactor: &p.compactor,
@@ -140,6 +145,6 @@ type retentionParts struct {
 func (p *parts) connectRetentionParts(env *environment) {
 	p.retention = retainer{
 		environment: env, scheduler: &p.scheduler, peers: &p.peers, availability: &p.availability, storage: &p.storage, log: &p.log,
-		proposer: &p.proposer, waiting: &p.waiting,
+		compactor: &p.compactor, proposer: &p.proposer, waiting: &p.waiting,
 	}
 }

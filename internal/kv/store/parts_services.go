@@ -2,6 +2,7 @@ package store
 
 import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/catchup"
 	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
 	"github.com/tidemark-db/tidemark/internal/kv/nodelog"
 	"github.com/tidemark-db/tidemark/internal/kv/peers"
@@ -27,6 +28,8 @@ type serviceParts struct {
 	closing      closer
 	outgoing     snapshot.Sender
 	incoming     snapshot.Receiver
+	queues       catchup.Sender
+	streams      catchup.Receiver
 	compactor    logCompactor
 	results      writeResults
 }
@@ -52,6 +55,6 @@ func (p *parts) connectServiceParts(env *environment) {
 		environment: env, replicas: &p.replicas, scheduler: &p.scheduler, health: &p.health, exclusions: &p.exclusions,
 		peers: &p.peers, availability: &p.availability, views: &p.views,
 	}
-	p.compactor = logCompactor{environment: env, peers: &p.peers, outgoing: &p.outgoing}
+	p.compactor = logCompactor{environment: env, health: &p.health, peers: &p.peers, outgoing: &p.outgoing, queues: &p.queues}
 	p.results = writeResults{environment: env, admission: &p.admission}
 }

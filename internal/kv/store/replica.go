@@ -47,6 +47,8 @@ type localReplica struct {
 	isQueued, isChanged, isDirty, isRetaining, isMaintained, isThrottled bool
 
 	needsReconcile bool
+	// hasLaggingMember means that the last entries dropped from the log were missing on some member.
+	hasLaggingMember bool
 	// hasPartialApply is true until pipeline.delayed has applied the rest of a Ready. The replica takes no other, so it acknowledges no further entries.
 	hasPartialApply bool
 	phase           readyPhase

@@ -44,13 +44,13 @@ func (rp *replicator) superviseFollowers(r *localReplica) {
 		follower := &r.leader.followers[i]
 		if !rp.peers.IsReachable(follower.NodeID) || rp.peers.IsWaiting(follower.NodeID, r.getRangeID()) {
 			r.group.PauseReplication(follower.ID)
-			follower.WaitingSince = 0
+			follower.WaitingSince, follower.IsCatchingUp = 0, false
 			continue
 		}
 		if rp.superviseFullFollower(r, follower) {
 			continue
 		}
-		if follower.IsCatchingUp && follower.Applied != 0 && r.group.LacksCompactedEntries(follower.ID, follower.Applied) {
+		if follower.IsCatchingUp && (follower.Applied != 0 || rp.compactor.isQueued(r, follower.Replica)) && r.group.LacksCompactedEntries(follower.ID, follower.Applied) {
 			rp.startCatchUp(r, follower)
 			continue
 		}
@@ -78,10 +78,12 @@ func (rp *replicator) recordStartEpoch(p *peers.Peer, startEpoch meta.Epoch) {
 		return
 	}
 	if p.StartEpoch != 0 {
+		rp.compactor.queues.RestartStream(p.ID)
 		for r := range visitReplicasPrefetched(rp.elector.replicas.listShared(p), partDescriptor|partLeadership) {
 			member, _ := r.state.Descriptor.FindNode(p.ID)
 			if follower := r.findFollower(member.ID); follower != nil {
 				follower.Applied = 0
+				follower.IsCatchingUp = false
 				follower.WithheldIndex, follower.WaitingSince = 0, 0
 				rp.scheduler.addToBacklog(r)
 			}
@@ -137,7 +139,9 @@ func (rp *replicator) divertToCatchUp(r *localReplica, sender meta.Replica, e *e
 // startCatchUp may be repeated, which updates the priority of the catch-up.
 func (rp *replicator) startCatchUp(r *localReplica, follower *raftdriver.Follower) {
 	r.group.PauseReplication(follower.ID)
-	rp.sources.requestSnapshot(r, follower.Replica)
+	if follower.IsCatchingUp = true; !rp.sources.reliesOnQueue(r, follower) {
+		rp.sources.requestSnapshot(r, follower.Replica)
+	}
 }
 
 // resumeReplication tells Raft of a snapshot that has created a replica, which Raft never saw. Otherwise the replica
@@ -177,7 +181,7 @@ func (rp *replicator) sendRaftMessage(r *localReplica, message *raftpb.Message) 
 		if !rp.prepareLeaderMessage(r, message, to) {
 			return false
 		}
-		e.compactable = rp.compactor.findCompactableIndex(r)
+		e.compactable = r.findCompactableIndex()
 	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
 		rp.elector.handleOwnVote(r, message)
 		fallthrough

@@ -24,6 +24,7 @@ type retainer struct {
 	availability *availability
 	storage      *storage
 	log          *logWriter
+	compactor    *logCompactor
 	proposer     *proposer
 	waiting      *requestQueue
 
@@ -103,7 +104,7 @@ func (re *retainer) runMaintenanceVisit(r *localReplica) {
 	if r.isIdle() {
 		// A node that is down would need a snapshot of the whole range instead of the few entries of a takeover.
 		if re.peers.AreAllLive(r.state.Descriptor) {
-			r.compactEntries(r.state.AppliedIndex)
+			re.compactor.dropEntries(r, r.state.AppliedIndex)
 		}
 		re.scheduler.requestReconcile(r)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/catchup"
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
 )
@@ -21,12 +22,31 @@ func (ss *snapshotSource) handleMissingReplica(r *localReplica, missing meta.Rep
 		r.isSplitOff = false
 		return
 	}
+	// The split may also be in its catch-up queue. Otherwise the member will refuse the range's batches.
+	if follower := r.findFollower(member.ID); follower != nil && ss.reliesOnQueue(r, follower) {
+		follower.IsCatchingUp = true
+		return
+	}
 	ss.requestSnapshot(r, member)
 }
 
+// reliesOnQueue reports whether follower needs no snapshot beside its catch-up queue. A waiting request takes whichever comes first.
+func (ss *snapshotSource) reliesOnQueue(r *localReplica, follower *raftdriver.Follower) bool {
+	_, isQueued := ss.queues.FindRange(r.getRangeID(), follower.Replica)
+	return isQueued && (ss.getCatchUpPriority(r, follower) != snapshot.PriorityAwaited || ss.queues.GetUnsentBytes(follower.NodeID) <= r.getSnapshotBytes())
+}
+
+func (r *localReplica) makeSnapshotRequest(target meta.Replica) snapshot.Request {
+	return snapshot.Request{RangeID: r.getRangeID(), From: r.group.GetID(), Target: target}
+}
+
+// getSnapshotBytes estimates the size of a whole snapshot.
+func (r *localReplica) getSnapshotBytes() int64 {
+	return r.state.SizeBytes + int64(r.machine.Retries.GetSizeBytes())
+}
+
 func (ss *snapshotSource) requestSnapshot(r *localReplica, target meta.Replica) {
-	request := snapshot.Request{RangeID: r.getRangeID(), From: r.group.GetID(), Target: target}
-	sizeBytes := r.state.SizeBytes + int64(r.machine.Retries.GetSizeBytes())
+	request, sizeBytes := r.makeSnapshotRequest(target), r.getSnapshotBytes()
 	if r.lacksSecondCopy(ss.deps.Cluster) {
 		if ss.secondCopies == nil {
 			ss.secondCopies = map[snapshot.Request]bool{}
@@ -76,6 +96,7 @@ type snapshotSource struct {
 	peers     *peerSet
 	storage   *storage
 	outgoing  *snapshot.Sender
+	queues    *catchup.Sender
 	proposer  *proposer
 	splitter  *splitter
 
@@ -211,7 +232,7 @@ func (ss *snapshotSource) owesThirdCopy(r *localReplica) bool {
 func (ss *snapshotSource) releaseSecondCopies(r *localReplica, previous *meta.Descriptor) {
 	if r.state.Descriptor.CountVoters() > 1 {
 		for _, member := range previous.Replicas {
-			delete(ss.secondCopies, snapshot.Request{RangeID: r.getRangeID(), From: r.group.GetID(), Target: member})
+			delete(ss.secondCopies, r.makeSnapshotRequest(member))
 		}
 	}
 }

@@ -49,8 +49,13 @@ type Status struct {
 	StuckTransactions     []StuckTransaction
 	StuckTransactionCount int
 
+	// CatchUpQueueBytes is the disk space of the log entries that are kept for peers.
+	CatchUpQueueBytes int64
+
 	// Counts since the process started.
 	ElectionCount, TakeoverCount, TransferCount, SplitCount, SnapshotCount, FullUpdateCount uint64
+	// CatchUpEntryCount counts the log entries that have arrived in catch-up streams.
+	CatchUpEntryCount uint64
 	// MergeCount and AbortedMergeCount count the merges of ranges that the node has committed and aborted as leaseholder.
 	MergeCount, AbortedMergeCount uint64
 	// ExpiryCount and JoinCount count the merges that have finished, and NoSpaceCount those that have found no disk space.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/catchup"
 	"github.com/tidemark-db/tidemark/internal/storage/history"
 )
 
@@ -65,7 +66,7 @@ func (s *Store) Close() error {
 		a.snapshot.Stage.Discard()
 	}
 	s.incoming.Close()
-	return errors.Join(err, s.outgoing.Close())
+	return errors.Join(err, s.outgoing.Close(), s.queues.Close())
 }
 
 // Process runs the timers and all pending work, and returns when it must be called again.
@@ -89,13 +90,16 @@ func (s *Store) Process() (hlc.Instant, error) {
 		s.load.rollLoadWindow()
 		s.outgoing.ExpireTransfers()
 		s.incoming.ExpireTransfers()
+		s.streams.ReportProgress()
 	}
 	s.scheduler.expireTimers(s.now, s.scheduler.addToBacklog)
 	s.scheduler.admitBacklog()
 	for _, task := range s.pacer.takeTasks(s.now) {
 		task()
 	}
-	if s.runPipeline(); s.incoming.DeliverSnapshots() {
+	s.runPipeline()
+	hasStreamed := s.streams.DeliverAppends()
+	if s.incoming.DeliverSnapshots() || hasStreamed {
 		s.runPipeline()
 	}
 	nextSyncAt := s.log.startSync()
@@ -106,10 +110,11 @@ func (s *Store) Process() (hlc.Instant, error) {
 		s.closing.closeInterval()
 	}
 	nextFlushAt := s.outboxes.FlushMessages(s.now, isCloseDue)
+	s.queues.AdvanceQueues()
 	nextChunkAt := s.outgoing.AdvanceTransfers()
 	nextCommitAt := s.results.finishCommitWaits()
 	nextLoadAt := s.applier.loader.startWorkers(s.deps.Executor, s.now)
-	if s.scheduler.hasWork() || len(s.log.Durable.Items) > 0 || s.pipeline.hasDueApply() {
+	if s.scheduler.hasWork() || len(s.log.Durable.Items) > 0 || s.pipeline.hasDueApply() || hasStreamed {
 		s.postTask(func() {})
 	}
 	deadline := min(s.scheduler.getNext(s.closing.nextAt), nextLoadAt, nextSyncAt, s.pacer.getDeadline(s.now), nextFlushAt, nextChunkAt, nextCommitAt)
@@ -136,7 +141,11 @@ func (s *Store) HandleMessage(from meta.NodeID, channel meta.Channel, payload []
 	case channel == meta.ChannelTransaction && s.health.isVerified() && !s.exclusions.IsExcluded(from):
 		err = s.inquirer.handleMessages(from, payload)
 	case channel == meta.ChannelSnapshot && s.health.isVerified() && !s.exclusions.IsExcluded(from):
-		err = s.dispatcher.handleSnapshotMessage(from, payload)
+		if catchup.IsMessage(payload) {
+			err = s.handleCatchUpMessage(from, payload)
+		} else {
+			err = s.dispatcher.handleSnapshotMessage(from, payload)
+		}
 	}
 	if err != nil {
 		s.deps.Logger.Warn("dropped a peer's message", "node", from, "channel", channel, "error", err)

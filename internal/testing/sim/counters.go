@@ -24,6 +24,7 @@ const (
 	CounterSplit                 Counter = "split"
 	CounterMissedSplit           Counter = "split missed in a run of splits"
 	CounterSnapshot              Counter = "snapshot"
+	CounterStreamedEntry         Counter = "entry in a catch-up stream"
 	CounterFullUpdate            Counter = "full update"
 	CounterRangeDelete           Counter = "acknowledged deletion of an interval"
 	CounterExpiringPut           Counter = "acknowledged put with a TTL"
@@ -57,7 +58,7 @@ func (p *process) collectCounts() {
 	p.machine.simulation.counts.Add(Counts{
 		CounterElection: status.ElectionCount, CounterTakeover: status.TakeoverCount, CounterTransfer: status.TransferCount,
 		CounterSplit: status.SplitCount, CounterSnapshot: status.SnapshotCount, CounterFullUpdate: status.FullUpdateCount,
-		CounterMerge: status.MergeCount, CounterAbortedMerge: status.AbortedMergeCount,
+		CounterMerge: status.MergeCount, CounterAbortedMerge: status.AbortedMergeCount, CounterStreamedEntry: status.CatchUpEntryCount,
 		CounterPartRecovery: status.TransactionRecoveryCount, CounterCheckpoint: min(p.machine.disk.storeLog.GetOldestSegment(), 1),
 	})
 }

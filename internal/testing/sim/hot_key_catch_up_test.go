@@ -27,6 +27,7 @@ func newHotKeyCatchUpParameters() parameters {
 
 // checkHotKeyCatchUp overwrites key 0, and returns an error unless a follower that has missed some writes catches up meanwhile.
 func (s *scenario) checkHotKeyCatchUp(usesRequestIDs bool) error {
+	s.holder.process.engine.lacksScratchSpace = true
 	overwriteKey := func() {
 		write := s.makePut(0)
 		if usesRequestIDs {

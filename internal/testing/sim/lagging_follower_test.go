@@ -149,6 +149,7 @@ func TestBusyRangeLeavesIdleRangesTheirLogs(t *testing.T) {
 	p := newManyLaggingRangesParameters(20)
 	p.node.Store.RetainedLogBytes = 100 << 10
 	runScenario(t, p, func(s *scenario) {
+		s.follower.process.engine.lacksScratchSpace, s.otherFollower.process.engine.lacksScratchSpace = true, true
 		s.missWriteInEachRange(1)
 		for range 20 {
 			s.requireWriteOfSize(0, 10<<10)

@@ -108,7 +108,7 @@ func drawParameters(r random) parameters {
 	storeConfig.BufferBytes = drawElement[int64](r, 4<<10, 64<<10)
 	storeConfig.MaxSortedRunCount = drawElement(r, 4, 8, 32)
 	storeConfig.MergeStepBytes = drawElement[int64](r, 2000, 1<<20)
-	storeConfig.RetainedLogBytes = drawElement[int64](r, 0, 500, 1<<20)
+	storeConfig.RetainedLogBytes = drawElement[int64](r, 0, 0, 10, 500, 500, 1<<20)
 	storeConfig.PendingBytes = drawElement[int64](r, 20<<10, 1<<20)
 	if storeConfig.PendingBytes < 1<<20 {
 		storeConfig.MaxWritesPerPass, storeConfig.BacklogStepSize, storeConfig.CensusStepSize = 1, 1, 4

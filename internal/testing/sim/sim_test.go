@@ -37,7 +37,7 @@ func runRandomSeeds(t *testing.T, hidesPauses bool) {
 		CounterOldDiskDetected, CounterDecommission, CounterAvailableRange, CounterKeptClosedTimestamp, CounterSyncWindowCrash,
 		CounterHistoryHold, CounterNonVoter, CounterSingleRangeCommit, CounterCrossRangeCommit, CounterRepeatedAttempt, CounterConflict,
 		CounterCoordinatorCrash, CounterPartRecovery, CounterIncrement,
-		CounterMerge, CounterAbortedMerge,
+		CounterMerge, CounterAbortedMerge, CounterStreamedEntry,
 		CounterRollback, CounterFinalization, CounterMissedFinalization, CounterTwoRegionWrite,
 	}
 	for _, code := range []meta.Code{

@@ -18,6 +18,8 @@ type observedStorage struct {
 	deletionCount int
 	// lacksOptionalSpace makes all optional ingestions fail.
 	lacksOptionalSpace bool
+	// lacksScratchSpace makes all catch-up queues fail, so that followers get snapshots.
+	lacksScratchSpace bool
 	// onNextIterator, if set, is called once, with a function that opens the iterator.
 	onNextIterator func(open func())
 }
@@ -81,6 +83,13 @@ func (o *observedStorage) NewOptionalIngestion() engine.Ingestion {
 		return failedIngestion{o.Engine.NewIngestion()}
 	}
 	return o.NewIngestion()
+}
+
+func (o *observedStorage) CreateScratchFile() (engine.ScratchFile, error) {
+	if o.lacksScratchSpace || o.isDiskFull() {
+		return nil, engine.ErrNoSpace
+	}
+	return o.Engine.CreateScratchFile()
 }
 
 // failedIngestion has found no space.

@@ -24,7 +24,7 @@ var placementMutations = []Mutation{
 	newMutation("A non-voter is listed before it has the data", inPackage("testing/sim", "TestVoterIsReplacedWhileANewNonVoterIsDown"),
 		newEdit("kv/store/replica_change.go", "if member.IsLearner() && mv.peers.isCaughtUp(r, r.findFollower(member.ID)) {", "if member.IsLearner() {")),
 	newMutation("An absent non-voter takes the whole log budget", inPackage("testing/sim", "TestAbsentNonVoterLeavesTheLogBudgetToVoters"),
-		newEdit("kv/store/log_compaction.go", "follower.IsNonVoter() &&", "false &&")),
+		newEdit("kv/store/log_compaction.go", "!r.group.IsPaused(follower.ID) {", "!r.group.IsPaused(follower.ID) && false {")),
 	newMutation("An absent non-voter keeps leases on a degraded node", inPackage("testing/sim", "TestSlowLeaseholderLeavesWhileANonVoterIsDown"),
 		newEdit("kv/store/degradation.go", " && !p.IsReadOnly", "")),
 	newMutation("Stalled non-voters take the assignments that voters need", inPackage("cluster/placement", "TestVotersMoveWhileNonVotersAreStalled"),

@@ -1,0 +1,142 @@
+package catchup
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
+)
+
+// A receiver with work answers in each interval, so silence means a lost message. The timeout doubles while none arrives.
+const minReplyTimeout, maxReplyTimeout = time.Second, 8 * time.Second
+
+// stream sends the batches of a queue in numbered chunks. After a loss, a new stream repeats all that are unacknowledged.
+type stream struct {
+	id     snapshot.TransferID
+	window snapshot.Window
+	// inflight follows acknowledgedCount chunks.
+	inflight          []sentChunk
+	acknowledgedCount int
+	// waitingSince applies while inflight is not empty.
+	waitingSince hlc.Instant
+	timeout      time.Duration
+}
+
+type sentChunk struct {
+	batches   []encodedBatch
+	sizeBytes int64
+	sentAt    hlc.Instant
+}
+
+func (q *queue) restartStream(id snapshot.TransferID) {
+	var batches []encodedBatch
+	for _, chunk := range q.stream.inflight {
+		batches = append(batches, chunk.batches...)
+	}
+	batches = append(batches, q.unsent.GetAll()...)
+	q.unsent.Truncate(0)
+	q.stream, q.unsentBytes = stream{id: id, window: snapshot.NewWindow(), timeout: minReplyTimeout}, 0
+	q.addUnsent(batches)
+}
+
+// RestartStream repeats at once what is on its way to a peer that has restarted.
+func (s *Sender) RestartStream(target meta.NodeID) {
+	if q := s.findQueue(target); q != nil {
+		q.restartStream(s.Source.NewTransferID())
+	}
+}
+
+func (s *Sender) advanceStream(q *queue, limits Limits) {
+	isLive := s.Source.IsLive(q.target)
+	if timeout := q.stream.timeout; len(q.stream.inflight) > 0 && s.GetTime().Sub(q.stream.waitingSince) > timeout {
+		if q.restartStream(s.Source.NewTransferID()); isLive {
+			q.stream.timeout = min(2*timeout, maxReplyTimeout)
+		}
+	}
+	for mustWait := !isLive; !mustWait && q.unsent.GetLength() > 0 && q.stream.window.IsOpen(); {
+		mustWait = s.sendChunk(q, min(limits.ChunkBytes, q.stream.window.GetChunkBytes()))
+	}
+}
+
+// sendChunk takes batches until it has maxBytes, or one must wait.
+func (s *Sender) sendChunk(q *queue, maxBytes int) (mustWait bool) {
+	st := &q.stream
+	var payload []byte
+	chunk := sentChunk{sentAt: s.GetTime()}
+	for q.unsent.GetLength() > 0 && (payload == nil || len(payload)+len(q.unsent.GetAll()[0].entries) <= maxBytes) {
+		batch := q.unsent.GetAll()[0]
+		leader, action := Leader{}, ActionSkip
+		if q.isCurrent(batch.Batch) {
+			leader, action = s.Source.PrepareBatch(q.target, batch.Batch)
+		}
+		if mustWait = action == ActionWait; mustWait {
+			break
+		}
+		switch action {
+		case ActionSkip:
+			s.finishBatch(q, batch.Batch)
+		case ActionAbandon:
+			s.finishRange(q, batch.RangeID, false)
+		default:
+			if payload == nil {
+				header := Message{kind: kindChunk, streamID: st.id, sequence: st.acknowledgedCount + len(st.inflight)}
+				payload = header.appendTo(make([]byte, 0, maxHeaderBytes+min(int64(maxBytes), q.unsentBytes*9/8)))
+			}
+			payload, chunk.batches = appendToChunk(payload, leader, &batch), append(chunk.batches, batch)
+		}
+		q.unsent.RemoveFirst(1)
+		q.unsentBytes -= int64(len(batch.entries))
+	}
+	if payload == nil {
+		return mustWait
+	}
+	if len(st.inflight) == 0 {
+		st.waitingSince = chunk.sentAt
+	}
+	chunk.sizeBytes = int64(len(payload))
+	st.inflight = append(st.inflight, chunk)
+	st.window.RecordSend(chunk.sizeBytes)
+	s.Send(q.target, payload)
+	return mustWait
+}
+
+func (q *queue) isCurrent(batch Batch) bool {
+	queued, isQueued := q.ranges[batch.RangeID]
+	return isQueued && queued.follower == batch.To && batch.LastIndex > queued.previousIndex
+}
+
+// finishBatch takes a batch that the follower has.
+func (s *Sender) finishBatch(q *queue, batch Batch) {
+	if q.isCurrent(batch) && batch.LastIndex == q.ranges[batch.RangeID].lastIndex {
+		s.finishRange(q, batch.RangeID, true)
+	}
+}
+
+// HandleReply takes a message for which IsReply is true.
+func (s *Sender) HandleReply(from meta.NodeID, m *Message) {
+	q := s.findQueue(from)
+	if q == nil || q.stream.id != m.streamID {
+		return
+	}
+	st, now := &q.stream, s.GetTime()
+	count := m.sequence - st.acknowledgedCount
+	if count < 0 || count > len(st.inflight) {
+		return
+	}
+	for _, batch := range m.refused {
+		if q.isCurrent(batch) {
+			s.finishRange(q, batch.RangeID, false)
+		}
+	}
+	st.window.SetMemoryBytes(min(m.maxWindowBytes, s.GetLimits().WindowBytes/int64(len(s.queues))))
+	for _, chunk := range st.inflight[:count] {
+		st.window.RecordReply(chunk.sizeBytes, now.Sub(chunk.sentAt))
+		for i := range chunk.batches {
+			s.finishBatch(q, chunk.batches[i].Batch)
+		}
+	}
+	st.inflight, st.acknowledgedCount = slices.Delete(st.inflight, 0, count), m.sequence
+	st.waitingSince, st.timeout = now, minReplyTimeout
+}
