@@ -24,6 +24,14 @@ func (cp *checkpointer) addAdoption(a adoption) {
 	a.replica.phase, cp.adoptions = phaseAdopting, append(cp.adoptions, a)
 }
 
+func (cp *checkpointer) visitPendingStages(yield func(*history.Stage) bool) {
+	for _, a := range cp.adoptions {
+		if !yield(a.snapshot.Stage) {
+			return
+		}
+	}
+}
+
 // logAdoptions is step 1.
 func (cp *checkpointer) logAdoptions() {
 	cp.loggedAdoptionCount = len(cp.adoptions)

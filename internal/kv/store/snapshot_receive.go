@@ -44,6 +44,9 @@ func (sd *snapshotDestination) ReviewOffer(header *snapshot.Offer) (after hlc.Ti
 		}
 		return 0, false
 	}
+	if !sd.HasReplica(header) && sd.mustYieldToWrites(header) {
+		return 0, false // The transfer could time out while its adoption waits, and be repeated.
+	}
 	if r := sd.replicas.GetReplica(header.State.Descriptor.RangeID); sd.health.isDiskFull || sd.health.detector.IsDiskLow && r == nil {
 		after, isNeeded = sd.reviewOfferOnFullDisk(header)
 	} else {
@@ -114,7 +117,7 @@ func (sd *snapshotDestination) AcceptSnapshot(from meta.NodeID, header *snapshot
 	if !sd.needsSnapshot(header) {
 		return snapshot.VerdictRefused
 	}
-	if sd.storage.data.HasInvalidationBacklog() {
+	if sd.storage.data.HasInvalidationBacklog() || sn.IsStaged && sd.mustYieldToWrites(header) {
 		return snapshot.VerdictPostponed
 	}
 	r := sd.replicas.GetReplica(sn.State.Descriptor.RangeID)
@@ -158,6 +161,12 @@ func (sd *snapshotDestination) AcceptSnapshot(from meta.NodeID, header *snapshot
 		sd.pipeline.startInstallation(r, sn, ready)
 	}
 	return snapshot.VerdictAccepted
+}
+
+// mustYieldToWrites reports whether the adoption of a snapshot must wait for merges, so that it is not the writes of
+// this node's leases that wait for them. A node without leases, and a range without a quorum, have nothing to gain.
+func (sd *snapshotDestination) mustYieldToWrites(header *snapshot.Offer) bool {
+	return sd.counts.LeaseCount > 0 && !header.IsNeededForQuorum && !sd.storage.versions.CanAdoptMoreStages(sd.checkpoints.visitPendingStages)
 }
 
 // offerToRaft returns the Ready in which Raft restores the snapshot, or nil if it does not.

@@ -317,6 +317,7 @@ func (m *Merge) Publish() {
 	start := slices.Index(layers.sortedRuns, m.published[0])
 	m.store.publishLayers(layers.buffers, slices.Concat(layers.sortedRuns[:start], results, layers.sortedRuns[start+len(m.published):]))
 	m.inputs, m.published = m.remainders, results
+	m.store.hasAdoptedSinceMerge = m.store.hasAdoptedSinceMerge && !m.IsComplete()
 	if m.clearedBase.tree != nil {
 		m.store.purge.needsBaseCleared = false
 	}

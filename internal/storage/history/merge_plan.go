@@ -174,6 +174,8 @@ func (s *Store) newJoinOf(sortedRuns []*sortedRun, space scratchSpace) *Merge {
 }
 
 // hasMergeBacklog reports whether merges have fallen a quarter of the way to an overload. It is safe for concurrent use.
-func (s *Store) hasMergeBacklog() bool {
-	return len(s.layers.Load().sortedRuns) > s.config.MaxSortedRunCount*5/4
+func (s *Store) hasMergeBacklog() bool { return s.isMergeBacklog(len(s.layers.Load().sortedRuns)) }
+
+func (s *Store) isMergeBacklog(sortedRunCount int) bool {
+	return sortedRunCount > s.config.MaxSortedRunCount*5/4
 }

@@ -27,6 +27,7 @@ type StageBatch struct {
 func (s *Store) SealStages(stages ...*Stage) *StageBatch {
 	b := &StageBatch{store: s, stages: stages, ingestion: s.storage.NewIngestion()}
 	b.ingestion.SetPurpose(engine.PurposeSnapshot)
+	s.hasAdoptedSinceMerge = true
 	s.lastID++
 	shared := s.newSortedRunWriter(s.lastID)
 	b.outputs = append(b.outputs, shared)

@@ -65,6 +65,8 @@ type Store struct {
 	lastID     sortedRunID
 	purge      purgePass
 	pruner     indexPruner
+	// hasAdoptedSinceMerge is true from SealStages until a merge is complete.
+	hasAdoptedSinceMerge bool
 	// hasLackedSpace is true if the last expiry failed although it was fitted to the free space.
 	hasLackedSpace atomic.Bool
 	// areMergesBlocked is true from a lack of space for a merge until another, except a fallback join, has stored a slice.
