@@ -80,9 +80,9 @@ func (j *DegradationDetector) FinishInterval(peers []*Peer, now hlc.Instant) (ha
 		j.unhealthyAt = now
 	}
 	wasDegraded, wasImpaired := j.IsDegraded(), j.IsImpaired()
-	j.isSuspect = found.isAboveLimit && canSpareNode(peers)
+	j.isSuspect = found.isAboveLimit && j.canSpareNode(peers)
 	switch {
-	case found.sustained != nil && (wasImpaired || canSpareNode(peers)):
+	case found.sustained != nil && (wasImpaired || j.canSpareNode(peers)):
 		if !wasDegraded {
 			j.startProbation(now)
 		}
@@ -125,7 +125,7 @@ func (j *DegradationDetector) compareWithPeers(peers []*Peer) (found finding) {
 		}
 		found.isAboveLimit = found.isAboveLimit || j.reported[cause] >= limit
 		// A node that is short of CPU time reads its peers' statuses late, which looks like a delay of its links.
-		if cause == CauseNetwork && severeDelay >= limit && recurrent[CauseCPU] < causes[CauseCPU].threshold {
+		if cause == CauseNetwork && severeDelay >= limit && !recurrent.IsShortOfCPU() {
 			sustained[cause] = severeDelay
 		}
 		if found.sustained == nil && sustained[cause] >= limit {
@@ -145,11 +145,12 @@ func (j *DegradationDetector) startProbation(now hlc.Instant) {
 
 // canSpareNode reports whether most of a node and its peers would be healthy without it.
 // While they are short of CPU time, queues delay some nodes far more than others, and moving leases would add to the load.
-func canSpareNode(peers []*Peer) bool {
-	healthyCount := 0
+// The same holds for a node that is short of it while a peer starts: that peer takes no lease, and its catch-up is the load.
+func (j *DegradationDetector) canSpareNode(peers []*Peer) bool {
+	healthyCount, isShortOfCPU := 0, j.reported.IsShortOfCPU()
 	for _, p := range peers {
 		status := &p.Status
-		if p.isComparable() && !status.IsImpaired && !status.IsDiskLow && status.Service[CauseCPU] < causes[CauseCPU].threshold {
+		if p.isComparable() && !status.IsImpaired && !status.IsDiskLow && !status.Service.IsShortOfCPU() && (!status.IsStarting || !isShortOfCPU) {
 			healthyCount++
 		}
 	}

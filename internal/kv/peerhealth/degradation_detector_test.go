@@ -104,11 +104,16 @@ func TestOnlyAnOutlierIsDegraded(t *testing.T) {
 			n.delayLinks(6)
 			n.setStatuses(6, Status{Service: Service{CauseCPU: 90 * time.Millisecond}})
 		}, ""},
-		"a single peer":               {1, func(n *evaluatedNode) { n.service = slowSync }, ""},
-		"starting":                    {6, func(n *evaluatedNode) { n.service, n.IsStarting = slowSync, true }, ""},
-		"two of seven nodes degraded": {6, func(n *evaluatedNode) { n.service = slowSync; n.setStatuses(2, impaired) }, "sync"},
-		"one of three nodes degraded": {2, func(n *evaluatedNode) { n.service = slowSync; n.setStatuses(1, impaired) }, ""},
-		"both peers on probation":     {2, func(n *evaluatedNode) { n.service = slowSync; n.setStatuses(2, Status{IsDegraded: true}) }, "sync"},
+		"short of CPU while a peer starts": {2, func(n *evaluatedNode) {
+			n.service[CauseCPU] = slowDuration
+			n.setStatuses(1, Status{IsStarting: true})
+		}, ""},
+		"slow syncs while a peer starts": {2, func(n *evaluatedNode) { n.service = slowSync; n.setStatuses(1, Status{IsStarting: true}) }, "sync"},
+		"a single peer":                  {1, func(n *evaluatedNode) { n.service = slowSync }, ""},
+		"starting":                       {6, func(n *evaluatedNode) { n.service, n.IsStarting = slowSync, true }, ""},
+		"two of seven nodes degraded":    {6, func(n *evaluatedNode) { n.service = slowSync; n.setStatuses(2, impaired) }, "sync"},
+		"one of three nodes degraded":    {2, func(n *evaluatedNode) { n.service = slowSync; n.setStatuses(1, impaired) }, ""},
+		"both peers on probation":        {2, func(n *evaluatedNode) { n.service = slowSync; n.setStatuses(2, Status{IsDegraded: true}) }, "sync"},
 		"restarted behind a slow link": {2, func(n *evaluatedNode) {
 			n.peers = []*Peer{{state: StateServing}, {state: StateServing}}
 			n.delayLinks(2)

@@ -50,6 +50,9 @@ func (s *Service) RecordDuration(cause Cause, duration time.Duration) {
 	s[cause] = max(s[cause], duration)
 }
 
+// IsShortOfCPU reports whether the node has no capacity to spare.
+func (s *Service) IsShortOfCPU() bool { return s[CauseCPU] >= causes[CauseCPU].threshold }
+
 const (
 	// historyLength is the number of intervals from which a node is judged.
 	historyLength = 8

@@ -73,7 +73,7 @@ func (s *Set) GetSuspicionTime(nodeID meta.NodeID) hlc.Instant {
 // IsFit reports whether a peer may get a lease that could also stay where it is.
 func (s *Set) IsFit(nodeID meta.NodeID) bool {
 	p := s.GetPeer(nodeID)
-	return p != nil && !p.Status.IsDegraded && !p.Status.IsStarting
+	return p != nil && !p.Status.IsDegraded && !p.Status.IsStarting && !p.Status.Service.IsShortOfCPU()
 }
 
 // IsFitOrOnProbation reports whether a peer may get a lease that would otherwise stay on an impaired node.

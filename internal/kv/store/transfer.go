@@ -173,7 +173,7 @@ func (ls *leaseManager) shedLease(r *localReplica) {
 		return
 	}
 	if successor == nil && (ls.health.isDraining() || ls.health.detector.IsImpaired()) {
-		successor = ls.peers.chooseSuccessor(r, ls.peers.IsFitOrOnProbation)
+		successor = ls.peers.chooseSuccessor(r, ls.canRelieve)
 	}
 	if successor == nil && ls.health.isDraining() {
 		successor = ls.peers.chooseSuccessor(r, func(meta.NodeID) bool { return true })
@@ -183,6 +183,13 @@ func (ls *leaseManager) shedLease(r *localReplica) {
 	} else if ls.admitTransfer(r) {
 		ls.startTransfer(r, successor.Replica, nil)
 	}
+}
+
+// canRelieve reports whether a peer that is not fit may still take a lease of this draining or impaired node.
+// If both are short of CPU time, that would only move the overload, and the peer would pass the lease back.
+func (ls *leaseManager) canRelieve(nodeID meta.NodeID) bool {
+	service := ls.health.detector.GetService()
+	return ls.peers.IsFitOrOnProbation(nodeID) && (!service.IsShortOfCPU() || !ls.peers.GetPeer(nodeID).Status.Service.IsShortOfCPU())
 }
 
 // awaitsLargeWrite reports whether the replication of one write of r may be the cause of the node's degradation.
