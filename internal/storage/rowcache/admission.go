@@ -33,11 +33,25 @@ func (f *admissionFilter) admitKey(hash keyHash, rowCount int) bool {
 	if len(f.groups) > 2*idealCount || 2*len(f.groups) < idealCount {
 		f.groups = make([][fingerprintsPerGroup]uint16, 1<<bits.Len(uint(idealCount*2/3)))
 	}
-	group, fingerprint := &f.groups[int(hash>>16)&(len(f.groups)-1)], uint16(hash)
-	if slices.Contains(group[:], fingerprint) || f.missCount%lotteryInterval == 0 {
+	if f.hasMissed(hash) || f.missCount%lotteryInterval == 0 {
 		return true
 	}
+	group := f.findGroup(hash)
 	copy(group[1:], group[:])
-	group[0] = fingerprint
+	group[0] = uint16(hash)
 	return false
+}
+
+// hasMissed reports whether admitKey has probably refused the key recently.
+func (f *admissionFilter) hasMissed(hash keyHash) bool {
+	group := f.findGroup(hash)
+	return group != nil && slices.Contains(group[:], uint16(hash))
+}
+
+// findGroup returns nil before the first refusal.
+func (f *admissionFilter) findGroup(hash keyHash) *[fingerprintsPerGroup]uint16 {
+	if len(f.groups) == 0 {
+		return nil
+	}
+	return &f.groups[int(hash>>16)&(len(f.groups)-1)]
 }

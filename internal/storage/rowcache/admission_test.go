@@ -59,3 +59,23 @@ func TestFullCacheTakesANewWorkingSetThatIsReadInACycle(t *testing.T) {
 		t.Errorf("%d of %d keys are cached after %d cycles, expected 99%%", hitCount, cycleLength, maxCycleCount)
 	}
 }
+
+func TestFullCacheTakesAWriteOnlyAfterAMiss(t *testing.T) {
+	const firstIndex, keyCount = 1_000_000, 100
+	c := newTestCache(t, 2<<20)
+	for index := 0; c.HasCapacity() || c.admission.missCount < 2*c.GetStats().RowCount; index++ {
+		c.readKey(index, false)
+	}
+	var cachedCounts [2]int
+	for index := firstIndex; index < firstIndex+2*keyCount; index++ {
+		if index%2 == 1 {
+			c.readKey(index, false)
+		}
+		if c.writeKeys(1, index); c.findTimestamp(t, index, c.now) == c.now {
+			cachedCounts[index%2]++
+		}
+	}
+	if expected := [2]int{0, keyCount}; cachedCounts != expected {
+		t.Errorf("%v keys are cached without and with an earlier miss, expected %v", cachedCounts, expected)
+	}
+}

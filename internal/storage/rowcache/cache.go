@@ -139,6 +139,7 @@ func (c *Cache) prefetchForWritesLocked(writes []Write) {
 	addedBytes := 0
 	for index := range writes {
 		prefetch.AddObject(&batch, c.table.getBuckets(writes[index].hash)[0])
+		prefetch.AddObject(&batch, c.admission.findGroup(writes[index].hash))
 		addedBytes += min(recordHeaderBytes+linkBytes+len(writes[index].Key)+len(writes[index].Value), maxPrefetchedRowBytes)
 	}
 	batch.Load()
@@ -164,8 +165,8 @@ func (c *Cache) prefetchForWritesLocked(writes []Write) {
 	batch.Load()
 }
 
-// applyWriteLocked extends the key's row, if it has one. A key without a row gets one only while there is capacity:
-// unread data should not evict data that is read.
+// applyWriteLocked extends the key's row, if it has one. A key without a row gets one only while there is capacity, or if a read
+// has just missed it: unread data should not evict data that is read.
 func (c *Cache) applyWriteLocked(w *Write) {
 	c.newestWrite = max(c.newestWrite, w.Timestamp)
 	isFenced := c.fences.containsKey(w.Key)
@@ -183,7 +184,7 @@ func (c *Cache) applyWriteLocked(w *Write) {
 	}
 	c.recordNewKeyLocked(w)
 	c.vacancies.removeSpanOf(w.Key)
-	if !isFenced && c.hasCapacity.Load() {
+	if !isFenced && (c.hasCapacity.Load() || c.admission.hasMissed(w.hash)) {
 		if added := c.appendVersionLocked(headWrites, w.Key, w.Version, linkUnknown); added != 0 {
 			c.setRowLocked(c.table.findFreeSlot(w.hash), w.hash, added)
 		}
