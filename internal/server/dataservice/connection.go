@@ -178,9 +178,9 @@ func (c *connection) serveRequests() {
 
 // serveFrames answers the frames that have arrived, and reports whether the connection is still usable.
 func (c *connection) serveFrames() bool {
-	needsInspection, frameCount := c.caller.NeedsInspection(), 0
+	needsInspection := c.caller.NeedsInspection()
 	for frame, isComplete := c.reader.TakeFrame(); isComplete; frame, isComplete = c.reader.TakeFrame() {
-		if frameCount++; needsInspection && !c.inspectFrame(frame) {
+		if c.polled.frameCount++; needsInspection && !c.inspectFrame(frame) {
 			if !c.flushIfFull() {
 				return false
 			}
@@ -197,7 +197,7 @@ func (c *connection) serveFrames() bool {
 	c.recordLoad()
 	isUsable := c.servePoints()
 	c.flushDeferred()
-	c.finishPolledReads(frameCount)
+	c.finishPolledReads()
 	isUsable = isUsable && c.flushReplies(&c.inline)
 	c.service.diskQueue.Submit()
 	return isUsable

@@ -15,8 +15,8 @@ const (
 	// maxInlineKeyCount bounds the uncached keys that one batch of requests looks up on the connection's goroutine.
 	// Workers take the others, so that they neither delay cached reads nor are limited to one processor.
 	maxInlineKeyCount = 32
-	// A goroutine that has not been idle for minIdleDuration is what its callers wait for, so it looks up only busyInlineKeyCount.
-	minIdleDuration, busyInlineKeyCount = 300 * time.Microsecond, 2
+	// A goroutine that has not been idle for minIdleDuration is what its callers wait for, so it looks up keys only for a lone request.
+	minIdleDuration = 300 * time.Microsecond
 
 	// A connection that gets a batch of several requests every maxBatchInterval finishes its disk reads with the next batch.
 	// That saves a wake-up and a write per read. If no batch comes for pollTimeout, a timer finishes them.
@@ -31,9 +31,10 @@ type polledReads struct {
 	// These belong to the connection's goroutine. steadyDuration is the time for which batches have kept coming.
 	steadyDuration time.Duration
 	lastBatchAt    hlc.Instant
-	// inlineKeyCount and inlineKeyLimit describe the current batch. The limit is zero before its first miss.
-	inlineKeyCount, inlineKeyLimit int
-	spare                          []*deferredRead
+	// These describe the current batch so far. wasIdle is set at its first miss.
+	frameCount, missedKeyCount int
+	wasIdle                    bool
+	spare                      []*deferredRead
 
 	mutex sync.Mutex
 	// count includes loaded and the reads that the queue has.
@@ -44,31 +45,28 @@ type polledReads struct {
 	isArmed, hasTimedOut bool
 }
 
-// recordBatch follows a batch of frameCount requests.
-func (p *polledReads) recordBatch(now hlc.Instant, frameCount int, hasTimedOut bool) {
+// recordBatch follows each batch of requests.
+func (p *polledReads) recordBatch(now hlc.Instant, hasTimedOut bool) {
 	if interval := now.Sub(p.lastBatchAt); hasTimedOut {
 		p.steadyDuration = max(p.steadyDuration-timeoutPenalty, 0)
-	} else if frameCount > 1 && interval <= maxBatchInterval {
+	} else if p.frameCount > 1 && interval <= maxBatchInterval {
 		p.steadyDuration = min(p.steadyDuration+interval, maxSteadyDuration)
 	}
-	p.lastBatchAt, p.inlineKeyCount, p.inlineKeyLimit = now, 0, 0
+	p.lastBatchAt, p.frameCount, p.missedKeyCount = now, 0, 0
 }
 
 func (p *polledReads) isSteady() bool { return p.steadyDuration >= timeoutPenalty }
 
-// tryMissInline returns false, and has no effect, if a worker should make the read's first attempt.
+// tryMissInline returns false if a worker should make the read's first attempt.
 func (c *connection) tryMissInline(read *deferredRead) bool {
 	p := &c.polled
-	if p.inlineKeyLimit == 0 {
-		if p.inlineKeyLimit = maxInlineKeyCount; c.service.config.Time.ReadMonotonic().Sub(p.lastBatchAt) < minIdleDuration {
-			p.inlineKeyLimit = busyInlineKeyCount
-		}
+	if p.missedKeyCount == 0 {
+		p.wasIdle = c.service.config.Time.ReadMonotonic().Sub(p.lastBatchAt) >= minIdleDuration
 	}
-	keyCount := p.inlineKeyCount + len(read.request.Keys)
-	if keyCount > p.inlineKeyLimit || !c.service.diskQueue.HasCapacity() {
+	p.missedKeyCount += len(read.request.Keys)
+	if p.missedKeyCount > maxInlineKeyCount || !p.wasIdle && p.frameCount > 1 || !c.service.diskQueue.HasCapacity() {
 		return false
 	}
-	p.inlineKeyCount = keyCount
 	c.attemptInline(read)
 	return true
 }
@@ -121,8 +119,8 @@ func (r *deferredRead) FinishLoad() {
 	}
 }
 
-// finishPolledReads ends a batch of frameCount requests, before its replies are written.
-func (c *connection) finishPolledReads(frameCount int) {
+// finishPolledReads ends a batch of requests, before its replies are written.
+func (c *connection) finishPolledReads() {
 	p := &c.polled
 	p.mutex.Lock()
 	if p.count > len(p.loaded) {
@@ -137,7 +135,7 @@ func (c *connection) finishPolledReads(frameCount int) {
 		p.timer.Reset(pollTimeout)
 	}
 	p.mutex.Unlock()
-	p.recordBatch(c.service.config.Time.ReadMonotonic(), frameCount, hasTimedOut)
+	p.recordBatch(c.service.config.Time.ReadMonotonic(), hasTimedOut)
 	for _, read := range loaded {
 		c.attemptInline(read)
 	}

@@ -233,7 +233,8 @@ func TestOnlyBatchesThatKeepComingArePolled(t *testing.T) {
 		var polled polledReads
 		polledCount, hasTimedOut := 0, false
 		for index := range batchCount {
-			polled.recordBatch(hlc.Instant(time.Duration(index)*test.interval), test.frameCount, hasTimedOut)
+			polled.frameCount = test.frameCount
+			polled.recordBatch(hlc.Instant(time.Duration(index)*test.interval), hasTimedOut)
 			if hasTimedOut = polled.isSteady() && index%test.timeoutStep == 0; polled.isSteady() {
 				polledCount++
 			}
