@@ -52,9 +52,13 @@ func (d *kernelDevice) tryPrepareRead(slot int, e *extent) bool {
 	return true
 }
 
-func (d *kernelDevice) submitReads() (failedSlots []int) {
+func (d *kernelDevice) submitReads(isResponsive bool) (failedSlots []int) {
+	submit := d.context.Submit
+	if isResponsive {
+		submit = d.context.SubmitKeepingProcessor
+	}
 	for remaining := d.batch; len(remaining) > 0; {
-		count, err := d.context.Submit(remaining)
+		count, err := submit(remaining)
 		if err != nil {
 			failedSlots, count = append(failedSlots, int(remaining[0].Tag)), 1
 		}

@@ -16,6 +16,8 @@ const (
 	minBatchLength, minSubmitInterval = 8, 500 * time.Microsecond
 	// After a submission of slowSubmitDuration, the device is probably congested, and no caller risks the next.
 	slowSubmitDuration = time.Millisecond
+	// The device counts as responsive if it has completed a read that was added within maxResponsiveAge.
+	maxResponsiveAge = 5 * time.Millisecond
 	// prefetchDuration is about the time that a read into the page cache takes. Its end is not signalled.
 	prefetchDuration = 400 * time.Microsecond
 )
@@ -32,7 +34,7 @@ type device interface {
 	// tryPrepareRead adds a read to the next submitReads.
 	tryPrepareRead(slot int, e *extent) bool
 	// submitReads returns the slots whose reads it could not start. Only takeResults and sendSignal run concurrently with it.
-	submitReads() (failedSlots []int)
+	submitReads(isResponsive bool) (failedSlots []int)
 	// takeResults reports completed reads without waiting. A negative sizeBytes is an error.
 	takeResults(report func(slot, sizeBytes int))
 	// waitForSignals calls handle after the completion of an urgent read and after sendSignal, until closeDevice.
@@ -61,6 +63,8 @@ type Queue struct {
 	unsubmitted                     []int
 	hasUrgent, isSlow, isSubmitting bool
 	submittedAt                     time.Time
+	// confirmedAt is when the set of the last successful read was added.
+	confirmedAt time.Time
 	// prefetched lists the sets that wait only for the page cache, from the oldest.
 	prefetched []*Set
 	// finished lists the waiters that unlockAndNotify calls.
@@ -98,11 +102,11 @@ func (q *Queue) Add(set *Set, waiter Waiter, isUrgent bool) bool {
 		if isUrgent {
 			return false
 		}
-		set.pendingCount, set.addedAt, q.prefetched = 1, time.Now(), append(q.prefetched, set)
+		set.pendingCount, q.prefetched = 1, append(q.prefetched, set)
 	}
 	q.pendingCount.Add(int64(set.pendingCount))
 	q.usedBytes.Add(int64(set.sizeBytes - set.chargedBytes))
-	set.queue, set.waiter, set.isUrgent, set.chargedBytes = q, waiter, isUrgent, set.sizeBytes
+	set.queue, set.waiter, set.isUrgent, set.chargedBytes, set.addedAt = q, waiter, isUrgent, set.sizeBytes, time.Now()
 	set.submittedCount, set.loadCount, q.hasUrgent = len(set.extents), set.loadCount+1, q.hasUrgent || isUrgent
 	return true
 }
@@ -153,8 +157,9 @@ func (q *Queue) submitBatch(mayWait bool) {
 		}
 	}
 	q.unsubmitted, q.isSubmitting, q.hasUrgent, q.submittedAt = q.unsubmitted[:0], true, false, time.Now()
+	isResponsive := !q.isSlow && q.submittedAt.Sub(q.confirmedAt) < maxResponsiveAge
 	q.mutex.Unlock()
-	failedSlots := q.device.submitReads()
+	failedSlots := q.device.submitReads(isResponsive)
 	q.mutex.Lock()
 	for _, slot := range failedSlots {
 		q.finishReadLocked(slot, -1)
@@ -189,7 +194,7 @@ func (q *Queue) finishReadLocked(slot, sizeBytes int) {
 	e := q.extents[slot]
 	q.extents[slot], q.freeSlots = nil, append(q.freeSlots, slot)
 	if sizeBytes >= int(e.end-e.start) {
-		e.location = LocationSet
+		e.location, q.confirmedAt = LocationSet, e.set.addedAt
 		q.loadedCount.Add(1)
 	} else {
 		e.set.isFailed = true
