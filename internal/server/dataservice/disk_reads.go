@@ -24,6 +24,8 @@ const (
 	// Each timeout costs timeoutPenalty of the time for which batches have kept coming. So callers that all wait
 	// for their replies lose at most 3% of their time, and a lone caller none.
 	timeoutPenalty, maxSteadyDuration = 100 * time.Millisecond, 500 * time.Millisecond
+	// After minPolledBatchCount batches have finished reads, a timeout is probably a pause of the client, and costs only pausePenalty.
+	minPolledBatchCount, pausePenalty = 8, 20 * time.Millisecond
 )
 
 // polledReads holds the reads whose loads wake no thread, because their connection's goroutine will soon run anyway.
@@ -31,6 +33,8 @@ type polledReads struct {
 	// These belong to the connection's goroutine. steadyDuration is the time for which batches have kept coming.
 	steadyDuration time.Duration
 	lastBatchAt    hlc.Instant
+	// polledBatchCount counts the batches that have finished a read since the last timeout.
+	polledBatchCount int
 	// These describe the current batch so far. wasIdle is set at its first miss.
 	frameCount, missedKeyCount int
 	wasIdle                    bool
@@ -46,11 +50,18 @@ type polledReads struct {
 }
 
 // recordBatch follows each batch of requests.
-func (p *polledReads) recordBatch(now hlc.Instant, hasTimedOut bool) {
+func (p *polledReads) recordBatch(now hlc.Instant, hasFinishedReads, hasTimedOut bool) {
 	if interval := now.Sub(p.lastBatchAt); hasTimedOut {
-		p.steadyDuration = max(p.steadyDuration-timeoutPenalty, 0)
+		penalty := timeoutPenalty
+		if p.polledBatchCount >= minPolledBatchCount {
+			penalty = pausePenalty
+		}
+		p.steadyDuration, p.polledBatchCount = max(p.steadyDuration-penalty, 0), 0
 	} else if p.frameCount > 1 && interval <= maxBatchInterval {
 		p.steadyDuration = min(p.steadyDuration+interval, maxSteadyDuration)
+	}
+	if hasFinishedReads {
+		p.polledBatchCount++
 	}
 	p.lastBatchAt, p.frameCount, p.missedKeyCount = now, 0, 0
 }
@@ -135,7 +146,7 @@ func (c *connection) finishPolledReads() {
 		p.timer.Reset(pollTimeout)
 	}
 	p.mutex.Unlock()
-	p.recordBatch(c.service.config.Time.ReadMonotonic(), hasTimedOut)
+	p.recordBatch(c.service.config.Time.ReadMonotonic(), len(loaded) > 0, hasTimedOut)
 	for _, read := range loaded {
 		c.attemptInline(read)
 	}

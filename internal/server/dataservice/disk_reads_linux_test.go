@@ -225,6 +225,7 @@ func TestOnlyBatchesThatKeepComingArePolled(t *testing.T) {
 		expectedPercent         [2]int
 	}{
 		"open loop":      {time.Millisecond, 5, 1000, [2]int{95, 100}},
+		"pausing client": {time.Millisecond, 5, 30, [2]int{95, 100}},
 		"lone caller":    {50 * time.Microsecond, 1, 1, [2]int{0, 0}},
 		"sparse batches": {2 * maxBatchInterval, 5, 1, [2]int{0, 0}},
 		"closed loop":    {500 * time.Microsecond, 5, 1, [2]int{0, 1}},
@@ -234,7 +235,7 @@ func TestOnlyBatchesThatKeepComingArePolled(t *testing.T) {
 		polledCount, hasTimedOut := 0, false
 		for index := range batchCount {
 			polled.frameCount = test.frameCount
-			polled.recordBatch(hlc.Instant(time.Duration(index)*test.interval), hasTimedOut)
+			polled.recordBatch(hlc.Instant(time.Duration(index)*test.interval), polled.isSteady() && !hasTimedOut, hasTimedOut)
 			if hasTimedOut = polled.isSteady() && index%test.timeoutStep == 0; polled.isSteady() {
 				polledCount++
 			}
