@@ -105,3 +105,38 @@ func BenchmarkLookup(b *testing.B) {
 		testkit.RequireNoError(b, c.Close())
 	}
 }
+
+// BenchmarkScanOfLongHistory reads 100 rows in the middle of their 150 versions, which 50 flushes have stored.
+func BenchmarkScanOfLongHistory(b *testing.B) {
+	const keyCount, flushCount, writesPerFlush, valueBytes, rowCount = 20_000, 50, 60_000, 256, 100
+	storage, err := pebbleengine.Open(pebbleengine.Config{FS: vfs.Default, Directory: b.TempDir(), MemoryBytes: 64 << 20, Logger: slog.New(slog.DiscardHandler)})
+	testkit.RequireNoError(b, err)
+	defer storage.Close()
+	s, err := Open(storage, Config{BufferBytes: 16 << 20, MaxSortedRunCount: 32})
+	testkit.RequireNoError(b, err)
+	random, value := rand.NewChaCha8([32]byte{}), make([]byte, valueBytes)
+	for timestamp := hlc.Timestamp(1); timestamp <= flushCount*writesPerFlush; timestamp++ {
+		_, _ = random.Read(value)
+		if s.AddVersion(formatEventKey(rand.N(keyCount)), Version{Timestamp: timestamp, Value: value}); timestamp%writesPerFlush != 0 {
+			continue
+		}
+		testkit.RequireNoError(b, s.FlushNow())
+		if join := s.newJoin(0); join != nil {
+			join.MakeUrgent()
+			runMerge(b, join)
+		}
+	}
+	startedAt := cputime.ReadTotal()
+	for b.Loop() {
+		c, err := s.OpenScanCursor(meta.Span{}, flushCount*writesPerFlush/2)
+		testkit.RequireNoError(b, err)
+		c.RestrictToTimestamp()
+		c.SeekKey(formatEventKey(rand.N(keyCount - rowCount)))
+		for range rowCount {
+			requireEqual(b, c.MoveToRow(), true)
+			c.MoveToNextKey()
+		}
+		testkit.RequireNoError(b, c.Close())
+	}
+	b.ReportMetric(float64(cputime.ReadTotal()-startedAt)/float64(b.N*rowCount), "cpu-ns/row")
+}

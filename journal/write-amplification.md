@@ -1,0 +1,91 @@
+# Write amplification at a terabyte
+
+## The problem
+
+An independent tester (a model) emulated a node of 1 TB at 12,000 writes a second. It wrote 12.3 bytes per byte of skewed writes, 16.4 for uniform ones, and 21.3 for values of 256 bytes: 13 to 17 TB a day.
+Compactions were 8 to 16 of that, because each merge was 0.7% of the data and then passed five levels. Joins added 1, because 128 MiB checkpoints made too many sorted runs.
+The tester's prototypes of blob files, a value log and our own files were no better than retuned Pebble, whose trial patch reached 5.1, 7.3 and 7.8.
+
+## Method
+
+*Emulated* means one real node with 1.5 to 2 GB in tmpfs, whose write buffer, first level and retention are divided by 500 to 670, with tables of 1 MB. Pebble's two constant limits on a level 0 compaction are scaled too.
+Skewed writes are 80% overwrites of a scattered 3% of the rows, 10% uniform overwrites and 10% inserts. Each figure is one run, over one turnover of the data after half of one.
+*Engine only* ingests merges of 1.2% straight into the engine, with 1.2 GB, over 1.3 turnovers.
+
+## What the trial patch did not cover
+
+**A first level of fixed size is wrong for most sizes of data.** Data just above it takes twice its space, and Pebble cannot change the option while it is open.
+So the engine itself compacts, in key order, whatever the upper levels hold beyond 36% of the last one, or beyond half of the free space.
+
+**Old directories have levels 1 to 4.** Pebble compacts level 0 into the highest level that has a table, and lets each grow beyond the first level's size. The tester saw 2.25 times the space.
+
+| Option | Why not |
+|---|---|
+| Compact everything before the node serves | Half an hour or more at a terabyte, and scratch space for a whole level |
+| Keep the old options while such levels exist | They refill those levels forever |
+| Rewrite the base once, in key order | It takes hours, in which level 0 refills level 1 behind it |
+| **Compact one key of the highest table, repeatedly** | Chosen. Each step takes one table per level, is atomic, and needs no record of progress. The bound of 36% holds meanwhile |
+
+I upgraded 800 MB of release 0.6 with 250 MB free, killed the node four times in its first seconds, and went back to 0.6. A scan had the same checksum at each step.
+With so little space, the node rewrote slices instead of compacting, which shrank the upper levels from 161 to 114 MB and left level 4 in use.
+
+**The tables must end at the same keys for any keys.** The trial parsed the benchmark's. Range boundaries chosen by a hash need a probability that depends on the ranges' size.
+A merge's table now ends where the next table of the oldest sublevel starts, or else after 48 tables of the last level. That also bounds the compaction of a tiny merge.
+
+**Without the trigger on the number of files**, tables of ascending keys would add sublevels without end, so the engine compacts them from 28 sublevels on.
+
+**A deletion's size is unknown**, and 1% of the data must still be freed in time. Counting each at the largest value would merge early from 10,000 deletions on.
+Each sorted run instead keeps a sample of its keys in memory, which is looked up once it has expired. The sample can miss a few huge rows among many small ones.
+
+## Choosing the sizes
+
+Engine only, bytes compacted per byte written:
+
+| Depth of level 0 | First level | Bound on the upper levels | Writes | Compacted | Peak space |
+|---|---|---|---|---|---|
+| 12 | 6% | None | Uniform | 5.48 | 1.22 |
+| 12 | 13.7% | None | Uniform | 4.22 | 1.30 |
+| 12 | 13.7% | 33% | Uniform | 4.26 | 1.29 |
+| 12 | 80% | 33% | Uniform | 5.17 | 1.37 |
+| 12 | 13.7% | 33% | Skewed | 2.28 | 1.19 |
+| 18 | 13.7% | None | Uniform | 3.55 | 1.37 |
+
+I chose 16. Each further sublevel costs a miss one filter, and a scan one block.
+
+The write buffer is at most 512 MiB, where the trial had 2 GiB and took 15 s to restart. With 450 MB in it, the first strong read after a SIGKILL took 2.1 s, twice.
+But ten minutes are then 14 sorted runs, so a merge must start at 1.1% of the data to avoid joins. A buffer of 1 GiB should save about 0.7, which I computed, for twice the restart.
+
+## Results
+
+Emulated at 1 TB: the total for skewed, uniform and 256-byte writes.
+
+| Build | Total | Joins | Compactions | Peak space |
+|---|---|---|---|---|
+| Release 0.6, by the tester | 12.3, 16.4, 21.3 | 1.3, 1.1, 1.3 | 7.8, 12.0, 16.4 | 1.15, 1.21, 1.20 |
+| Depth 12, scaled retention | 6.2, 8.5, not run | 0.8, 0.8 | 2.2, 4.4 | 1.25, 1.37 |
+| Depth 16, shorter retention; stopped early | About 6.5, 8.5, 10.8 | 0.1 | About 3, 5, 7 | 1.22, 1.32, 1.30 |
+| **Depth 16, and a limit of 40 sorted runs** | **5.5, 7.5, 8.6** | 0 | 2.2, 4.1, 5.0 | 1.26, 1.36, 1.38 |
+| Target | 5, 7, 7.5 | | | 1.5 |
+
+The second and third rows misled me. The collection threshold lags by about 4 s, which is not scaled, so the emulated node had 23 or more unexpired sorted runs where a real one has 14 or 15.
+It joined them, or merged at 0.7%. The last row raises the limit from 32 to make up for that. At 256 bytes a real node has only 4, so that figure is still too high.
+The log's 1.3 to 1.4 includes the padding of small syncs at the emulation's 5,000 writes a second; it was 1.18 at 8,000. **The targets are missed by 0.5 to 1.1.**
+
+Unscaled, with 2.75 GB, `--memory 512MiB` and a retention of 5 s, one run wrote 6.0 where release 0.6 wrote 10.9 and 11.7, in 1.43 times the space.
+Its 170 s still include the growth of the first level, so I expect about 7.5 in a steady state.
+
+`benchmarks/slice`, three alternating runs of 20 s after 35 s, before and after all of this, the [pacing](background-pacing.md#yielding-to-the-log), filters of 14 and 16 bits, and blocks of 4 KiB in sorted runs:
+
+| | Before | After |
+|---|---|---|
+| Reads per CPU-second | 26,600, 25,000, 23,800 | 28,200, 28,800, 28,700 |
+| Read p99, ms | 150, 171, 343 | 22, 62, 72 |
+| Disk MB/s read | 826, 926, 825 | 655, 503, 540 |
+| Disk MB/s written | 450, 515, 430 | 530, 374, 420 |
+
+## What is left
+
+- Merges stay small, and compactions frequent, on a node that gets a range tombstone or a fence in every retention period.
+- Each checkpoint adds a sublevel above the request records. So every 16 checkpoints rewrite those in the first level, or all of them on a node without one. I did not measure writes with a `request_id`.
+- No unscaled node above 2.75 GB was measured, and none with steady deletions or TTLs.
+- A node could checkpoint when it stops, so that a planned restart replays nothing.
