@@ -1,6 +1,7 @@
 package history
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -137,6 +138,26 @@ func TestExpiryWaitsUntilItIsLargeOrFreesSpace(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownIssueSampleMissesAFewLargeDeletedRows(t *testing.T) {
+	const largeIndex, deletedCount = 7, 150
+	s := newMaintainedStore(t, func(index int, v *Version) {
+		if index < deletedCount {
+			v.Value = nil
+		}
+		if index == largeIndex {
+			v.Value = make([]byte, scheduleRowCount*scheduleValueBytes/50)
+		}
+	})
+	for index := range deletedCount {
+		s.AddVersion(formatEventKey(index), Version{Timestamp: s.getTimestamp(), IsTombstone: true})
+	}
+	var violation error
+	if delay := s.waitForExpiry(24 * time.Hour); delay > 2*scheduleRetention {
+		violation = fmt.Errorf("2%% of the data was merged %v after its deletion, expected at most %v", delay, 2*scheduleRetention)
+	}
+	testkit.RequireKnownIssue(t, violation)
 }
 
 func TestSweepWaitsUntilEnoughRowsHaveExpired(t *testing.T) {

@@ -71,13 +71,15 @@ func (r *directReader) addCursor(levelIndex int) *levelCursor {
 
 // seekKey moves to the first key in [key, upper).
 func (r *directReader) seekKey(key, upper []byte) error {
-	r.levelIndexes, r.mayMeetDeletions = r.levelIndexes[:0], true
+	r.levelIndexes = r.levelIndexes[:0]
 	for levelIndex, l := range r.levels {
 		if tables := l.skipTo(key); len(tables) > 0 && bytes.Compare(tables[0].start, upper) < 0 {
 			r.addCursor(levelIndex).tables = tables
 		}
 	}
 	cursors := r.cursors[:len(r.levelIndexes)]
+	// A level without a cursor has no table in [key, upper). A sorted run has one cursor, and so saves a search of each level per entry.
+	r.mayMeetDeletions = len(cursors) > 1
 	// Most rows are in the oldest level of the base.
 	if r.blocks != nil && len(cursors) > 0 && len(key) > 0 && key[0] == engine.PrefixBase {
 		cursors[len(cursors)-1].expectedRowCount = r.blocks.ExpectedRowCount
