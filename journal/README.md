@@ -58,6 +58,8 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 - [History by time](history-storage.md)
 - [Expiry and range tombstones in storage](expiry-and-range-tombstones.md)
 - [Watch](watch.md)
+- [Write amplification at a terabyte](write-amplification.md)
+- [Scans that skip by timestamp](scans-by-timestamp.md)
 - [Slices and pacing](background-pacing.md)
 - [Uncached reads](uncached-reads.md)
 - [Asynchronous reads](asynchronous-reads.md)

@@ -64,3 +64,21 @@ While a load of 3 M keys was merged and compacted beside 20 writes a second, 20,
 
 At full size on 32 cores, before the changes to joins and to paused compactions, the first 180 s took 11.2, 10.8 and 9.5 cores, with a read p99 of 7.4, 594 (at 16% steal) and 7.1 ms.
 They refused 3,405, 1.9 M and no writes. The disk was not low, and I did not find the limit that refused the first. **The targets of 7 cores and 5 ms are missed in that period.**
+
+## Yielding to the log
+
+At six times the write rate, slow syncs degraded half of 30 nodes. An independent tester (a model) also saw refusals after a load on a limited disk, all from admission control, while an urgent merge and compactions ran.
+Urgent writers never paused, so each took as much of a saturated disk as the log.
+
+The log now reports the duration of each sync to the pacer. Above a mean of 20 ms, all urgent writers together get the time of at most one, and that and the deferrable share fall in proportion, to a quarter.
+That floor matters: a bulk load's syncs are long by their size, and work that stopped for them would become an overload.
+A checkpoint still never pauses. It writes no more than the log does, and writes would wait for a slower one. Snapshots keep their own rate limit.
+
+One node loaded 3 M rows into 20,000 ranges, and then got 20,000 writes a second for 40 s on a disk limited to 18 MB/s, with `--retention 10s`. Only the pacer differs, in three alternating runs:
+
+| | Refused writes | Write p99, ms |
+|---|---|---|
+| Before | 0, 0, 25,740 | 1,059, 904, over 5,000 |
+| After | 0, 0, 0 | 226, 219, 222 |
+
+The runs end before the load's merge does, so they do not show a disk that is too slow for good. Writes must then be refused.
