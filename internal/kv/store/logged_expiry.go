@@ -42,6 +42,36 @@ func (t *expiryTracker) recordUndecidedWrites(r *localReplica) {
 	t.recordEntries(r.group.Log.GetEntriesAfter(r.state.AppliedIndex))
 }
 
+// undecidedSet has the replicas whose log or prepared parts may hold writes that storage lacks.
+// Every write adds and removes its replica, which touches only recently used slots.
+type undecidedSet struct {
+	// slots has nil at the indexes in freeSlots.
+	slots     []*localReplica
+	freeSlots []int32
+}
+
+func (u *undecidedSet) addReplica(r *localReplica) {
+	if r.undecidedSlot != 0 {
+		return
+	}
+	if last := len(u.freeSlots) - 1; last >= 0 {
+		r.undecidedSlot, u.freeSlots = u.freeSlots[last]+1, u.freeSlots[:last]
+		u.slots[r.undecidedSlot-1] = r
+	} else {
+		u.slots = append(u.slots, r)
+		r.undecidedSlot = int32(len(u.slots))
+	}
+}
+
+// removeIfDecided reports whether r has no undecided write.
+func (u *undecidedSet) removeIfDecided(r *localReplica) bool {
+	isDecided := r.isDestroyed() || r.group.Log.GetLastIndex() <= r.state.AppliedIndex && !r.machine.Transactions.HasPrepared()
+	if isDecided && r.undecidedSlot != 0 {
+		u.slots[r.undecidedSlot-1], u.freeSlots, r.undecidedSlot = nil, append(u.freeSlots, r.undecidedSlot-1), 0
+	}
+	return isDecided
+}
+
 // findLastLoggedExpiry returns the highest expiry of the stored, prepared and logged rows. After a crash, each can be an acknowledged one.
 func (s *Store) findLastLoggedExpiry() hlc.Timestamp {
 	tracker := expiryTracker{lastExpiry: s.storage.versions.GetLastExpiry()}
@@ -56,11 +86,9 @@ func (s *Store) getReportedExpiry() hlc.Timestamp {
 		return s.merges.expiryAtOpen
 	}
 	tracker := expiryTracker{lastExpiry: max(s.storage.versions.GetLastExpiry(), s.merges.expiryAtOpen)}
-	for rangeID := range s.pipeline.appendedRanges {
-		if r := s.replicas.GetReplica(rangeID); r != nil && (r.group.Log.GetLastIndex() > r.state.AppliedIndex || r.machine.Transactions.HasPrepared()) {
+	for _, r := range s.pipeline.undecided.slots {
+		if r != nil && !s.pipeline.undecided.removeIfDecided(r) {
 			tracker.recordUndecidedWrites(r)
-		} else {
-			delete(s.pipeline.appendedRanges, rangeID)
 		}
 	}
 	return tracker.lastExpiry

@@ -1,7 +1,5 @@
 package store
 
-import "github.com/tidemark-db/tidemark/internal/base/meta"
-
 // pipelineParts turn messages, committed entries and time into calls of the other parts.
 type pipelineParts struct {
 	lifecycle  lifecycle
@@ -37,7 +35,7 @@ func (p *parts) connectPipelineParts(env *environment) {
 		environment: env, scheduler: &p.scheduler, pacer: &p.pacer, health: &p.health, storage: &p.storage, log: &p.log, views: &p.views,
 		outboxes: &p.outboxes, compactor: &p.compactor, results: &p.results, proposer: &p.proposer, confirmer: &p.confirmer,
 		roles: &p.roles, replicator: &p.replicator, flow: &p.flow, writer: &p.writer, lifecycle: &p.lifecycle, applier: &p.applier,
-		reconciler: &p.reconciler, appendedRanges: map[meta.RangeID]struct{}{},
+		reconciler: &p.reconciler,
 	}
 }
 

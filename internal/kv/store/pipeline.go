@@ -58,11 +58,10 @@ type pipeline struct {
 	// passStartCount is applier.appliedRowCount at the start of this pass.
 	passStartCount int
 	// delayed holds the applies that Faults.ApplyDelay or maxPassesPerApply has postponed, in order.
-	delayed []delayedApply
-	ready   raftdriver.Ready
-	message raftpb.Message
-	// appendedRanges has the ranges that have appended entries since getReportedExpiry last found them without undecided writes.
-	appendedRanges map[meta.RangeID]struct{}
+	delayed   []delayedApply
+	ready     raftdriver.Ready
+	message   raftpb.Message
+	undecided undecidedSet
 }
 
 // pendingReady is what remains to be done for a Ready once its records are durable.
@@ -149,7 +148,7 @@ func (pl *pipeline) persistReady(r *localReplica, ready *raftdriver.Ready, sn *s
 	if len(ready.Entries) > 0 || !raft.IsEmptyHardState(ready.HardState) {
 		pl.recordFatalError(r.group.AppendReady(ready))
 		pl.log.appendReplicaRecord(r, &nodelog.Record{Kind: nodelog.KindAppend, HardState: r.group.GetHardState(), Entries: ready.Entries})
-		pl.appendedRanges[r.getRangeID()] = struct{}{}
+		pl.undecided.addReplica(r)
 	}
 	if pending.snapshot == nil {
 		pending.inputs = pl.applier.startLoadingInputs(r, ready.CommitIndex)
@@ -250,6 +249,7 @@ func (pl *pipeline) finishReady(p *pendingReady) {
 	if hasApplied {
 		pl.views.publishView(r)
 		pl.health.measureApplyLag(r)
+		pl.undecided.removeIfDecided(r)
 	}
 	hasReported := false
 	r.group.VisitMessages(&p.outbox, &pl.message, func(message *raftpb.Message) {

@@ -42,6 +42,8 @@ type localReplica struct {
 	// view is nil before the replica's data is installed and after it is destroyed.
 	view      readview.Pointer[localReplica]
 	loadUnits atomic.Uint32
+	// undecidedSlot is one more than the index in undecidedSet.slots, or zero.
+	undecidedSlot int32
 
 	// Membership of the store's work lists, which hold each replica at most once.
 	isQueued, isChanged, isDirty, isRetaining, isMaintained, isThrottled bool
