@@ -119,7 +119,9 @@ func (cl *closer) handleAnnouncement(r *localReplica) {
 	if index, isAnnounced := r.history.GetAnnouncedIndex(); !isAnnounced {
 		cl.scheduler.requestReconcile(r)
 	} else if index > r.state.AppliedIndex {
-		cl.scheduler.wakeAfter(r, retransmitTimeout)
+		cl.scheduler.awaitProgress(r, cl.now.Add(retransmitTimeout))
+	} else {
+		r.recordProgress()
 	}
 }
 

@@ -57,6 +57,7 @@ func (dp *dispatcher) handleRaftMessage(r *localReplica, sender meta.Replica, e 
 		if dp.replicator.handleAppliedReport(r, sender, e.applied); dp.replicator.divertToCatchUp(r, sender, e) {
 			return
 		}
+		r.recordProgress()
 		if follower := r.findFollower(sender.ID); follower != nil && (e.message.Reject || e.message.Type == raftpb.MsgHeartbeatResp) {
 			follower.ResendCommit()
 			r.group.AcknowledgeApplied(sender.ID, e.applied)

@@ -250,6 +250,7 @@ func (pl *pipeline) finishReady(p *pendingReady) {
 		pl.views.publishView(r)
 		pl.health.measureApplyLag(r)
 		pl.undecided.removeIfDecided(r)
+		r.recordProgress()
 	}
 	hasReported := false
 	r.group.VisitMessages(&p.outbox, &pl.message, func(message *raftpb.Message) {

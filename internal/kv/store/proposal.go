@@ -41,7 +41,7 @@ type proposal struct {
 // proposeCommand appends command under getProposalLease. The caller is the leader, and has not begun a handover.
 func (pr *proposer) proposeCommand(r *localReplica, command *replica.Command, sizeHint int, p proposal) {
 	leader := r.leader
-	pr.startWaitingForFollowers(r)
+	pr.startWaitingForFollowers(r, command)
 	command.LeaseSequence = r.getProposalLease().Sequence
 	var isAppended bool
 	if p.index, isAppended = r.group.Propose(command, sizeHint); !isAppended {
@@ -130,13 +130,17 @@ func (pr *proposer) abandonProposals(r *localReplica, reason string) {
 }
 
 // startWaitingForFollowers runs before an append, which puts every follower behind.
-func (pr *proposer) startWaitingForFollowers(r *localReplica) {
+func (pr *proposer) startWaitingForFollowers(r *localReplica, command *replica.Command) {
 	for i := range r.leader.followers {
 		if follower := &r.leader.followers[i]; follower.Applied >= r.group.GetLastIndex() {
 			follower.WaitingSince = pr.now
 		}
 	}
-	pr.scheduler.wakeAfter(r, retransmitTimeout)
+	if command.Kind == replica.CommandWrite {
+		pr.scheduler.awaitProgress(r, pr.now.Add(retransmitTimeout))
+	} else {
+		pr.scheduler.wakeAfter(r, retransmitTimeout)
+	}
 }
 
 // verifyZeroSum resolves replica.OutcomeSumUnverified by the version of key that the recorded write has left at timestamp.

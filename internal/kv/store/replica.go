@@ -55,7 +55,8 @@ type localReplica struct {
 	hasPartialApply bool
 	phase           readyPhase
 	membership      membership
-	sizeState
+	wakeReason      wakeReason
+	wakeTick        tick
 
 	state *replica.State // &machine.State
 	// leader is not nil while the replica leads its group.
@@ -70,7 +71,6 @@ type localReplica struct {
 	// compactableIndex is what the leader knows all replicas to have applied.
 	compactableIndex meta.LogIndex
 	heldUntil        hlc.Instant
-	wakeTick         tick
 
 	history         closedts.History
 	loggedWatermark loggedWatermark
@@ -82,6 +82,7 @@ type localReplica struct {
 
 	// A write touches none of the remaining fields.
 
+	sizeState
 	moveState
 	splitOffState
 	mergeEligibility

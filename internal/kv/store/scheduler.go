@@ -50,7 +50,7 @@ func (r *localReplica) isUrgent() bool {
 
 // hasPendingWork reports whether the replica is in the queue or the backlog, or has a timer.
 func (r *localReplica) hasPendingWork() bool {
-	return r.isQueued || r.needsReconcile || r.wakeTick != 0
+	return r.isQueued || r.needsReconcile || r.hasTimer()
 }
 
 // addToBacklog is requestReconcile for a timer, or for an event that concerns all ranges of a node.
