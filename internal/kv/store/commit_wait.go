@@ -37,7 +37,10 @@ func (h *commitHeap) Pop() any {
 
 // acknowledgeWrite answers a write that has committed at timestamp.
 func (wr *writeResults) acknowledgeWrite(w *pendingWrite, timestamp hlc.Timestamp) {
-	if timestamp > hlc.GetAcknowledgementLimit(wr.deps.Time, wr.now) {
+	if timestamp > wr.acknowledgementLimit {
+		wr.acknowledgementLimit = hlc.GetAcknowledgementLimit(wr.deps.Time, wr.now)
+	}
+	if timestamp > wr.acknowledgementLimit {
 		heap.Push(&wr.waitingCommits, waitingCommit{writeResult{done: w.done, timestamp: timestamp}, w.sizeBytes})
 	} else {
 		wr.finishWrite(w, timestamp, nil)

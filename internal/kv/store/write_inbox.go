@@ -9,13 +9,18 @@ import (
 // maxWritesPerTask bounds one call of distributeWrites, so that other tasks run in between.
 const maxWritesPerTask = 1024
 
+// maxIdleInboxLength bounds the buffers that a writeInbox keeps after a burst.
+const maxIdleInboxLength = 32 * maxWritesPerTask
+
 // writeInbox carries admitted writes to the store's thread, which takes them in groups. Admission bounds it.
 type writeInbox struct {
-	mutex sync.Mutex
-	// writes is empty, or has a call of distributeWrites posted.
+	mutex  sync.Mutex
 	writes []addressedWrite
-	// taken is the buffer of distributeWrites.
-	taken []addressedWrite
+	// isPosted means that a call of distributeWrites will follow.
+	isPosted bool
+	// taken is the other buffer, which only the store's thread uses. Its first takenCount writes have been distributed.
+	taken      []addressedWrite
+	takenCount int
 }
 
 type addressedWrite struct {
@@ -29,19 +34,25 @@ func (b *writeInbox) addWrite(write addressedWrite) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.writes = append(b.writes, write)
-	return len(b.writes) == 1
+	wasPosted := b.isPosted
+	b.isPosted = true
+	return !wasPosted
 }
 
 // takeWrites returns the oldest writes, which are valid until the next call, and whether more remain.
 func (b *writeInbox) takeWrites() (writes []addressedWrite, hasMore bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if len(b.writes) > maxWritesPerTask {
-		writes, b.writes = b.writes[:maxWritesPerTask], b.writes[maxWritesPerTask:]
-		return writes, true
+	if b.takenCount == len(b.taken) {
+		if cap(b.taken) > maxIdleInboxLength && len(b.writes) < maxWritesPerTask {
+			b.taken = nil // A burst has ended.
+		}
+		b.taken, b.writes, b.takenCount = b.writes, b.taken[:0], 0
 	}
-	b.taken, b.writes = b.writes, b.taken[:0]
-	return b.taken, false
+	writes = b.taken[b.takenCount:min(b.takenCount+maxWritesPerTask, len(b.taken))]
+	b.takenCount += len(writes)
+	b.isPosted = b.takenCount < len(b.taken) || len(b.writes) > 0
+	return writes, b.isPosted
 }
 
 // distributeWrites queues the inbox's writes at their replicas.

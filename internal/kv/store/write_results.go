@@ -17,7 +17,9 @@ type writeResults struct {
 	pending  []writeResult
 	admitted flowcontrol.Reservations
 
-	waitingCommits commitHeap
+	// acknowledgementLimit lets the answers that are delivered together share one reading of the clocks. It is zero before the first.
+	acknowledgementLimit hlc.Timestamp
+	waitingCommits       commitHeap
 }
 
 type writeResult struct {
@@ -34,7 +36,7 @@ func (wr *writeResults) addResult(result writeResult, sizeBytes int64) {
 // deliverResults empties the list before it runs the callbacks, so that none runs again after another has panicked.
 func (wr *writeResults) deliverResults() {
 	results := wr.pending
-	if len(results) == 0 {
+	if wr.acknowledgementLimit = 0; len(results) == 0 {
 		return
 	}
 	wr.admission.ReleaseAll(wr.admitted)
