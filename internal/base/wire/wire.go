@@ -46,6 +46,11 @@ func NewDecoder(buffer []byte) *Decoder { return &Decoder{remaining: buffer} }
 
 // ReadInt consumes a varint. A value that does not fit T fails the decoder.
 func ReadInt[T Integer](d *Decoder) T {
+	if len(d.remaining) > 0 && d.remaining[0] < 0x80 {
+		value := T(d.remaining[0])
+		d.remaining = d.remaining[1:]
+		return value
+	}
 	value, size := binary.Uvarint(d.remaining)
 	if size <= 0 || uint64(T(value)) != value {
 		d.Fail()

@@ -125,13 +125,12 @@ func (e *envelope) decodeFrom(batch *wire.Decoder) error {
 		return err
 	}
 	decoder := wire.NewDecoder(batch.ReadFixed(int(binary.LittleEndian.Uint32(length))))
-	*e = envelope{
-		kind:    wire.ReadInt[envelopeKind](decoder),
-		rangeID: wire.ReadInt[meta.RangeID](decoder),
-		from:    wire.ReadInt[meta.ReplicaID](decoder),
-		to:      wire.ReadInt[meta.ReplicaID](decoder),
-		applied: wire.ReadInt[meta.LogIndex](decoder),
+	// Nearly all envelopes are of envelopeRaft, whose decoding replaces all of its own fields.
+	if kind := wire.ReadInt[envelopeKind](decoder); kind != envelopeRaft || e.kind != envelopeRaft {
+		*e = envelope{kind: kind}
 	}
+	e.rangeID, e.from = wire.ReadInt[meta.RangeID](decoder), wire.ReadInt[meta.ReplicaID](decoder)
+	e.to, e.applied = wire.ReadInt[meta.ReplicaID](decoder), wire.ReadInt[meta.LogIndex](decoder)
 	if e.kind >= envelopeKindCount {
 		return fmt.Errorf("unknown envelope kind %d for range %d: %w", e.kind, e.rangeID, wire.ErrMalformed)
 	}
