@@ -121,6 +121,7 @@ func (o metricOutput) addStoreStatus(status *store.Status) {
 	o.addCounter("tidemark_snapshots_total", "Range snapshots.", status.SnapshotCount)
 	o.addGauge("tidemark_catch_up_queue_bytes", "Disk space of the log entries that this node keeps for peers that have missed them.", status.CatchUpQueueBytes)
 	o.addCounter("tidemark_catch_up_entries_total", "Log entries that have arrived in catch-up streams.", status.CatchUpEntryCount)
+	o.addCounter("tidemark_delayed_appends_total", "Times that the entries of a range waited for the credit of a slow follower.", status.DelayedAppendCount)
 	o.addCounter("tidemark_full_updates_total", "Full closed timestamp updates.", status.FullUpdateCount)
 }
 

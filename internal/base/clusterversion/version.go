@@ -51,6 +51,8 @@ const (
 	FinishedReverts Version = 8
 	// InheritedUncertainty lets the answer to a heartbeat carry the uncertainty of the system leader's time.
 	InheritedUncertainty Version = 8
+	// PeerCredits lets a store grant its peers credit for log entries, and keep within theirs.
+	PeerCredits Version = 9
 	// HistoryChecks lets a node tell clients that every live node checks the history that they present.
 	HistoryChecks Version = 9
 	// ExpandedRanges lets a range have five voters while one of its regions is absent.

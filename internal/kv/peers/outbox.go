@@ -33,10 +33,11 @@ const (
 	UrgencyRequest
 )
 
-// outbox holds the next ChannelRaft message to one peer: the highest urgency of its items in one byte,
-// the sender's Update.StartEpoch, its peerhealth.MessageSequence, and the items of any number of ranges, in order.
+// outbox holds the next ChannelRaft message to one peer: a Header, and the items.
 type outbox struct {
 	message []byte
+	// urgency is the highest of the items.
+	urgency Urgency
 	// averageBytes is a moving average of the size of the messages, and the first capacity of the next.
 	averageBytes int
 	// promptUntil is promptDuration after the peer's last message of UrgencyRequest.
@@ -48,9 +49,16 @@ type outbox struct {
 type Outboxes struct {
 	Network  meta.Network
 	Executor eventloop.Executor
+	// Now and StartEpoch point to the owner's time, and to its Update.StartEpoch.
+	Now        *hlc.Instant
+	StartEpoch *meta.Epoch
+	// HasCredits is true once clusterversion.PeerCredits is active. While IsIntakePaused is true, no credit is granted.
+	HasCredits, IsIntakePaused bool
 	// Deferral is the longest that an item waits, or zero if none is deferred.
 	Deferral time.Duration
 
+	// baseShareBytes is the lowest share of a peer.
+	baseShareBytes int64
 	// pending lists the peers whose outbox is not empty.
 	pending []*Peer
 	// flushAt is when the deferred items of all peers leave, in one wake-up. It is zero if there are none.
@@ -58,7 +66,7 @@ type Outboxes struct {
 }
 
 // ReserveItem returns the next message to p, with capacity for sizeBytes. The caller appends one item to it.
-func (ob *Outboxes) ReserveItem(p *Peer, level Urgency, sizeBytes int, startEpoch meta.Epoch, now hlc.Instant) *[]byte {
+func (ob *Outboxes) ReserveItem(p *Peer, level Urgency, sizeBytes int) *[]byte {
 	o := &p.outbox
 	if len(o.message) == 0 {
 		ob.pending = append(ob.pending, p)
@@ -66,13 +74,17 @@ func (ob *Outboxes) ReserveItem(p *Peer, level Urgency, sizeBytes int, startEpoc
 		ob.sendMessage(p)
 	}
 	if len(o.message) == 0 {
-		o.message = wire.AppendInt(append(bufferpool.TakeBuffer(bufferpool.RoundSize(o.averageBytes)), byte(UrgencyDeferred)), startEpoch)
-		o.message = wire.AppendInt(o.message, p.RaftStream.GetSentSequence()+1)
+		o.message, o.urgency = append(bufferpool.TakeBuffer(bufferpool.RoundSize(o.averageBytes)), 0), UrgencyDeferred
+		if ob.HasCredits {
+			o.message[0] = flagCredit
+			o.message = append(o.message, make([]byte, creditHeaderBytes)...)
+		}
+		o.message = wire.AppendInt(wire.AppendInt(o.message, *ob.StartEpoch), p.RaftStream.GetSentSequence()+1)
 	}
-	if level == UrgencyReply && ob.Deferral > 0 && now >= o.promptUntil {
+	if level == UrgencyReply && ob.Deferral > 0 && *ob.Now >= o.promptUntil {
 		level = UrgencyDeferred
 	}
-	o.message[0] = max(o.message[0], byte(level))
+	o.urgency = max(o.urgency, level)
 	o.message = bufferpool.GrowBuffer(o.message, sizeBytes)
 	return &o.message
 }
@@ -84,7 +96,7 @@ func (ob *Outboxes) FlushMessages(now hlc.Instant, includesDeferred bool) hlc.In
 	}
 	deferred := ob.pending[:0]
 	for _, p := range ob.pending {
-		if message := p.outbox.message; includesDeferred || Urgency(message[0]) != UrgencyDeferred || len(message) >= MaxDeferredBytes {
+		if includesDeferred || p.outbox.urgency != UrgencyDeferred || len(p.outbox.message) >= MaxDeferredBytes {
 			ob.sendMessage(p)
 		} else {
 			deferred = append(deferred, p)
@@ -102,6 +114,9 @@ func (ob *Outboxes) FlushMessages(now hlc.Instant, includesDeferred bool) hlc.In
 
 func (ob *Outboxes) sendMessage(p *Peer) {
 	o, message := &p.outbox, p.outbox.message
+	if message[0] |= byte(o.urgency); UsesCredit(message) {
+		ob.writeCreditHeader(p, message)
+	}
 	if len(message) < minBackgroundBytes && o.sender.IsIdle() {
 		ob.Network.Send(p.ID, meta.ChannelRaft, message)
 	} else {
@@ -109,11 +124,4 @@ func (ob *Outboxes) sendMessage(p *Peer) {
 	}
 	p.RaftStream.RecordSend()
 	o.message, o.averageBytes = nil, (o.averageBytes+len(o.message))/2
-}
-
-// ReadUrgency consumes the first byte of a message from p.
-func (p *Peer) ReadUrgency(decoder *wire.Decoder, now hlc.Instant) {
-	if wire.ReadInt[Urgency](decoder) == UrgencyRequest {
-		p.outbox.promptUntil = now.Add(promptDuration)
-	}
 }

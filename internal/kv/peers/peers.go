@@ -38,6 +38,7 @@ type Peer struct {
 	FollowerCount int
 
 	outbox outbox
+	credit credit
 }
 
 // WaitVersion counts the waits for a verifier that a process has reported and that have ended.

@@ -62,6 +62,8 @@ type Config struct {
 	PendingBytes int64
 	// MinWindowBytes is the lowest limit on the writes that are proposed and not yet replicated.
 	MinWindowBytes int64
+	// IntakeBytes is the sum of the credit that the peers get: their entries that are in transit, or wait for a sync.
+	IntakeBytes int64
 	// CacheBytes is the memory of the read cache, which is outside the Go heap.
 	CacheBytes int64
 	// IncomingSnapshotBytes bounds the memory of the snapshots being received. One above a quarter of it is staged on disk.
@@ -101,6 +103,7 @@ func NewConfig(nodeID meta.NodeID) Config {
 		CopiedRecordBytes:      128 << 20,
 		PendingBytes:           64 << 20,
 		MinWindowBytes:         8 << 20,
+		IntakeBytes:            64 << 20,
 		CacheBytes:             1 << 20,
 		IncomingSnapshotBytes:  128 << 20,
 		SnapshotChunkBytes:     1 << 20,

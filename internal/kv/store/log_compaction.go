@@ -20,6 +20,8 @@ type logCompactor struct {
 	peers    *peerSet
 	outgoing *snapshot.Sender
 	queues   *catchup.Sender
+	// pauseDelayedFollowers is that of appendQueues.
+	pauseDelayedFollowers func(*localReplica)
 
 	// logBytes is the size of all entries in memory.
 	logBytes int64
@@ -143,6 +145,7 @@ func (lc *logCompactor) limitRetainedLog() {
 func (lc *logCompactor) shrinkLogs(logs []retainedLog, maxBytes int64, findIndex func(*localReplica) meta.LogIndex) {
 	for ; len(logs) > 0 && lc.logBytes > maxBytes; logs = logs[1:] {
 		if r := logs[0].replica; !lc.mustKeepLog(r) {
+			lc.pauseDelayedFollowers(r)
 			lc.dropEntries(r, findIndex(r))
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/nodelog"
+	"github.com/tidemark-db/tidemark/internal/kv/peers"
 	"github.com/tidemark-db/tidemark/internal/kv/restartcheck"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
 )
@@ -16,6 +17,7 @@ type logWriter struct {
 	pacer      *pacer
 	health     *health
 	exclusions *restartcheck.Exclusions
+	peers      *peerSet
 
 	nodelog.Writer[pendingReady]
 	// dirty lists the replicas whose saved state is behind their state or their records.
@@ -46,6 +48,7 @@ func (lw *logWriter) startSync() hlc.Instant {
 	if !lw.pacer.admitSync(lw.now) {
 		return lw.pacer.endsAt
 	}
+	peers.RecordSyncStart(lw.peers.All)
 	lw.StartSync(lw.now)
 	return hlc.Never
 }
@@ -56,6 +59,7 @@ func (lw *logWriter) handleSync(counter meta.DiskCounter, err error) {
 		return
 	}
 	lw.health.diskCounter = counter
+	peers.RecordSyncEnd(lw.peers.All)
 }
 
 // appendReplicaRecord adds a record of r to the log. It becomes durable with the next sync.

@@ -7,7 +7,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
-	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
 	"github.com/tidemark-db/tidemark/internal/kv/peers"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
 )
@@ -53,10 +52,9 @@ func (r *localReplica) recordSender(sender meta.Replica) {
 	}
 }
 
-// admitSender consumes the sender's health.startEpoch.
+// admitSender takes the sender's health.startEpoch.
 // A delayed message of an earlier process would be missing from the reports that the current one relies on.
-func (dp *dispatcher) admitSender(p *peers.Peer, decoder *wire.Decoder) bool {
-	startEpoch := wire.ReadInt[meta.Epoch](decoder)
+func (dp *dispatcher) admitSender(p *peers.Peer, startEpoch meta.Epoch) bool {
 	dp.replicator.recordStartEpoch(p, startEpoch)
 	isEarlierProcess := startEpoch != 0 && startEpoch < p.StartEpoch
 	return !isEarlierProcess
@@ -66,11 +64,11 @@ func (dp *dispatcher) admitSender(p *peers.Peer, decoder *wire.Decoder) bool {
 func (dp *dispatcher) handleEnvelopes(p *peers.Peer, payload []byte) error {
 	defer bufferpool.RecycleBuffer(payload)
 	decoder := wire.NewDecoder(payload)
-	p.ReadUrgency(decoder, dp.now)
-	if !dp.admitSender(p, decoder) {
-		return nil
+	header := peers.DecodeHeader(decoder)
+	if decoder.Err() != nil || !dp.admitSender(p, header.StartEpoch) {
+		return decoder.Err()
 	}
-	p.RaftStream.RecordReceipt(wire.ReadInt[peerhealth.MessageSequence](decoder), len(payload))
+	p.RecordHeader(&header, dp.now)
 	group := &dp.envelopes
 	usedCount := 0
 	var firstErr error

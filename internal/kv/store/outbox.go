@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
 	"github.com/tidemark-db/tidemark/internal/kv/peers"
+	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 	"github.com/tidemark-db/tidemark/internal/kv/restartcheck"
 )
 
@@ -45,7 +46,9 @@ func (ob *outboxSet) queueEnvelope(to meta.NodeID, e *envelope, level peers.Urge
 	if ob.err != nil || !ob.canExchange(to, e.kind) {
 		return
 	}
-	message := ob.ReserveItem(ob.peers.GetOrCreate(to), level, e.estimateSize(), ob.health.startEpoch, ob.now)
+	p := ob.peers.GetOrCreate(to)
+	message := ob.ReserveItem(p, level, e.estimateSize())
+	ob.SpendCredit(p, raftdriver.GetCreditBytes(e.message.Entries))
 	*message = e.appendTo(*message)
 }
 

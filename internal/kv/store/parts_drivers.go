@@ -6,6 +6,7 @@ type pipelineParts struct {
 	applier    applier
 	dispatcher dispatcher
 	reconciler reconciler
+	appends    appendQueues
 	pipeline   pipeline
 }
 
@@ -31,11 +32,15 @@ func (p *parts) connectPipelineParts(env *environment) {
 		views: &p.views, closing: &p.closing, proposer: &p.proposer, roles: &p.roles, splitter: &p.splitter, elector: &p.elector,
 		leases: &p.leases, mover: &p.mover, replicator: &p.replicator, checks: &p.checks, resolver: &p.resolver,
 	}
+	p.appends = appendQueues{
+		environment: env, scheduler: &p.scheduler, health: &p.health, peers: &p.peers, storage: &p.storage, outboxes: &p.outboxes,
+		replicator: &p.replicator,
+	}
 	p.pipeline = pipeline{
 		environment: env, scheduler: &p.scheduler, pacer: &p.pacer, health: &p.health, storage: &p.storage, log: &p.log, views: &p.views,
 		outboxes: &p.outboxes, compactor: &p.compactor, results: &p.results, proposer: &p.proposer, confirmer: &p.confirmer,
 		roles: &p.roles, replicator: &p.replicator, flow: &p.flow, writer: &p.writer, lifecycle: &p.lifecycle, applier: &p.applier,
-		reconciler: &p.reconciler,
+		reconciler: &p.reconciler, appends: &p.appends,
 	}
 }
 

@@ -100,7 +100,7 @@ func (p *parts) connectReplicationParts(env *environment) {
 	}
 	p.replicator = replicator{
 		environment: env, replicas: &p.replicas, scheduler: &p.scheduler, peers: &p.peers, outboxes: &p.outboxes, compactor: &p.compactor,
-		proposer: &p.proposer, elector: &p.elector, sources: &p.sources,
+		proposer: &p.proposer, elector: &p.elector, sources: &p.sources, isAppendDelayed: p.appends.isDelayed,
 	}
 }
 

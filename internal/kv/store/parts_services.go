@@ -43,18 +43,21 @@ func (p *parts) connectServiceParts(env *environment) {
 	p.peers = peerSet{environment: env, health: &p.health}
 	p.availability = availability{environment: env, health: &p.health, peers: &p.peers}
 	p.storage = storage{environment: env}
-	p.log = logWriter{environment: env, pacer: &p.pacer, health: &p.health, exclusions: &p.exclusions}
+	p.log = logWriter{environment: env, pacer: &p.pacer, health: &p.health, exclusions: &p.exclusions, peers: &p.peers}
 	p.log.Writer = nodelog.NewWriter[pendingReady](nodelog.Dependencies{
 		Log: env.deps.Log, BootMarker: env.deps.BootMarker, Executor: env.deps.Executor, Time: env.deps.Time, HandleSync: p.log.handleSync,
 	})
 	p.watermarks = watermarkSaver{environment: env, replicas: &p.replicas, peers: &p.peers, log: &p.log}
 	p.views = viewPublisher{environment: env, replicas: &p.replicas, health: &p.health, peers: &p.peers, watermarks: &p.watermarks}
 	p.outboxes = outboxSet{environment: env, admission: &p.admission, health: &p.health, exclusions: &p.exclusions, peers: &p.peers}
-	p.outboxes.Outboxes = peers.Outboxes{Network: env.deps.Network, Executor: env.deps.Executor}
+	p.outboxes.Outboxes = peers.Outboxes{Network: env.deps.Network, Executor: env.deps.Executor, Now: &env.now, StartEpoch: &p.health.startEpoch}
 	p.closing = closer{
 		environment: env, replicas: &p.replicas, scheduler: &p.scheduler, health: &p.health, exclusions: &p.exclusions,
 		peers: &p.peers, availability: &p.availability, views: &p.views,
 	}
-	p.compactor = logCompactor{environment: env, health: &p.health, peers: &p.peers, outgoing: &p.outgoing, queues: &p.queues}
+	p.compactor = logCompactor{
+		environment: env, health: &p.health, peers: &p.peers, outgoing: &p.outgoing, queues: &p.queues,
+		pauseDelayedFollowers: p.appends.pauseDelayedFollowers,
+	}
 	p.results = writeResults{environment: env, admission: &p.admission}
 }

@@ -54,6 +54,7 @@ type pipeline struct {
 	lifecycle  *lifecycle
 	applier    *applier
 	reconciler *reconciler
+	appends    *appendQueues
 
 	// passStartCount is applier.appliedRowCount at the start of this pass.
 	passStartCount int
@@ -92,6 +93,7 @@ type delayedApply struct {
 
 // runStages advances all stages until nothing more can be done without a sync.
 func (pl *pipeline) runStages() {
+	pl.appends.updateCredit()
 	pl.releaseDelayedApplies()
 	pl.passStartCount = pl.applier.appliedRowCount
 	for budget := maxReplicasPerPass; pl.err == nil; {
@@ -113,6 +115,7 @@ func (pl *pipeline) runStages() {
 		budget -= count
 		pl.scheduler.queue = pl.scheduler.queue[:copy(pl.scheduler.queue, pl.scheduler.queue[count:])]
 	}
+	pl.appends.resumeAppends()
 	pl.writer.locks.renewBudget()
 }
 
@@ -254,7 +257,9 @@ func (pl *pipeline) finishReady(p *pendingReady) {
 	}
 	hasReported := false
 	r.group.VisitMessages(&p.outbox, &pl.message, func(message *raftpb.Message) {
-		hasReported = pl.replicator.sendRaftMessage(r, message) || hasReported
+		if !pl.appends.delayAppend(r, message) {
+			hasReported = pl.replicator.sendRaftMessage(r, message) || hasReported
+		}
 	})
 	if p.isFromRaft {
 		r.group.Advance()

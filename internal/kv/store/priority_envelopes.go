@@ -25,7 +25,7 @@ func (ob *outboxSet) sendPriorityEnvelope(to meta.NodeID, e *envelope) {
 
 func (dp *dispatcher) handlePriorityEnvelope(p *peers.Peer, payload []byte) error {
 	decoder := wire.NewDecoder(payload[1:])
-	if !dp.admitSender(p, decoder) {
+	if !dp.admitSender(p, wire.ReadInt[meta.Epoch](decoder)) {
 		return nil
 	}
 	var e envelope

@@ -28,6 +28,8 @@ type replicator struct {
 	proposer  *proposer
 	elector   *elector
 	sources   *snapshotSource
+	// isAppendDelayed is appendQueues.isDelayed.
+	isAppendDelayed func(*localReplica, meta.NodeID) bool
 }
 
 func (r *localReplica) findFollower(id meta.ReplicaID) *raftdriver.Follower {
@@ -37,7 +39,7 @@ func (r *localReplica) findFollower(id meta.ReplicaID) *raftdriver.Follower {
 	return r.leader.followers.Find(id)
 }
 
-// superviseFollowers keeps a timer while a live follower is behind, and none for one that is dead, waiting or catching up.
+// superviseFollowers keeps a timer while a live follower is behind, and none for one that is dead, waiting, catching up or out of credit.
 func (rp *replicator) superviseFollowers(r *localReplica) {
 	needsHeartbeat, isAwaited := false, r.leader.isCounted && r.leader.proposals.GetLength() > 0 && r.leader.settlement == nil
 	for i := range r.leader.followers {
@@ -52,6 +54,9 @@ func (rp *replicator) superviseFollowers(r *localReplica) {
 		}
 		if follower.IsCatchingUp && (follower.Applied != 0 || rp.compactor.isQueued(r, follower.Replica)) && r.group.LacksCompactedEntries(follower.ID, follower.Applied) {
 			rp.startCatchUp(r, follower)
+			continue
+		}
+		if r.leader.isCounted && rp.isAppendDelayed(r, follower.NodeID) {
 			continue
 		}
 		// With early commit a follower applies first, and its acknowledgement may be lost.

@@ -21,7 +21,7 @@ func TestVerifierReportOmitsUnusedKeys(t *testing.T) {
 		}})})
 		s.views.publishView(r)
 		s.checks.answerRestartCheckRequest(requester, r, &envelope{rangeID: 1, from: 2, to: 1, verifier: &restartCheckMessage{descriptorVersion: generation}})
-		if sizeBytes := len(*s.outboxes.ReserveItem(s.peers.GetPeer(2), peers.UrgencyDeferred, 0, 0, 0)); sizeBytes < 10 || sizeBytes/keyBytes != expectedKeyCount {
+		if sizeBytes := len(*s.outboxes.ReserveItem(s.peers.GetPeer(2), peers.UrgencyDeferred, 0)); sizeBytes < 10 || sizeBytes/keyBytes != expectedKeyCount {
 			t.Errorf("the report for generation %d has %d bytes, expected %d keys of %d bytes", generation, sizeBytes, expectedKeyCount, keyBytes)
 		}
 		if span := r.state.Descriptor.Span; len(span.Start) != keyBytes || len(span.End) != keyBytes {

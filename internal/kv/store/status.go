@@ -56,6 +56,8 @@ type Status struct {
 	ElectionCount, TakeoverCount, TransferCount, SplitCount, SnapshotCount, FullUpdateCount uint64
 	// CatchUpEntryCount counts the log entries that have arrived in catch-up streams.
 	CatchUpEntryCount uint64
+	// DelayedAppendCount counts how often the entries of a range have had to wait for the credit of a peer.
+	DelayedAppendCount uint64
 	// MergeCount and AbortedMergeCount count the merges of ranges that the node has committed and aborted as leaseholder.
 	MergeCount, AbortedMergeCount uint64
 	// ExpiryCount and JoinCount count the merges that have finished, and NoSpaceCount those that have found no disk space.

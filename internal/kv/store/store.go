@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/catchup"
+	"github.com/tidemark-db/tidemark/internal/kv/peers"
 	"github.com/tidemark-db/tidemark/internal/storage/history"
 )
 
@@ -134,8 +135,8 @@ func (s *Store) HandleMessage(from meta.NodeID, channel meta.Channel, payload []
 		err = s.dispatcher.handlePriorityEnvelope(s.peers.GetOrCreate(from), payload)
 	case channel == meta.ChannelClosedTimestamp:
 		err = s.detector.handlePeerUpdate(s.peers.GetOrCreate(from), payload)
-	case s.storage.versions.IsFull():
-		// The disk is too slow for what the peers commit. They send it again.
+	case s.storage.versions.IsFull() && (channel != meta.ChannelRaft || !peers.UsesCredit(payload)):
+		// The disk is too slow for what the peers commit. They send it again, unless credit has bounded it.
 	case channel == meta.ChannelRaft:
 		err = s.dispatcher.handleEnvelopes(s.peers.GetOrCreate(from), payload)
 	case channel == meta.ChannelTransaction && s.health.isVerified() && !s.exclusions.IsExcluded(from):

@@ -7,8 +7,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/nodelog"
 )
 
-// intakeLog bounds the Raft messages that the store takes in between two syncs of its log. A follower whose disk
-// is slower than the others' would otherwise hold all that they commit meanwhile, and then apply it in one batch.
+// intakeLog bounds the Raft messages that the store takes in between two syncs of its log, until clusterversion.PeerCredits
+// is active. A follower whose disk is slower than the others' would otherwise hold all that they commit meanwhile, and then apply it in one batch.
 type intakeLog struct {
 	nodelog.Log
 	limitBytes    atomic.Int64

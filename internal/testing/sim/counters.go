@@ -25,6 +25,7 @@ const (
 	CounterMissedSplit           Counter = "split missed in a run of splits"
 	CounterSnapshot              Counter = "snapshot"
 	CounterStreamedEntry         Counter = "entry in a catch-up stream"
+	CounterDelayedAppend         Counter = "append delayed for credit"
 	CounterFullUpdate            Counter = "full update"
 	CounterRangeDelete           Counter = "acknowledged deletion of an interval"
 	CounterExpiringPut           Counter = "acknowledged put with a TTL"
@@ -58,7 +59,7 @@ func (p *process) collectCounts() {
 	p.machine.simulation.counts.Add(Counts{
 		CounterElection: status.ElectionCount, CounterTakeover: status.TakeoverCount, CounterTransfer: status.TransferCount,
 		CounterSplit: status.SplitCount, CounterSnapshot: status.SnapshotCount, CounterFullUpdate: status.FullUpdateCount,
-		CounterMerge: status.MergeCount, CounterAbortedMerge: status.AbortedMergeCount, CounterStreamedEntry: status.CatchUpEntryCount,
+		CounterMerge: status.MergeCount, CounterAbortedMerge: status.AbortedMergeCount, CounterDelayedAppend: status.DelayedAppendCount, CounterStreamedEntry: status.CatchUpEntryCount,
 		CounterPartRecovery: status.TransactionRecoveryCount, CounterCheckpoint: min(p.machine.disk.storeLog.GetOldestSegment(), 1),
 	})
 }

@@ -37,12 +37,14 @@ type upgrade struct {
 	generation meta.ClusterGeneration
 }
 
-// drawProtocol chooses the first cluster version.
+// drawProtocol chooses the first cluster version. A cluster that has credits from the start often gets so little that most appends wait.
 func (s *simulation) drawProtocol(r random) {
 	if s.upgrade.isFromPreviousRelease = r.drawChance(previousReleasePercent); s.upgrade.isFromPreviousRelease {
 		s.counts[CounterPreviousRelease]++
+	} else {
+		s.parameters.node.IntakeBytes = drawElement(r, 200, 2000, s.parameters.node.IntakeBytes)
 	}
-	s.tracef("cluster version %d", s.getFirstVersion())
+	s.tracef("cluster version %d, intake of %d bytes", s.getFirstVersion(), s.parameters.node.IntakeBytes)
 }
 
 func (s *simulation) getFirstVersion() clusterversion.Version {

@@ -38,7 +38,7 @@ var clockMutations = []Mutation{
 	newMutation("A gateway measures staleness on its unconfirmed clock", inPackage("kv/router", "TestGatewayWithoutTheClusterTimeHidesNoWrite"),
 		newEdit("kv/router/clock.go", "\t\treturn errClockUnconfirmed\n", "\t\treturn nil\n")),
 	newMutation("A write is acknowledged ahead of the cluster time", inPackage("testing/sim", "TestStalenessReadSeesAWriteThatWasStampedAhead"),
-		newEdit("kv/store/commit_wait.go", "if timestamp > hlc.GetAcknowledgementLimit(wr.deps.Time, wr.now) {", "if false {")),
+		newEdit("kv/store/commit_wait.go", "= hlc.GetAcknowledgementLimit(wr.deps.Time, wr.now)\n", "= hlc.MaxTimestamp\n")),
 	newMutation("A pipelined write inherits the age of earlier input", inPackage("server/httpapi", "TestPipelinedWriteDoesNotInheritTheAgeOfEarlierInput"),
 		newEdit("net/socket/arrival.go", "buffer[:min(int64(len(buffer)), c.samples[0].endOffset-c.readOffset)]", "buffer[:]")),
 	newMutation("An exact staleness reaches below the staleness floor", inPackage("kv/router", "TestNoReadWithAStalenessIsBelowTheMinStalenessTimestamp"),

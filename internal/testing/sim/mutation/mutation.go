@@ -40,6 +40,7 @@ func ListGroups() []Group {
 	return []Group{
 		{"Protocol rules", ruleMutations},
 		{"Replication without a Raft node", directReplicationMutations},
+		{"Credit between peers", creditMutations},
 		{"Elections without a Raft node", directElectionMutations},
 		{"Catch-up", catchUpMutations},
 		{"Common defects: wrong answers", wrongAnswerMutations},
