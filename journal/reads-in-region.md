@@ -34,7 +34,7 @@ The first column of results is from the simulation's routing model. "Small slice
 | Timely answers times the unloaded latency plus 10 ms | Every test passed | **78 and 85% hits.** A real node's queue is tens of milliseconds, so the window never ended. The model had no such node, and now has |
 | All answers times 48 ms, with the rate over the busy time only | The window was 1.6 to 5 times too large at low rates, so packet loss caused 21 to 27% of hedges | |
 | The same with the rate over all time | 99.6 to 99.9% | 100%, but **58%** while the disk was saturated: remote nodes no longer counted as saturated |
-| Any slow check marks a remote node, and a local queue counts as overload | The same, and 98.8% instead of 94.8% while all nodes have queues | Not run |
+| Any slow check marks a remote node, and a local queue counts as overload | The same, and 98.8% instead of 94.8% while all nodes have queues | See below |
 
 Restoring a window at the first late read within 3 s of the last one, or keeping each for a second, lowered the model's worst seed to 99.5%. The 70% and the third come from the model's test of packet loss, which permits a fifth of hedges. They are not derived.
 
@@ -56,3 +56,17 @@ Nine nodes on eight cores, each stopped 15 times a second for 2 to 25 ms, and on
 That misses the targets of 99.5% and 1.1 times, narrowly. In the model, nearly all remaining misses are hedges that won, and so were faster.
 
 One of three nodes paused for 1.5 s, three alternating runs: the longest read took 93, 98 and 156 ms before, and 98, 153 and 160 ms now. With a killed node it took 154 ms.
+
+**The small slice does not show the targets met.** Six runs of each client, of 10 or 12 s, on the same nodes of 9720c0a7. Other work used the disk, and stalled all three nodes for seconds at times. Runs marked * also had writes refused.
+
+| Client | Follower hits, in % | Failed reads |
+|---|---|---|
+| Before | 97.2; 98.5; 94.5; 95.8; 95.8; 97.8* | 0; 1,291; 3,402; 3,680; 0; 12,412* |
+| Now | 96.4*; 90.3*; 96.6*; 98.1; 99.7; 95.8 | 1,924*; 61,716*; 1,789*; 0; 0; 1,322 |
+| Now, `nearest_only` | 99.99; 100; 98.2* | 0; 0; 20,871* |
+
+The new client's first three runs were the same period apart, and all had writes refused. With another order none had, and one of the old client's did. So the disk or the nodes' cycle of merges is the likelier cause, but that is not proved.
+Without refused writes, the new client had 95.8 to 99.7% and the old one 94.5 to 98.5%. Stalls of several hundred milliseconds still send reads away, and fail some. A quiet disk, and three times the load, have not been measured.
+
+The scenario `overload-pause` exceeded its bound on the closed timestamp's lag in 5 of 8 runs with the new client, in 2 of 4 without its [rejoining of writes](repeated-writes.md), and in 1 of 3 with the old client.
+All but one of those runs had nodes of 9720c0a7. That is too few to tell the clients apart.
