@@ -14,3 +14,6 @@ A second reader (a model) confirmed the false alarm, and showed that the first v
 **Reverted.** A review of the promises (a model) found that this accepts [a known issue](restore-commits-refused-write.md): the restore commits an attempt that the original cluster has aborted.
 The oracle now forgets no outcome, for single writes either, and names that violation. `TestKnownIssueRestoreFromCopiesCommitsAnAbortedAttempt` is its expected failure, and `TestRestoreMustNotCommitAnAttemptOfADecidedTransaction` replaces the test above.
 One of 1,500 seeds with `-disaster restore` reaches it. No change can prevent that, so a batch prints such a run as an expected failure, and goes on. The directed tests in `refused_write_test.go` fail on the cases that a restore can avoid.
+
+**Independent test.** An independent tester (a model) found that the expected failure also covered a restore that keeps two commits of one call, which the earlier oracle had rejected.
+That fails a batch of seeds again: `TestRestoredRefusalExcludesTwoKeptCommits`. No seed has shown it.

@@ -196,7 +196,7 @@ func (m *Model) commitCall(nodeID meta.NodeID, key KeyIndex, v version) {
 		m.commitWrite(nodeID, call, v)
 		return
 	}
-	m.checkRestoredCommit(v.timestamp, call.committedAt, call.isRefused)
+	call.transaction.checkRestoredCommit(v.timestamp)
 	Require(call.committedAt == 0, "the transaction %v, which committed at %d, writes key %s again at %d", call.transaction, call.committedAt, key, v.timestamp)
 	call.transaction.CheckCommit(nodeID, v.timestamp)
 }

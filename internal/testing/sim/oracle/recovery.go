@@ -57,6 +57,7 @@ const RestoredRefusal = "a restore from copies commits an attempt that the origi
 
 // checkRestoredCommit only names the cause of a violation that the general checks would report too.
 // committedAt and isRefused are the earlier outcome of the call that commits at timestamp.
+// The caller has checked that the restore has dropped the commit at committedAt, because keeping both commits is no known issue.
 func (m *Model) checkRestoredCommit(timestamp, committedAt hlc.Timestamp, isRefused bool) {
 	if m.isFromRestoredLog(timestamp) && (isRefused || committedAt != 0 && committedAt != timestamp) {
 		Fail("%s: it commits at %d, after a final error (%t) or a commit at %d", RestoredRefusal, timestamp, isRefused, committedAt)

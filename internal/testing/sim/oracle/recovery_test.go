@@ -1,6 +1,8 @@
 package oracle
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -44,6 +46,35 @@ func TestRestoreMustNotCommitAnAttemptOfADecidedTransaction(t *testing.T) {
 				}
 			}()
 			call.CheckPlannedCommit(earlier)
+			model.CheckRecoveredTransactions(func(hlc.Timestamp, bool) {})
+		})
+	}
+}
+
+// A batch of seeds accepts RestoredRefusal, so that must not name a restore that keeps two commits of one call.
+func TestRestoredRefusalExcludesTwoKeptCommits(t *testing.T) {
+	const earlier, later hlc.Timestamp = 20, 30
+	for _, test := range []struct {
+		keptThrough                  hlc.Timestamp
+		isLaterPlanned, isKnownIssue bool
+	}{{earlier, false, true}, {later, false, false}, {earlier, true, false}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			model, key := NewModel(1, 0, func() hlc.Timestamp { return later }), KeyIndex(0)
+			call := model.BeginTransaction(&meta.Transaction{Writes: []meta.Mutation{{Key: key.GetKey(), Value: []byte("v")}}}, meta.Write{})
+			call.CheckCommit(1, later)
+			model.ObserveRestore(earlier-1, later+1)
+			if test.isLaterPlanned {
+				call.CheckPlannedCommit(later)
+			}
+			defer func() {
+				violation := recover()
+				if violation == nil || strings.Contains(fmt.Sprint(violation), RestoredRefusal) != test.isKnownIssue {
+					t.Errorf("the violation is %v, expected one with isKnownIssue %t", violation, test.isKnownIssue)
+				}
+			}()
+			call.CheckPlannedCommit(earlier)
+			model.RecoverSpan(meta.Span{}, test.keptThrough, nil)
+			model.CheckRecoveredTransactions(func(hlc.Timestamp, bool) {})
 		})
 	}
 }

@@ -23,6 +23,10 @@ type TransactionCall struct {
 	// committedAt is zero until the transaction commits.
 	committedAt hlc.Timestamp
 	isRefused   bool
+	// restoredAt is an attempt before committedAt that the restore in progress commits.
+	restoredAt hlc.Timestamp
+	// isPlanned is true if the plan of the recovery in progress commits the transaction.
+	isPlanned bool
 	// isDamaged is true once a recovery has dropped any of its versions.
 	isDamaged bool
 }
@@ -68,9 +72,16 @@ func (c *TransactionCall) listReadKeys() (keys []KeyIndex) {
 	return keys
 }
 
+// checkRestoredCommit is Model.checkRestoredCommit, unless the restore keeps an earlier commit of the transaction.
+func (c *TransactionCall) checkRestoredCommit(timestamp hlc.Timestamp) {
+	if !c.isPlanned && !slices.ContainsFunc(c.writes, (*WriteCall).IsInHistory) {
+		c.model.checkRestoredCommit(timestamp, c.committedAt, c.isRefused)
+	}
+}
+
 // CheckCommit checks that the transaction commits once, and is serializable at timestamp: its checks and reads hold there.
 func (c *TransactionCall) CheckCommit(nodeID meta.NodeID, timestamp hlc.Timestamp) {
-	c.model.checkRestoredCommit(timestamp, c.committedAt, c.isRefused)
+	c.checkRestoredCommit(timestamp)
 	Require(!c.isRefused, "the transaction %v commits at %d after it was refused", c, timestamp)
 	if c.committedAt != 0 {
 		Require(timestamp == c.committedAt, "the transaction %v commits twice, at %d and %d", c, c.committedAt, timestamp)
@@ -95,6 +106,10 @@ func (c *TransactionCall) HasCommitTimestamp() bool { return c.committedAt != 0 
 
 // CheckPlannedCommit is CheckCommit for the decision of a recovery from a minority.
 func (c *TransactionCall) CheckPlannedCommit(timestamp hlc.Timestamp) {
+	if c.model.isFromRestoredLog(timestamp) && c.committedAt > timestamp && !c.isPlanned {
+		c.restoredAt = timestamp // RecoverSpan has yet to drop or keep the later commit.
+		return
+	}
 	if c.committedAt == 0 {
 		for _, call := range c.writes {
 			history := &c.model.keys[call.key]
@@ -109,6 +124,7 @@ func (c *TransactionCall) CheckPlannedCommit(timestamp hlc.Timestamp) {
 		}
 	}
 	c.CheckCommit(0, timestamp)
+	c.isPlanned = true
 }
 
 func (c *TransactionCall) requireVersion(key KeyIndex, expected hlc.Timestamp) {
@@ -165,6 +181,10 @@ func (c *TransactionCall) String() string {
 // has lost a version. isPartial is true if it also keeps one. A key that has restarted empty counts as neither.
 func (m *Model) CheckRecoveredTransactions(checkLoss func(timestamp hlc.Timestamp, isPartial bool)) {
 	for _, call := range m.transactions {
+		if call.restoredAt != 0 {
+			call.CheckCommit(0, call.restoredAt) // It fails, and names the cause.
+		}
+		call.isPlanned = false
 		isDropped := func(write *WriteCall) bool {
 			return !write.IsInHistory() && m.keys[write.key].emptiedAt < call.committedAt
 		}

@@ -65,7 +65,9 @@ func (m *Model) BeginWrite(write meta.Write) *WriteCall {
 
 func (c *WriteCall) recordCommit(timestamp hlc.Timestamp, previous version) {
 	write := &c.write
-	c.model.checkRestoredCommit(timestamp, c.committedAt, c.isRefused)
+	if !c.IsInHistory() {
+		c.model.checkRestoredCommit(timestamp, c.committedAt, c.isRefused)
+	}
 	Require(c.committedAt == 0, "P5: the write of %q to key %s commits twice, at %d and %d", write.Value, c.key, c.committedAt, timestamp)
 	Require(!c.isRefused, "the write of %q to key %s commits at %d after it was refused", write.Value, c.key, timestamp)
 	Require(timestamp >= write.MinTimestamp && (write.MaxTimestamp == 0 || timestamp <= write.MaxTimestamp),
