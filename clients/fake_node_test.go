@@ -42,6 +42,8 @@ type fakeNode struct {
 	// getTopologyFields returns fields to add to a topology. Without restarts, the node checks no history, like an earlier release.
 	getTopologyFields func() *v1.Topology
 	isBeforeFinalize  bool
+	// omitsHistoryCheck reports whether topology is from a node of release 0.6, which lists restarts and checks no history.
+	omitsHistoryCheck func(topology *v1.Topology) bool
 	// isAdvertised makes address that of the node, and not that of a load balancer.
 	isAdvertised bool
 
@@ -84,7 +86,7 @@ func (n *fakeNode) newTopology(stream *fakeStream, request *v1.GetTopologyReques
 		topology.AgeClock = n.readClock()
 	}
 	response := &v1.GetTopologyResponse{Topology: topology, IsOutdated: n.isOutdated != nil && n.isOutdated(stream)}
-	if topology.GetRestarts() != nil {
+	if topology.GetRestarts() != nil && (n.omitsHistoryCheck == nil || !n.omitsHistoryCheck(topology)) {
 		history := apiconvert.GetTopologyHistory(topology)
 		response.HistoryCheck = apiconvert.CheckHistory(history, request.GetSeenHistory())
 		response.HistoryCheck.IsRequired = !n.isBeforeFinalize

@@ -2,6 +2,7 @@ package clients
 
 import (
 	"fmt"
+	"maps"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -21,28 +22,63 @@ func TestClientStopsAfterARollback(t *testing.T) {
 	rollback, later := &v1.TimeRestart{AgeFloor: 499e9, StepStart: 600e9}, &v1.TimeRestart{AgeFloor: 700e9, StepStart: 800e9}
 	rolledBack := newRestartedTopology(1, nil, firstRestart, rollback)
 	const stopped = "history_collected 0"
-	runConnectionCases(t, map[string]connectionCase{
+	runRollbackCases(t, map[string]connectionCase{
 		"a rollback":                          {"get", stopped, restartAtFirstCall(rolledBack)},
 		"a rollback during a put":             {"put-large", "outcome_unknown 0", restartAtFirstCall(rolledBack)},
 		"a rollback and a reboot":             {"get", stopped, restartAtFirstCall(newRestartedTopology(1, nil, firstRestart, rollback, later))},
 		"a rollback before the first record":  {"get", stopped, restartAtFirstCall(newRestartedTopology(1, []*v1.TimeRestart{rollback}, later))},
 		"a rollback to an earlier generation": {"get", stopped, restartAtFirstCall(newRestartedTopology(0, nil, rollback))},
-		"a rollback to an earlier release":    {"get", stopped, restartAtFirstCall(&v1.Topology{Generation: 1, AgeFloor: 40e9})},
 
 		"a reboot on current disks":         {"get", "ok", restartAtFirstCall(newRestartedTopology(1, nil, firstRestart, later))},
 		"a recovery":                        {"get", "ok", restartAtFirstCall(newRestartedTopology(2, nil, rollback))},
 		"a node that has missed a recovery": {"get", "ok", restartAtFirstCall(newRestartedTopology(0, nil, firstRestart))},
-		"a downgrade before finalize":       {"get", "ok", restartBeforeFinalize(&v1.Topology{Generation: 1, AgeFloor: 500e9})},
-		"a removed node of an earlier release": {"get", "ok", func(n *fakeNode) {
+	})
+}
+
+// runRollbackCases runs each case before the upgrade from release 0.6, after it, and with either release after the restart.
+func runRollbackCases(t *testing.T, cases map[string]connectionCase) {
+	t.Helper()
+	allCases := maps.Clone(cases)
+	for releases, omitsCheck := range map[string]struct{ before, after bool }{
+		"on 0.6": {true, true}, "with an upgrade": {true, false}, "with a downgrade": {false, true},
+	} {
+		for name, test := range cases {
+			allCases[name+" "+releases] = connectionCase{test.action, test.expected, func(n *fakeNode) {
+				test.configure(n)
+				initial := n.getTopologyFields()
+				n.isBeforeFinalize = true
+				n.omitsHistoryCheck = func(topology *v1.Topology) bool {
+					if topology.GetGeneration() == initial.GetGeneration() && topology.GetAgeFloor() == initial.GetAgeFloor() {
+						return omitsCheck.before
+					}
+					return omitsCheck.after
+				}
+			}}
+		}
+	}
+	runConnectionCases(t, allCases)
+}
+
+// Nodes of release 0.5 list no restarts. The client has seen the same as in TestClientStopsAfterARollback.
+func TestClientStopsAfterARollbackToAnEarlierRelease(t *testing.T) {
+	const stopped = "history_collected 0"
+	runConnectionCases(t, map[string]connectionCase{
+		"a rollback that undoes finalize":  {"get", stopped, restartAtFirstCall(&v1.Topology{Generation: 1, AgeFloor: 40e9})},
+		"a rollback before finalize":       {"get", stopped, restartBeforeFinalize(&v1.Topology{Generation: 1, AgeFloor: 499e9})},
+		"an earlier generation":            {"get", stopped, restartBeforeFinalize(&v1.Topology{AgeClock: 600e9, AgeFloor: 40e9})},
+		"a downgrade before finalize":      {"get", "ok", restartBeforeFinalize(&v1.Topology{Generation: 1, AgeFloor: 500e9})},
+		"another offset of the same floor": {"get", "ok", restartBeforeFinalize(&v1.Topology{Generation: 1, AgeFloor: 100e9 + 1000})},
+		"the floor of a saved clock":       {"get", "ok", restartBeforeFinalize(&v1.Topology{Generation: 1, AgeFloor: 499e9, IsClockEstimated: true})},
+		"a removed node": {"get", "ok", func(n *fakeNode) {
 			restartAtFirstCall(&v1.Topology{Generation: 1})(n)
 			n.isOutdated = func(*fakeStream) bool { return n.getTopologyFields().GetRestarts() == nil }
 		}},
 	})
 }
 
-// A node of an earlier release checks no history, and may also follow a downgrade on current disks.
-func TestKnownIssueClientMissesARollbackToAnEarlierReleaseBeforeFinalize(t *testing.T) {
-	connectionCase{"get", "history_collected 0", restartBeforeFinalize(&v1.Topology{Generation: 1, AgeFloor: 499e9})}.requireMissedRollback(t)
+// The snapshot precedes the restart that gave the client its floor of 100 s, so the node looks like one that has missed it.
+func TestKnownIssueRestartHidesARollbackToAnEarlierRelease(t *testing.T) {
+	connectionCase{"get", "history_collected 0", restartBeforeFinalize(&v1.Topology{Generation: 1, AgeFloor: 40e9})}.requireMissedRollback(t)
 }
 
 func restartBeforeFinalize(restarted *v1.Topology) func(*fakeNode) {
@@ -95,7 +131,7 @@ func replaceTopologyAtFirstCall(initial, restarted *v1.Topology) func(*fakeNode)
 
 // The snapshot follows the topologies of the connection, and the nodes stop long before the periodic refresh.
 func TestClientStopsAfterARollbackToARecentSnapshot(t *testing.T) {
-	runConnectionCases(t, map[string]connectionCase{
+	runRollbackCases(t, map[string]connectionCase{
 		"a rollback":                {"get", "history_collected 0", restartAfterGets(502e9)},
 		"a reboot on current disks": {"get", "ok", restartAfterGets(504e9)},
 	})
@@ -155,7 +191,7 @@ func TestClientStopsAfterARollbackBelowItsFloor(t *testing.T) {
 		return connectionCase{"get", "ok", replaceTopologyAtFirstCall(initial, lagging)}
 	}
 	const stopped = "history_collected 0"
-	runConnectionCases(t, map[string]connectionCase{
+	runRollbackCases(t, map[string]connectionCase{
 		"two reboots":                    newCase(stopped, recorded, first, rollback),
 		"two reboots before finalize":    newCase(stopped, unrecorded, rollback),
 		"a reboot and a recovery":        newCase(stopped, recovered, first, rollback),
@@ -174,5 +210,5 @@ func TestClientStopsAfterARollbackBelowItsFloor(t *testing.T) {
 func TestClientStopsAfterARollbackBetweenUnrecordedRestarts(t *testing.T) {
 	initial := newRestartedTopology(1, []*v1.TimeRestart{{AgeFloor: 300e9, StepStart: 3900e9}}, &v1.TimeRestart{AgeFloor: 4000e9, StepStart: 4010e9})
 	rolledBack := newRestartedTopology(1, initial.GetUnrecordedRestarts(), &v1.TimeRestart{AgeFloor: 3950e9, StepStart: 3950e9 + 1})
-	runConnectionCases(t, map[string]connectionCase{"a rollback": {"get", "history_collected 0", replaceTopologyAtFirstCall(initial, rolledBack)}})
+	runRollbackCases(t, map[string]connectionCase{"a rollback": {"get", "history_collected 0", replaceTopologyAtFirstCall(initial, rolledBack)}})
 }

@@ -37,3 +37,11 @@ A point read stays below the threshold, and pays nothing.
 ## Not done
 
 Python and Node.js still lack holds and `expires_at`. A node of an earlier release ignores `expires_at` in a gRPC commit, because protobuf skips unknown fields; the changelog says to upgrade all nodes first.
+
+## Independent test
+
+An independent tester (a model) sent 723,368 conditional writes in batches of up to 10,000, to three nodes with `--memory 128MiB`, with timeouts from 30 ms, a kill and a pause.
+Every acknowledged write was stored with its timestamp, and none with a definite error. A node's resident memory peaked at 173 MiB.
+Roles, prefixes, rates, the owners of holds and the allowed origins held. The demo's suggested commands worked in their order.
+
+**Found** by reading: `deploy/nginx.conf` limited a body to 50 MiB, and a batch with many escapes can have 101 MiB. **Not tried:** a real proxy or browser, and wrong clocks.

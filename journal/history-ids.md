@@ -30,9 +30,9 @@ The price: two restarts on the same disks get the same ID once in 65,535 times, 
 | Go | Any | The function |
 | Python, Node.js | This release, also before `finalize` | The function |
 | Python, Node.js | 0.6, after a rollback that undoes `finalize` | A node at cluster version 9 has said that every live node answers the check, so the client stops |
-| Python, Node.js | 0.6, before `finalize` | None, unless the client has had a history from a node of this release, and meets one again. A downgrade on current disks is allowed, and looks the same without the deleted rules |
+| Python, Node.js | 0.6, before `finalize` | At first none. Now a port of the function; see below |
 
-**Cost.** Up to 540 more bytes in each topology, and in each request for one from Python and Node.js. The last row is a new known issue.
+**Cost.** Up to 540 more bytes in each topology, and in each request for one from Python and Node.js.
 A client stops if it reaches a lost majority that is still live, and has its history from a node that joined after the `recover`.
 
 **What remains.** A snapshot that has the last heartbeat that the client has seen, a cursor or backup from before the last 32 restarts, and a cursor from before cluster version 8.
@@ -40,3 +40,15 @@ A client stops if it reaches a lost majority that is still live, and has its his
 **Tests.** `TestHasLostIsExactInRandomHistories` compares the function with the set of committed heartbeats, in random trees of reboots and rollbacks. Its first run found two equal IDs, because its times had no jitter.
 `TestGoClientStopsAfterARollbackToASnapshotWithTheTimeAhead` and `TestClientStopsAfterARollbackBetweenUnrecordedRestarts` fail on release 0.6.
 The Python clients of both releases also ran against one real node, in nine sequences of both binaries, `finalize` and a rollback. All did what the table says, and every HTTP cursor exposed its rollback.
+
+## Independent test
+
+An independent tester (a model) ran the Go, Python and Node.js clients of both releases against one real node, in nine sequences of both binaries, `finalize`, reboots, pauses and a rollback.
+
+**Found.** The new Python client continued after four of the seven rollbacks, all with a node of 0.6 before or after the rollback. Node.js had the same rules. The clients of 0.6 stopped after all seven.
+
+**Fix.** If an answer lacks the check, both clients compute it from the topology, with a port of rules 1 and 2 in one file each. It ends with the support of 0.6.
+All six clients then stopped after each rollback, and continued in the two sequences without one. `runRollbackCases` runs each scripted case with every combination of releases; 35 of its Python cases failed before.
+Refusing nodes of 0.6 was rejected, because a downgrade before `finalize` would stop every updated client.
+
+**Not tried.** Backup chains, `recover`, and rollbacks of several real nodes.

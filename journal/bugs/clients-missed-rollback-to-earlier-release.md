@@ -11,4 +11,4 @@
 **What remains.** If the time has also restarted between the snapshot and the mark, the floor is below the mark's. That release reports neither its step nor its expiration, so the node looks like one that has missed a restart.
 `is_outdated` was rejected as the distinction: a node reads it after its floor, so a heartbeat between the two would stop a client without a rollback.
 
-**Tests.** `TestClientStopsAfterARollback` in `clients`. [History IDs](../history-ids.md) have since replaced this rule.
+**Tests.** `TestClientStopsAfterARollbackToAnEarlierRelease` in `clients`. [History IDs](../history-ids.md) removed this rule for a short time.

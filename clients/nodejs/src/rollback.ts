@@ -2,6 +2,7 @@
 
 import type { Failure } from "./errors.js";
 import type { GetTopologyRequest, GetTopologyResponse, History } from "./generated/tidemark/v1/directory.js";
+import { checkHistory } from "./history_check.js";
 
 const rollbackFailure: Failure = {
   code: "history_collected",
@@ -22,13 +23,14 @@ export class RollbackDetector {
 
   recordResponse({ topology, historyCheck, isOutdated }: GetTopologyResponse): void {
     this.#clusterId ??= topology?.clusterId;
-    if (topology?.clusterId !== this.#clusterId) return;
+    if (!topology || topology.clusterId !== this.#clusterId) return;
+    const seen = this.#seen;
+    const { isLost, history, isRequired } = historyCheck ?? checkHistory(topology, isOutdated, seen);
     const isEarlierRelease = !historyCheck && !isOutdated;
-    if (historyCheck?.isLost || (isEarlierRelease && this.#isCheckRequired)) this.failure = rollbackFailure;
-    if (!historyCheck?.history?.expiration) return;
-    const [{ generation, expiration }, seen] = [historyCheck.history, this.#seen];
-    if (!seen || generation > seen.generation || (generation === seen.generation && expiration > seen.expiration)) {
-      [this.#seen, this.#isCheckRequired] = [historyCheck.history, historyCheck.isRequired];
+    if (isLost || (isEarlierRelease && this.#isCheckRequired)) this.failure = rollbackFailure;
+    if (!history?.expiration) return;
+    if (!seen || history.generation > seen.generation || (history.generation === seen.generation && history.expiration > seen.expiration)) {
+      [this.#seen, this.#isCheckRequired] = [history, isRequired];
     }
   }
 }

@@ -1,6 +1,7 @@
 """Notices that all nodes have restarted on old disks, which they cannot tell from a power loss."""
 
 from ._errors import TidemarkError
+from ._history_check import check_history
 from .v1 import directory_pb2
 
 
@@ -19,8 +20,9 @@ class RollbackDetector:
         self._cluster_id = self._cluster_id or response.topology.cluster_id
         if response.topology.cluster_id != self._cluster_id:
             return
-        check, history, seen = response.history_check, response.history_check.history, self._seen
-        is_earlier_release = not response.HasField("history_check") and not response.is_outdated
+        is_checked, seen = response.HasField("history_check"), self._seen
+        check = response.history_check if is_checked else check_history(response, seen)
+        history, is_earlier_release = check.history, not is_checked and not response.is_outdated
         self._is_rolled_back |= check.is_lost or (is_earlier_release and self._is_check_required)
         if history.expiration and (history.generation, history.expiration) > (seen.generation, seen.expiration):
             self._seen, self._is_check_required = history, check.is_required
