@@ -69,6 +69,7 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 - [A full disk and long keys](full-disk.md)
 - [Memory under faults](memory-under-faults.md)
 - [Snapshots](snapshot-transfer.md)
+- [Catch-up in one stream per peer](catch-up-stream.md)
 - [Replacing a node](node-replacement.md)
 - [Read path](read-path.md)
 - [Row cache](row-cache.md)

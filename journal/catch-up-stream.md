@@ -1,0 +1,70 @@
+# Catch-up in one stream per peer
+
+## The problem
+
+A leader kept a 32nd of `--memory` of log for followers that were behind. Beyond that, each range needed its own snapshot. An independent tester (a model) measured three results of that at commit 9720c0a7:
+
+| Scenario | Result |
+|---|---|
+| **Busy.** Three nodes of two cores, 20,000 ranges, 50,000 reads and 55,000 writes a second. One node is down for 30 s | 58 to 63% of the writes failed in the minute after its return, against under 2% while it was down. It was ready only after the load ended |
+| **Idle.** 1.1 GB in 400 ranges, of which 8 are written. One node is down for 15 s | 138 snapshots of 428 to 440 MB, for 41 MB missed |
+| Thirty machines. A region is cut off for 40 s | 42 GB in 100,220 snapshots, for 3.2 GB missed |
+
+There were four causes. Every lagging range got a Raft node and probed its follower every 400 ms. The budget dropped logs by age, so busy ranges cost idle ones the two entries of a takeover.
+An increment needed the receiver's last write to be within the sender's history, which that of an idle range never is. And a snapshot has a fixed cost: two round trips, a cursor in every sorted run, a Raft node, and a reload of the span in the read cache.
+
+## Three small changes
+
+1. A follower that lacks compacted entries stays paused in the direct mode, without a timer. In the simulation, 120 waiting ranges sent 40,660 bytes in 2 s with their heartbeats, and send under 9,600 without.
+2. An increment starts at the receiver's last write if the sender has collected no write above the receiver's *closed timestamp*. That covers idle ranges, and also those that are written less often than the retention.
+   An equal last write alone is not enough: the decision of a prepared part writes below it. `TestSnapshotHasACommitBelowAnEqualLastWrite` loses that commit under such a rule.
+3. The budget drops the largest logs first.
+
+The three were measured on real processes only together, in one run each. *Busy:* no write failed, but the node took 51 s and 20,000 snapshots. *Idle:* 8 snapshots of 51 MB.
+So they removed the outage and the idle copies, and left the cost per range: about 400 snapshots a second.
+
+## Where the missed data comes from
+
+| Source | For | Against |
+|---|---|---|
+| The sorted runs, in one pass for all ranges | No further space or writes. Each range is complete at its turn | It ends at the retention, which is a minute in the full-size runs. Prepared parts, splits and merges each need a rule. The sender seeks in every sorted run for every range |
+| The node's log, kept on disk | No further writes. Plain Raft | Each sender reads all of its log for each peer. It must repeat the replay's logic to omit overwritten entries, needs a reader beside the writer, and must find where each range's entries start. Stragglers need another pass |
+| **A queue per peer, of the entries that leave the memory** | Plain Raft, with only applied entries. It is already grouped by range, and continues exactly where the memory starts, so there is one pass and no search | One more write of the missed bytes on each survivor. It ends with its node's process |
+
+I built only the third. The other two lost on these arguments, not on measurements; the incremental snapshots that remain are the first, range by range.
+
+The receiver has no new way to change a replica. A batch becomes an append of the current leader, and takes the path of any other. That settled the restart check, exclusions, merges and terms without a line of code.
+The follower's ordinary reply resumes the replication once it reaches the log in memory. So no message reports the positions of all replicas: one heartbeat per range does, batched per peer like all envelopes, and the stream does not wait for it.
+
+A block of 1 MiB has a checksum, and a queue that fails for any reason is discarded. Nothing syncs it.
+
+## What went wrong on the way
+
+- **Only the leader queued at first.** That halves the writes, but one lease transfer during the outage then costs the range a snapshot, and a degraded node transfers all of its leases. Now every voter queues.
+  On a survivor at 25,000 writes a second, queueing takes 0.47 of 7.3 CPU-seconds, or 1 µs per entry.
+- With that, a queue was thrown away when its range had no leader at the peer's return, which is when it matters most. A batch now waits up to 5 s for the election.
+- The right half of a missed split refused its entries, because they arrived before the split had applied. The left half is now queued at the split, and a batch without a replica waits for the earlier ones.
+- Under writes that each exceed the budget, a range never left the queue. A range may now exceed the budget while under 4 MiB of its peer's queue are left.
+- An absent non-voter made the budget drop entries that were in flight to a voter, whose loss then cost a snapshot. Those now go last, which made the separate budget for non-voters unnecessary.
+- A replay of the log at a start would have queued the entries before each split, since no peer is live yet.
+
+## Results
+
+Three nodes, with their data in tmpfs and round trips of 64 to 146 ms. `bench` checked every answer. *Missed* counts keys and values. What is still in memory at the return takes the ordinary channel, so the stream can be smaller than that.
+
+| Scenario | Missed | Stream | Until ready | Returning node until then | Failed writes |
+|---|---|---|---|---|---|
+| *Busy*, while only leaders queued | 454 MB | | 15 s | | None |
+| *Busy*, with a profile | 454 MB, and 130 until ready | 563 MB | 8.6 s | 13.4 CPU-seconds; 1,371 MB written | None |
+| *Idle*, three runs | 41 MB | 41, 45, 41 MB | | | |
+| 25,000 ranges, of which a tenth get 12,000 writes of 1,000 bytes a second; `--memory 1GiB`, `--retention 20s`; down for 60 s | 734 MB | 662, 672, 671 MB | 5.8, 7.9, 6.5 s | 8.4 to 10.3 CPU-seconds; 1,536 to 1,892 MB written | None |
+| 1,000 ranges, which all get 12,000 writes of 256 bytes a second; down for 60 s | 198 MB | 185, 185, 186 MB | 4.5, 5.7, 5.5 s | 9.8 to 11.6 CPU-seconds; 464 to 475 MB written | None |
+
+No run needed a snapshot. Once, with all three nodes and the generator on three shared cores, 34,689 writes failed during a catch-up at 25,000 writes a second; a second such run failed none. The cause was not traced.
+
+## What remains
+
+- The receiver is limited by CPU time. In *busy*, its two cores went to the store's thread (31%), loading the read cache (18%) and checkpoints (17%).
+- A sender that restarts loses its queue, and takes its leases back. Its ranges then get snapshots, although the other survivor has their entries.
+- Ranges catch up in the order of the queue, so most become readable only near its end.
+- No run had a real disk, a region of several nodes, or an outage of more than a minute.
