@@ -33,6 +33,7 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 - [Region outages](region-outages.md)
 - [Read-only regions, zones and preference bounds](read-only-regions.md)
 - [Degraded nodes](degraded-nodes.md)
+- [Where a lease may move under load](lease-targets.md)
 - [One verdict on a slow node, pushed to clients](pushed-degradation.md)
 - [Stalled handovers](stalled-handovers.md)
 - [Late leaseholders, and what the audit can demand](late-leaseholders.md)
@@ -147,6 +148,7 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 - [Kubernetes](kubernetes.md)
 - [The manual's structure](manual.md)
 - [The transaction protocol](transactions.md)
+- [Inquiries that cannot sustain an overload](bounded-inquiries.md)
 - [Transactions in the router and the clients](transaction-clients.md)
 - [Holds as leases](hold-leases.md)
 - [Cluster settings](cluster-settings.md)
