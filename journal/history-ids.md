@@ -51,4 +51,6 @@ An independent tester (a model) ran the Go, Python and Node.js clients of both r
 All six clients then stopped after each rollback, and continued in the two sequences without one. `runRollbackCases` runs each scripted case with every combination of releases; 35 of its Python cases failed before.
 Refusing nodes of 0.6 was rejected, because a downgrade before `finalize` would stop every updated client.
 
-**Not tried.** Backup chains, `recover`, and rollbacks of several real nodes.
+In four more sequences, a backup chain refused its next run after each of three rollbacks, and continued through an upgrade.
+
+**Not tried.** `recover`, and rollbacks of several real nodes.
