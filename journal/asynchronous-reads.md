@@ -28,6 +28,13 @@ A degraded disk is noticed by timing a read that waits. So one get in 20 ms stil
 
 A loop with a fixed tick would add a millisecond to a caller that waits for each reply. Instead a connection whose batches keep coming finishes its reads with the next batch, which costs no wake-up and no write.
 All others are woken through an eventfd. A closed loop looks like an open one until all its callers wait, so each such stall of 3 ms costs the connection 100 ms of credit.
+On a busy machine, pauses of the client turned polling off for two reads in five. So a stall costs only 20 ms once eight batches have finished reads.
+
+At first the connection's goroutine made every first attempt. With 64 callers on one connection and all files in the page cache, that served 132 to 161 thousand reads a second instead of 176 to 228,
+at less CPU time, because hits waited behind misses. Two lookups per batch still cost a sixth. Now a goroutine that has not been idle leaves a batch's misses to workers.
+
+An ordinary system call wakes the runtime's monitor thread, which was a tenth of the CPU time with ten connections. Raw calls gave 15.7 and 17.3 µs per read instead of 19.7 and 18.9.
+One that blocks would stall the next garbage collection, so only `io_submit` is raw, and only while the disk has just answered.
 
 ## The page cache
 
@@ -46,7 +53,14 @@ A simulation of the real cache gave 9 to 19% fewer misses if a full cache admits
 
 - A direct-mapped filter never admits two keys that share a slot and are read in turn. A test of the warm-up found that. The filter has groups of four, and admits one miss in 31 anyway.
 - Filtering from the moment that the cache is full **raised** the slice's misses from 29,700 to 35,900 a second, between 25 and 40 s of load. The cache then holds what the load wrote, and any row that is read is better. So the filter starts once reads have replaced that content.
+- A simulation of the slice's load on the real cache, in percent of reads after 1, 2 and 4 minutes: no filter 18.8, 18.2, 18.2; the filter from the start 21.1, 18.1, 16.8; after one turnover 19.4, 17.9, 16.8;
+  and if a write admits a key that has just missed, 19.1, 17.2, 16.3. The best static content gives about 14.4.
 - The filter precedes the search of the vacant spans, so only admitted rows pay for that. Trusting the replica's view instead would have made the cache's invariant depend on the store.
+
+## Scans
+
+A scan's first attempt requests a block of each layer, and for the base as many bytes as its rows probably take. A quarter of the sorted runs then need a second block, each of which shows only in a further attempt.
+So a scan of a written range took three attempts on average, and one in nine ended on a thread. Reading two blocks of each run would double its bytes, on a disk that scans already saturated.
 
 ## Measurements
 
@@ -59,3 +73,16 @@ A simulation of the real cache gave 9 to 19% fewer misses if a full cache admits
 | And prefetched filters, without the interval search | 41.8 | |
 | Before | 25.7, 33.3, 31.3 | 16 cores of a quiet machine, 15 s, alternating |
 | All, with the first admission filter | 34.7, 41.8, 37.8 | |
+
+On the slice's profile a miss now takes 40 µs, of which 10 are its submission. It took 81 on the same cores.
+
+One node with 1.5 M rows of 1,000 bytes, `--memory 384MiB` and evicted files, in three alternating runs of 2 or 3 s on a busy machine, before the last three changes above:
+
+| Callers that wait for each reply | Before, thousand reads a second | After |
+|---|---|---|
+| One | 7.2, 7.5, 8.8 | 10.1, 12.7, 11.0 |
+| One, with gets of 16 keys | 1.26, 1.23, 1.17 | 1.64, 1.71, 1.59 |
+| 16 | 39, 32, 39 | 48, 53, 50 |
+| 64 | 82, 74, 82 | 148, 140, 147 |
+
+Ten connections with 4,000 reads a second each, as at full size, took 27.6 and 25.4 µs per read before, and 19.7 and 18.9 after, without the raw call.
