@@ -18,7 +18,7 @@ The planner counted only the regions that had a node that was not dead, so a clu
 | 2+1, as before | Yes | Survives | Stops half of the ranges | Copies all data twice |
 | 1+1+1, with the absent voter | No | Stops its ranges | Survives | None |
 | 2+1+1 or 2+2 | No | Stops its ranges | Stops half of the ranges or all | One or two copies |
-| **2+2+1, with the absent voter** | No | Survives | Survives | Two copies, and a second round trip per write |
+| **2+2+1, with the absent voter** | No | Survives | Survives, [once the system group has readmitted its voter](#independent-test) | Two copies, and a second round trip per write |
 | Always 2+2+1 | No | Only if the absent region has the single voter | Survives | The same, without an outage |
 
 Only the first and the fourth were built. The other rows follow from counting quorums. A range keeps 1+1+1 if it cannot have 2+2+1.
@@ -77,3 +77,13 @@ Nine processes on three shared cores, with the demo's round trips. The figures o
 In one run, the median put at the leaseholder took 72 ms with 1+1+1 voters and 138 ms with 2+2+1, both without the third region.
 That is the price of the expansion. A leader could win it back by waiting for the follower in its own region first, and then committing early; that was not tried.
 The same run upgraded a cluster whose ranges commit 9720c0a7 had repaired to 2+1. They were in three regions 2 s after the third had started.
+
+## Independent test
+
+An independent tester (a model) ran real processes under checked load with transactions, splits and merges. It found no loss and no wrong answer.
+
+| Finding | Result |
+|---|---|
+| Six nodes in three zones of one region. After a zone had been down for 10 s, the system group had 2+1 voters in the other two, and kept them for 30 s after its return. Restarting the next zone then stopped the cluster, although no range was under-replicated | Fixed: until the dead node timeout, one failed voter stays if a zone would otherwise get a majority |
+| A partition that moves from a dead region to another, with no interval, stops the cluster. The members have excluded the dead voter, and only a commit ends that. The scripted simulation test leaves 5 s between the two | A known issue. A cluster of three nodes has always waited there, and the exclusion is what lets a node reboot during the outage |
+| After a power loss of the two running regions, the cluster waits for the dead one. The repair of commit 9720c0a7 had removed its voters by then | In the manual. It is the price of keeping that voter |

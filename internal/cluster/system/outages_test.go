@@ -1,6 +1,7 @@
 package system
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -128,4 +129,64 @@ func TestWriteOffEndsNoRegionUntilAnOperatorAsks(t *testing.T) {
 			c.waitUntilRemoved(copied)
 		})
 	}
+}
+
+// The zones restart in turn, as in a rolling restart, so each is down while the previous one is in its stable period.
+func TestGroupSurvivesOneZoneOutageAfterAnother(t *testing.T) {
+	zones := []string{"a", "b", "c"}
+	for _, nodeCount := range []int{4, 6, 9} {
+		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
+			getZone := func(nodeID meta.NodeID) string { return zones[int(nodeID-1)%len(zones)] }
+			c := startTestCluster(t, 1, 10, func(config *Config) {
+				useDefaultVoterTimeout(config)
+				config.Zone = getZone(config.NodeID)
+			})
+			c.enableRanges()
+			for len(c.nodes) < nodeCount {
+				c.joinNode(testRegions[0], fmt.Sprintf("node-%d:7400", len(c.nodes)+1))
+				c.runFor(5 * time.Second)
+			}
+			for _, zone := range zones {
+				absent := c.listNodes(func(node *nodeState) bool { return getZone(node.id) == zone })
+				c.isolateNodes(absent...)
+				c.runFor(15 * time.Second)
+				requireEqual(t, "the number of required zones", len(c.getSummary().RequiredZones), 0)
+				requireEqual(t, "the voters in the absent zone "+zone, c.countVotersAmong(absent), 1)
+				c.isBlocked = nil
+				c.runFor(3 * time.Second)
+			}
+		})
+	}
+}
+
+// hasLeaderAfterMovedPartition cuts off one of three regions for outage, and then another one instead, without an interval.
+func hasLeaderAfterMovedPartition(t *testing.T, outage time.Duration) bool {
+	t.Helper()
+	c := startTestCluster(t, 6, 10, func(config *Config) {
+		useDefaultVoterTimeout(config)
+		config.DeadNodeTimeout = 20 * time.Second
+	})
+	first := c.listRegionWithTwoVoters()
+	c.isolateNodes(first...)
+	c.runFor(outage)
+	requireEqual(t, "the voters in the first region", c.countVotersAmong(first), 1)
+	c.isolateNodes(c.listRegionWithTwoVoters()...)
+	c.runFor(15 * time.Second)
+	hasLeader := c.findLeader() != nil
+	c.isBlocked = nil
+	c.waitUntilHealthy()
+	return hasLeader
+}
+
+func TestGroupSurvivesAPartitionThatMovesBeforeTheDeadNodeTimeout(t *testing.T) {
+	requireEqual(t, "whether the group has a leader", hasLeaderAfterMovedPartition(t, 15*time.Second), true)
+}
+
+// The others have excluded the dead voter, and only a commit ends that; see exclusion.
+func TestKnownIssueDeadRegionReturnsWhileAnotherIsDown(t *testing.T) {
+	var violation error
+	if !hasLeaderAfterMovedPartition(t, 30*time.Second) {
+		violation = errors.New("three of five voters reach each other and have no leader")
+	}
+	testkit.RequireKnownIssue(t, violation)
 }
