@@ -28,6 +28,8 @@ The follower is paused only when the log budget is about to drop those entries, 
 - Only entries count. If acknowledgements and votes counted too, an election of all ranges would use up a small node's credit.
 - The budget is the former limit between two syncs. Equal shares would give each of 16 peers 2 MB per round trip at `--memory 1GiB`, whatever its load.
   So half of the budget follows the recent demand.
+- My first version counted the entries in transit against the same budget. At `--memory 256MiB`, with 90 MB/s of puts and a round trip of 146 ms, the farther follower then
+  fell behind and took 64 snapshots, against none without credit. A follower that keeps up now adds what it has recently synced, up to one more share. Two runs then had 0 and 1.
 - A delayed append keeps Raft's own commit index. Early commit is decided when a part leaves, because a part can end in an entry of an earlier term.
 - A range has no timer while it waits for credit.
 
@@ -40,7 +42,7 @@ so the counts vary widely. No answer was wrong.
 
 | Fault | Measure | Without | With |
 |---|---|---|---|
-| One disk is limited to 6 MiB/s for 12 s | Snapshots | 3,586 | 113 |
+| One disk is limited to 6 MiB/s for 12 s | Snapshots | 3,586 | 113; 252 with the credit for transit |
 | | Bytes sent, over those of the values | 1.11 | 1.05 |
 | The same, before the catch-up queues existed | Snapshots | 4,983 | 4,889 |
 | One disk stalls five times for 1.3 s, likewise | Snapshots | 1,326 | 1,250 |

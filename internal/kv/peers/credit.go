@@ -24,6 +24,10 @@ const (
 // creditHeaderBytes is fixed, because the header is written when the message leaves.
 const creditHeaderBytes = 24
 
+// transitFactor times a peer's demandBytes covers its entries of a long round trip. They take no memory while this node keeps up,
+// so they may double the peer's share.
+const transitFactor = 2
+
 // minGrantDivisor keeps a blocked peer from getting its share in many small grants.
 const minGrantDivisor = 4
 
@@ -44,7 +48,7 @@ type credit struct {
 
 	// receivedBytes is the peer's last sentBytes. Of those, openBytes wait for the next sync, and syncingBytes for the one in progress.
 	receivedBytes, openBytes, syncingBytes int64
-	// shareBytes is the peer's part of the budget, and demandBytes the moving sum of its entries, which determines that.
+	// shareBytes is the peer's part of the budget, and demandBytes the moving sum of its synced entries, which determines that.
 	shareBytes, demandBytes int64
 	// awaitsGrant is true from the peer's flagBlocked to the next message to it.
 	awaitsGrant bool
@@ -88,7 +92,7 @@ func (ob *Outboxes) sendHeader(p *Peer) {
 	p.outbox.urgency = max(p.outbox.urgency, UrgencyReply)
 }
 
-// DivideBudget runs once per interval. budgetBytes bounds the entries from all peers that are in transit or wait for a sync.
+// DivideBudget runs once per interval. budgetBytes bounds the entries from all peers that wait for a sync, apart from transitFactor.
 // The peers get one half in equal shares, so that each can start at once, and the other in proportion to their recent entries.
 func (ob *Outboxes) DivideBudget(all []*Peer, budgetBytes int64) {
 	var totalDemandBytes int64
@@ -114,7 +118,7 @@ func RecordSyncStart(all []*Peer) {
 // RecordSyncEnd follows its end.
 func RecordSyncEnd(all []*Peer) {
 	for _, p := range all {
-		p.credit.syncingBytes = 0
+		p.credit.demandBytes, p.credit.syncingBytes = p.credit.demandBytes+p.credit.syncingBytes, 0
 	}
 }
 
@@ -133,7 +137,9 @@ func (ob *Outboxes) getWindow(p *Peer) int64 {
 	if ob.IsIntakePaused {
 		return 0
 	}
-	return max(ob.getShare(p)-p.credit.openBytes-p.credit.syncingBytes, 0)
+	c, shareBytes := &p.credit, ob.getShare(p)
+	transitBytes := min(transitFactor*c.demandBytes, shareBytes)
+	return max(shareBytes+transitBytes-c.openBytes-c.syncingBytes, 0)
 }
 
 func (ob *Outboxes) canGrant(p *Peer) bool { return ob.getWindow(p) > ob.getShare(p)/minGrantDivisor }
@@ -166,7 +172,6 @@ func (c *credit) recordHeader(header *Header) {
 	arrivedBytes := min(max(header.credit.sentBytes-c.receivedBytes, 0), int64(header.sizeBytes))
 	c.receivedBytes, c.awaitsGrant = header.credit.sentBytes, header.flags&flagBlocked != 0
 	c.openBytes += arrivedBytes
-	c.demandBytes += arrivedBytes
 
 	// A peer that has restarted has received nothing, and one that has missed this node's restart repeats an earlier count.
 	receivedBytes := header.credit.receivedBytes

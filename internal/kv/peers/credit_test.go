@@ -77,8 +77,8 @@ func TestCreditReturnsAfterAnyDisruption(t *testing.T) {
 		sender.SetBlocked(sender.peer, true)
 		sender.deliverTo(receiver)
 		receiver.deliverTo(sender)
-		if actual := sender.peer.GetCredit(); actual < testBudgetBytes*2/5 || actual > testBudgetBytes/2 {
-			t.Errorf("%s: the credit is %d bytes after one round trip, expected about %d", name, actual, testBudgetBytes/2)
+		if actual := sender.peer.GetCredit(); actual < testBudgetBytes*2/5 || actual > testBudgetBytes {
+			t.Errorf("%s: the credit is %d bytes after one round trip, expected one or two shares of %d", name, actual, testBudgetBytes/2)
 		}
 	}
 }

@@ -79,13 +79,17 @@ func (aq *appendQueues) isDelayed(r *localReplica, nodeID meta.NodeID) bool {
 	return slices.ContainsFunc(aq.blocked, func(queue *appendQueue) bool { return queue.peer.ID == nodeID && queue.appends[r] != nil })
 }
 
-// pauseDelayedFollowers runs before entries of r leave memory. Those that wait for credit then go to a catch-up queue on disk.
+// pauseDelayedFollowers runs before entries of r leave memory. Those that a blocked peer has not applied then go to a catch-up
+// queue on disk. That includes the ones in transit, because the queue cannot start after a gap.
 func (aq *appendQueues) pauseDelayedFollowers(r *localReplica) {
 	for _, queue := range aq.blocked {
-		if delayed := queue.appends[r]; delayed != nil && r.findFollower(delayed.To) != nil && !r.isAdopting() {
-			r.group.PauseReplication(delayed.To)
-			aq.removeAppend(queue, r)
+		member, _ := r.state.Descriptor.FindNode(queue.peer.ID)
+		if follower := r.findFollower(member.ID); follower == nil || follower.Applied >= r.state.AppliedIndex || r.isAdopting() {
+			continue
 		}
+		r.group.PauseReplication(member.ID)
+		aq.scheduler.wakeAfter(r, retransmitTimeout)
+		delete(queue.appends, r)
 	}
 }
 

@@ -62,7 +62,7 @@ type Config struct {
 	PendingBytes int64
 	// MinWindowBytes is the lowest limit on the writes that are proposed and not yet replicated.
 	MinWindowBytes int64
-	// IntakeBytes is the sum of the credit that the peers get: their entries that are in transit, or wait for a sync.
+	// IntakeBytes is the sum of the credit that the peers get. While the node keeps up, they get up to as much again for entries in transit.
 	IntakeBytes int64
 	// CacheBytes is the memory of the read cache, which is outside the Go heap.
 	CacheBytes int64
