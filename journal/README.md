@@ -20,6 +20,8 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 - [Strong reads](strong-reads.md)
 - [The store's structure](store.md)
 - [Direct replication](direct-replication.md)
+- [Frames and cumulative acknowledgements](frames.md)
+- [Credit between peers](peer-credits.md)
 - [Failover of many ranges](mass-failover.md)
 - [Flow control](overload.md)
 
