@@ -87,3 +87,4 @@ An independent tester (a model) ran real processes under checked load with trans
 | Six nodes in three zones of one region. After a zone had been down for 10 s, the system group had 2+1 voters in the other two, and kept them for 30 s after its return. Restarting the next zone then stopped the cluster, although no range was under-replicated | Fixed: until the dead node timeout, one failed voter stays if a zone would otherwise get a majority |
 | A partition that moves from a dead region to another, with no interval, stops the cluster. The members have excluded the dead voter, and only a commit ends that. The scripted simulation test leaves 5 s between the two | A known issue. A cluster of three nodes has always waited there, and the exclusion is what lets a node reboot during the outage |
 | After a power loss of the two running regions, the cluster waits for the dead one. The repair of commit 9720c0a7 had removed its voters by then | In the manual. It is the price of keeping that voter |
+| A rolling restart of six nodes with 13 s of downtime each shrank the system group to three voters, because the restarted nodes were in their stable period | Fixed: such a node takes a vote if the group would otherwise shrink |

@@ -24,7 +24,8 @@ func ChooseSystemMembers(nodes []Node, current []meta.NodeID) []meta.NodeID {
 	}
 	members := chooseMembers(nodes, current, func(node Node) bool { return node.Record.IsLive })
 	stableMembers := chooseMembers(nodes, current, func(node Node) bool { return node.isStable() })
-	if len(stableMembers) >= MinSystemVoterCount && countFunc(stableMembers, hasFailed) <= countFunc(members, hasFailed) {
+	isShrinkAvoidable := len(current) >= MaxSystemVoterCount && len(stableMembers) < len(members)
+	if len(stableMembers) >= MinSystemVoterCount && !isShrinkAvoidable && countFunc(stableMembers, hasFailed) <= countFunc(members, hasFailed) {
 		return stableMembers
 	}
 	return members

@@ -190,3 +190,16 @@ func TestKnownIssueDeadRegionReturnsWhileAnotherIsDown(t *testing.T) {
 	}
 	testkit.RequireKnownIssue(t, violation)
 }
+
+// Each node is in its stable period while the next is down, and five nodes run at all times.
+func TestSlowRollingRestartKeepsFiveVoters(t *testing.T) {
+	c := startTestCluster(t, 6, 10, useDefaultVoterTimeout)
+	for _, node := range c.nodes {
+		node.killProcess()
+		c.requireQuorumWithoutAnyRegion(14 * time.Second)
+		requireEqual(t, fmt.Sprintf("the voter count without node %d", node.id), len(c.listVoters()), 5)
+		requireEqual(t, "the stopped voters", c.countVotersAmong([]*testNode{node}), 0)
+		node.startProcess()
+		c.runFor(2 * time.Second)
+	}
+}
