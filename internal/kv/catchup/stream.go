@@ -9,7 +9,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
 )
 
-// A receiver with work answers in each interval, so silence means a lost message. The timeout doubles while none arrives.
+// A receiver with work answers in each interval, so silence means a lost message. Within these limits, the timeout is twice the
+// last chunk's round trip, and doubles while no reply arrives.
 const minReplyTimeout, maxReplyTimeout = time.Second, 8 * time.Second
 
 // stream sends the batches of a queue in numbered chunks. After a loss, a new stream repeats all that are unacknowledged.
@@ -132,11 +133,13 @@ func (s *Sender) HandleReply(from meta.NodeID, m *Message) {
 	}
 	st.window.SetMemoryBytes(min(m.maxWindowBytes, s.GetLimits().WindowBytes/int64(len(s.queues))))
 	for _, chunk := range st.inflight[:count] {
-		st.window.RecordReply(chunk.sizeBytes, now.Sub(chunk.sentAt))
+		roundTrip := now.Sub(chunk.sentAt)
+		st.window.RecordReply(chunk.sizeBytes, roundTrip)
+		st.timeout = min(max(2*roundTrip, minReplyTimeout), maxReplyTimeout)
 		for i := range chunk.batches {
 			s.finishBatch(q, chunk.batches[i].Batch)
 		}
 	}
 	st.inflight, st.acknowledgedCount = slices.Delete(st.inflight, 0, count), m.sequence
-	st.waitingSince, st.timeout = now, minReplyTimeout
+	st.waitingSince = now
 }

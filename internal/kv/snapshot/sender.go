@@ -195,6 +195,11 @@ func (s *Sender) IsSending(rangeID meta.RangeID) bool {
 	return slices.ContainsFunc(s.active, func(t *outgoing) bool { return t.RangeID == rangeID })
 }
 
+// IsSendingIncrement reports whether an incremental snapshot of the range is on its way to target.
+func (s *Sender) IsSendingIncrement(rangeID meta.RangeID, target meta.NodeID) bool {
+	return slices.ContainsFunc(s.active, func(t *outgoing) bool { return t.RangeID == rangeID && t.Target.NodeID == target && t.after != 0 })
+}
+
 // HasAcceptedOffer reports whether a snapshot of the range is on its way to a target that has answered.
 func (s *Sender) HasAcceptedOffer(rangeID meta.RangeID) bool {
 	return slices.ContainsFunc(s.active, func(t *outgoing) bool { return t.RangeID == rangeID && t.acceptedCount > 0 })

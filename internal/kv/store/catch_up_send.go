@@ -106,6 +106,8 @@ func (cs *catchUpSource) PrepareBatch(target meta.NodeID, batch catchup.Batch) (
 		return leader, catchup.ActionAbandon
 	case follower.Applied >= batch.LastIndex:
 		return leader, catchup.ActionSkip
+	case cs.outgoing.IsSendingIncrement(batch.RangeID, target):
+		return leader, catchup.ActionAbandon // The follower refuses an increment once it has applied a further write.
 	}
 	leader = catchup.Leader{ID: r.group.GetID(), Term: r.leader.term, CompactableIndex: batch.LastIndex}
 	for i := range r.leader.followers {

@@ -54,4 +54,8 @@ var catchUpMutations = []Mutation{
 		newEdit("kv/store/catch_up_send.go", "return isQueued || !lc.peers.IsReachable(member.NodeID)", "return false")),
 	newMutation("Catch-up stream: it does not wait for an election", inPackage("testing/sim", "TestCatchUpSurvivesTheLossOfTheLeader"),
 		newEdit("kv/store/catch_up_send.go", "r != nil && r.search.IsActive()", "false")),
+	newMutation("Catch-up stream: it outdates each increment that a write waits for", inPackage("testing/sim", "TestWaitingWriteOvertakesAQueueWithEntriesOfItsRange"),
+		newEdit("kv/store/catch_up_send.go", "case cs.outgoing.IsSendingIncrement(", "case false && cs.outgoing.IsSendingIncrement(")),
+	newMutation("Catch-up stream: its timeout ignores the round trip", inPackage("testing/sim", "TestCatchUpStreamWidensItsWindowOverALongRoundTrip"),
+		newEdit("kv/catchup/stream.go", "max(2*roundTrip, minReplyTimeout)", "minReplyTimeout")),
 }
