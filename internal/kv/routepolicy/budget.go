@@ -52,6 +52,10 @@ func (b *Budget) TryHedge(now hlc.Instant) bool { return b.trySpend(0, now) }
 // TryRetry reports whether a call that no replica has served may ask them again.
 func (b *Budget) TryRetry(now hlc.Instant) bool { return b.trySpend(0.5, now) }
 
+// TryRetryRefusedRead reports whether a read that all replicas have refused as overloaded may ask them again. An overload
+// has far more such reads than tokens, so they reserve a larger fraction than TryRetry, and cannot starve it or TryHedge.
+func (b *Budget) TryRetryRefusedRead(now hlc.Instant) bool { return b.trySpend(0.6, now) }
+
 func (b *Budget) trySpend(reservedFraction float64, now hlc.Instant) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

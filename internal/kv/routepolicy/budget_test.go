@@ -22,6 +22,16 @@ func TestRetriesLeaveHalfOfTheBudgetToHedges(t *testing.T) {
 	}
 }
 
+func TestRefusedReadsLeaveTokensToRetriesAndHedges(t *testing.T) {
+	var budget Budget
+	budget.RecordAnswers(50_000, 1)
+	readCount := countTokens(budget.TryRetryRefusedRead, 1)
+	retryCount := countTokens(budget.TryRetry, 1)
+	if hedgeCount := countTokens(budget.TryHedge, 1); readCount != 4000 || retryCount != 1000 || hedgeCount != 5000 {
+		t.Errorf("the budget permits %d refused reads, %d retries and %d hedges, expected 4,000, 1,000 and 5,000", readCount, retryCount, hedgeCount)
+	}
+}
+
 func TestRetriesAreSlowDuringAnOutageAndAccelerateAfterIt(t *testing.T) {
 	var budget Budget
 	countTokens(budget.TryRetry, 1)

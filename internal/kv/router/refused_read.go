@@ -18,11 +18,13 @@ const (
 var errReplicasOverloaded = meta.NewOverloadedError(meta.ReasonReads, "no replica on the route has capacity for the read")
 
 // pauseOrRefuseRead follows a round in which no replica had capacity. A stall of a node or of its disk leaves a queue
-// that is gone soon after, so the read asks again. In a lasting overload the budget is spent, and reads fail at once.
+// that is gone soon after, so the read asks again. In a lasting overload, a retry would only displace another read,
+// so reads fail at once: the client has found a standing queue, or the nodes' refusals have spent the budget.
 func (c *call) pauseOrRefuseRead(now hlc.Instant) {
 	isSmallRead := c.read != nil && !c.read.request.IsLarge() && !isMemoryExhausted(c.retry.LastError)
 	hasTime := now.Sub(c.startedAt) < min(maxCapacityWait, c.deadline.Sub(c.startedAt)/4)
-	if !isSmallRead || !hasTime || c.hedge != nil || !c.client.nodes.Budget.TryHedge(now) {
+	nodes := c.client.nodes
+	if !isSmallRead || !hasTime || c.hedge != nil || nodes.HasStandingQueue(now) || !nodes.Budget.TryRetryRefusedRead(now) {
 		c.operation.failCall(errReplicasOverloaded)
 	} else if resumeAt := now.Add(min(maxBackoff/2+rand.N(maxBackoff/2), c.deadline.Sub(now)/2)); c.beginWait() {
 		c.client.waiting.pauseCall(c, resumeAt, resumeAt) // It has its token.

@@ -1,9 +1,13 @@
 package router_test
 
 import (
+	"errors"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
 	"github.com/tidemark-db/tidemark/internal/testing/fakecluster"
@@ -53,5 +57,81 @@ func TestLastingOverloadFailsReadsQuicklyWithFewRetries(t *testing.T) {
 			t.Errorf("%d reads failed after %d attempts in %s, expected at most 6,000 retries and 1 s", readCount, refusalCount, elapsed)
 		}
 		testkit.WaitUntil(t, testTimeout, "the reads have released their memory", func() bool { return db.GetPendingBytes() == 0 })
+	})
+}
+
+// readFlood sends 40,000 reads a second to nodes that answer 4,000 a second on each connection.
+type readFlood struct {
+	refusalCount atomic.Int64
+	mutex        sync.Mutex
+	// longestWaits holds that of the reads which have started in each second.
+	longestWaits map[int]time.Duration
+}
+
+// runReadFlood returns once test has returned and all reads have ended.
+func runReadFlood(cluster *fakecluster.Cluster, db *router.Client, test func(*readFlood)) *readFlood {
+	const readsPerTick, tickInterval, readDelay = 400, 10 * time.Millisecond, 250 * time.Microsecond
+	for nodeID := range router.NodeID(3) {
+		cluster.GetNode(nodeID + 1).SetReadDelay(readDelay)
+	}
+	flood, floodStartedAt := &readFlood{longestWaits: map[int]time.Duration{}}, time.Now()
+	var reads sync.WaitGroup
+	var isStopped atomic.Bool
+	defer reads.Wait()
+	defer isStopped.Store(true)
+	reads.Go(func() {
+		for ; !isStopped.Load(); time.Sleep(tickInterval) {
+			startedAt, second := time.Now(), int(time.Since(floodStartedAt)/time.Second)
+			reads.Add(readsPerTick)
+			for range readsPerTick {
+				db.GetAsync([]byte("a"), stale, func(_ router.GetResult, err error) {
+					defer reads.Done()
+					flood.recordResult(second, time.Since(startedAt), err)
+				})
+			}
+		}
+	})
+	test(flood)
+	return flood
+}
+
+func (f *readFlood) recordResult(second int, wait time.Duration, err error) {
+	if errors.Is(err, router.ErrOverloaded) {
+		f.refusalCount.Add(1)
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.longestWaits[second] = max(f.longestWaits[second], wait)
+}
+
+func TestReadsWaitBrieflyInALastingOverload(t *testing.T) {
+	runInVirtualTime(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster) {
+		db := dialNode(t, cluster, 3)
+		getKey(t, db, "a", stale)
+		flood := runReadFlood(cluster, db, func(*readFlood) { time.Sleep(3 * time.Second) })
+		if flood.refusalCount.Load() == 0 {
+			t.Error("no read was refused, expected an overload")
+		}
+		expectAtMost(t, "longest wait in the third second", flood.longestWaits[2], 250*time.Millisecond)
+	})
+}
+
+func TestRetriesOfRefusedReadsLeaveTheBudgetToAWrite(t *testing.T) {
+	runInVirtualTime(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster) {
+		db := dialNode(t, cluster, 3)
+		putKey(t, db, "a", "1")
+		var hasFailed atomic.Bool
+		cluster.GetNode(1).InterceptWrites(func(_ *meta.Write, apply func() (hlc.Timestamp, *meta.Error)) (hlc.Timestamp, *meta.Error) {
+			if !hasFailed.Swap(true) {
+				return 0, meta.NewError(meta.CodeUnavailable, "the write has not been proposed")
+			}
+			return apply()
+		})
+		runReadFlood(cluster, db, func(flood *readFlood) {
+			testkit.WaitUntil(t, testTimeout, "10,000 refused reads", func() bool { return flood.refusalCount.Load() >= 10_000 })
+			startedAt := time.Now()
+			putKey(t, db, "a", "2")
+			expectAtMost(t, "duration of a write with one retry", time.Since(startedAt), time.Second)
+		})
 	})
 }

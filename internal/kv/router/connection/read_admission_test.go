@@ -60,6 +60,18 @@ func TestReadsAreRefusedByTheirWaitingTime(t *testing.T) {
 	}
 }
 
+func TestReadLimitLastsThroughAGapInTheReplies(t *testing.T) {
+	c, now := &Conn{node: &Node{pool: &Pool{}}}, hlc.Instant(time.Hour)
+	c.node.location.Store(&Location{IsInRegion: true})
+	age := c.node.GetRoundTrip() + 2*maxQueueDelay
+	for _, idleDuration := range []time.Duration{0, PingInterval, 2 * PingInterval} {
+		c.health.idleDuration, now = idleDuration, now.Add(PingInterval)
+		if admitsRead(c, now, KindShortRead, spillReadCount, spillReadCount, age) {
+			t.Errorf("a read is admitted behind a queue of %s, with an idleDuration of %s", age, idleDuration)
+		}
+	}
+}
+
 func TestReadsAtTwiceTheCapacityWaitBriefly(t *testing.T) {
 	const answersPerMillisecond = 40
 	c, now := &Conn{node: &Node{pool: &Pool{}}}, hlc.Instant(time.Hour)
