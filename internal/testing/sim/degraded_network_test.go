@@ -118,18 +118,22 @@ func TestLeaseLeavesADelayedHolderUnderLargeWrites(t *testing.T) {
 	})
 }
 
-// The verdict and the handover wait for the same stalled connections. That delays writes in one seed of 50 at a loss of 30%,
-// and in one of three at lossPercent. The test ends at the first such seed.
+// The verdict and the handover wait for the same stalled connections. That delays writes in one seed of 30 at a loss
+// of 30%, and in one of three at 45%. The test ends at the first such seed, so a fix must pass all of them at both rates.
 func TestKnownIssuePacketLossDelaysWrites(t *testing.T) {
 	t.Parallel()
 	testkit.SkipIfShort(t)
-	const lossPercent, maxSeedCount = 45, 40
 	var violation error
-	for seed := Seed(0); violation == nil && seed < maxSeedCount; seed++ {
-		runScenarioSeed(t, seed, newManyRangeParameters(3), func(s *scenario) {
-			s.injectPacketLoss(s.holder, lossPercent)
-			violation = s.checkWritesResume()
-		})
+	for _, test := range []struct {
+		lossPercent float64
+		seedCount   Seed
+	}{{30, scenarioSeedCount}, {45, 40}} {
+		for seed := Seed(0); violation == nil && seed < test.seedCount; seed++ {
+			runScenarioSeed(t, seed, newManyRangeParameters(3), func(s *scenario) {
+				s.injectPacketLoss(s.holder, test.lossPercent)
+				violation = s.checkWritesResume()
+			})
+		}
 	}
 	testkit.RequireKnownIssue(t, violation)
 }
