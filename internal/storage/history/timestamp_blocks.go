@@ -159,10 +159,13 @@ func (s *blockSkippingSource) moveToPrevious() *item {
 	if index < 0 {
 		return current
 	}
-	for blocks := s.getBlocks(); index > 0; index-- {
-		if !s.view.isAboveReads(blocks[index-1].oldest) {
-			return s.seekBefore(blocks[index].firstKey)
-		}
+	blocks := s.getBlocks()
+	for index > 0 && s.view.isAboveReads(blocks[index-1].oldest) {
+		index--
 	}
-	return nil
+	// The base may have older keys before its first block. No key precedes the empty one, which seekBefore would take for no bound.
+	if len(blocks[index].firstKey) == 0 {
+		return nil
+	}
+	return s.seekBefore(blocks[index].firstKey)
 }

@@ -105,3 +105,20 @@ func TestScanThatOmitsNewerVersionsRecordsNoGap(t *testing.T) {
 	requireEqual(t, countRowsAt(t, s, 1), 0)
 	requireEqual(t, countRowsAt(t, s, 2), 1)
 }
+
+// A descending scan holds all rows of the suffix in memory, whatever its row limit.
+func TestLastKeysContinueBelowANewerSeriesOfTheBase(t *testing.T) {
+	const seriesLength, keyCount = 1000, 10
+	s, err := Open(memengine.New(), Config{BufferBytes: 1 << 16, MaxSortedRunCount: 32, CanFlushToBase: func() bool { return true }})
+	testkit.RequireNoError(t, err)
+	for seriesIndex := range 2 {
+		for index := range seriesLength {
+			s.AddVersion(formatEventKey(seriesIndex*seriesLength+index), Version{Timestamp: hlc.Timestamp(seriesIndex + 1)})
+		}
+		testkit.RequireNoError(t, s.FlushNow())
+	}
+	requireEqual(t, s.GetStats().SortedRunCount, 0)
+	start, _, err := s.FindLastKeys(meta.Span{}, 1, keyCount, 1<<20)
+	testkit.RequireNoError(t, err)
+	requireEqual(t, string(start), string(formatEventKey(seriesLength-keyCount)))
+}
