@@ -48,7 +48,7 @@ type expirySchedule struct {
 }
 
 func (s *expirySchedule) recordExpiry(now hlc.Instant) {
-	s.lastExpiryAt, s.isPartial, s.estimate.freedBytes, s.nextEstimateAt = now, false, 0, 0
+	s.lastExpiryAt, s.isPartial, s.estimate, s.nextEstimateAt = now, false, spaceEstimate{baseBytes: s.estimate.baseBytes}, 0
 }
 
 func (s *expirySchedule) needsEstimate(c Conditions) bool {

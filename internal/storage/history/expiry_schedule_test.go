@@ -176,6 +176,20 @@ func TestSweepWaitsUntilEnoughRowsHaveExpired(t *testing.T) {
 	}
 }
 
+func TestSweepCountsExpiredRowsByTheirSize(t *testing.T) {
+	const firstExpiry, largeExpiry = hlc.Timestamp(3 * time.Hour), hlc.Timestamp(5 * time.Hour)
+	// Small rows expire steadily. The 5 large rows are a thousandth of the rows, and 5% of the data.
+	s := newMaintainedStore(t, func(index int, v *Version) {
+		if v.ExpiresAt = firstExpiry.Add(time.Duration(index) * 10 * time.Minute); index%1000 == 1 {
+			v.ExpiresAt, v.Value = largeExpiry, make([]byte, scheduleRowCount*scheduleValueBytes/100)
+		}
+	})
+	s.waitForExpiry(48 * time.Hour)
+	if delay := s.getTimestamp().Sub(largeExpiry); delay < 0 || delay > 2*scheduleRetention {
+		t.Errorf("the sweep ran %v after 5%% of the data had expired, at a retention of %v", delay, scheduleRetention)
+	}
+}
+
 func TestIdleStoreMergesAllSortedRuns(t *testing.T) {
 	s := newMaintainedStore(t, nil)
 	s.changeRows(1, Version{Value: make([]byte, scheduleValueBytes)})

@@ -2,22 +2,26 @@ package history
 
 import (
 	"bytes"
-	"cmp"
 	"math"
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/storage/engine"
 )
 
 // maxSampleCount bounds the sampled deletions of a sorted run, and separately its sampled values.
 const maxSampleCount = 64
 
+// maxEstimatedEntryCount bounds the entries of the expiry index that one estimate reads. That many are worth a sweep at any size.
+const maxEstimatedEntryCount = 1 << 20
+
 // spaceEstimate decides only when an expiry runs, and never what it keeps.
 type spaceEstimate struct {
 	// freedBytes is the size of the rows that have been deleted, have expired, or were overwritten with much shorter values.
 	baseBytes, freedBytes int64
+	// expiredBytes is the part of freedBytes for the rows of the base that have expired through expiredThrough.
+	expiredBytes   int64
+	expiredThrough hlc.Timestamp
 }
 
 // versionSamples holds samples of one sorted run. A write reads nothing, so only they tell how large the replaced rows are.
@@ -73,7 +77,11 @@ func (s *versionSample) measureFreedBytes(c *Cursor) (freedBytes int64) {
 			freedBytes += replacedBytes - sampled.sizeBytes
 		}
 	}
-	return freedBytes * int64(s.totalCount) / int64(max(len(s.versions), 1))
+	return s.scaleToTotal(freedBytes)
+}
+
+func (s *versionSample) scaleToTotal(sampledBytes int64) int64 {
+	return sampledBytes * int64(s.totalCount) / int64(max(len(s.versions), 1))
 }
 
 func (s *Store) estimateBaseBytes() (int64, error) {
@@ -81,16 +89,16 @@ func (s *Store) estimateBaseBytes() (int64, error) {
 }
 
 // estimateSpace estimates what an expiry at threshold and its sweep would free. It blocks, and may run on any goroutine.
-// Sampled sizes are uncompressed, so compressible rows cause an earlier expiry.
-func (s *Store) estimateSpace(threshold hlc.Timestamp) (estimate spaceEstimate, err error) {
+// It continues previous, which covers no time before the last expiry. Sampled sizes are uncompressed, so compressible rows cause an earlier expiry.
+func (s *Store) estimateSpace(previous spaceEstimate, threshold hlc.Timestamp) (estimate spaceEstimate, err error) {
+	estimate = previous
 	if estimate.baseBytes, err = s.estimateBaseBytes(); err != nil {
 		return estimate, err
 	}
-	expiredShare, err := s.estimateExpiredShare(threshold)
-	if err != nil {
+	if err := s.addExpiredBytes(&estimate, threshold); err != nil {
 		return estimate, err
 	}
-	estimate.freedBytes = int64(expiredShare * float64(estimate.baseBytes))
+	estimate.freedBytes = estimate.expiredBytes
 	c, err := s.OpenStoredCursor(meta.Span{})
 	if err != nil {
 		return estimate, err
@@ -109,15 +117,37 @@ func (s *Store) estimateSpace(threshold hlc.Timestamp) (estimate spaceEstimate, 
 	return estimate, c.Close()
 }
 
-// estimateExpiredShare returns the share of the expiry index that is due at threshold.
-// That bounds the share of the base, unless the expired rows are larger than the others.
-func (s *Store) estimateExpiredShare(threshold hlc.Timestamp) (float64, error) {
-	nextExpiry := s.getNextExpiry()
-	if nextExpiry > threshold {
-		return 0, nil
+// addExpiredBytes advances estimate.expiredThrough to threshold. It reads the entries of the expiry index in between, and a sample of their rows.
+func (s *Store) addExpiredBytes(estimate *spaceEstimate, threshold hlc.Timestamp) error {
+	first := max(s.getNextExpiry(), estimate.expiredThrough+1)
+	if first > threshold {
+		return nil
 	}
-	start := encodeIndexKey(nextExpiry, nil)
-	expiredBytes, expiredErr := s.storage.EstimateTableBytes(start, encodeIndexKey(threshold+1, nil))
-	totalBytes, totalErr := s.storage.EstimateTableBytes(start, []byte{engine.PrefixSummary + 1})
-	return float64(expiredBytes) / float64(max(totalBytes, 1)), cmp.Or(expiredErr, totalErr)
+	var due versionSample
+	err := s.visitIndex(encodeIndexKey(first, nil), func(entry indexChange) bool {
+		if entry.getExpiresAt() > threshold {
+			return false
+		}
+		due.addVersion(entry.engineKey, 0, 0)
+		return due.totalCount < maxEstimatedEntryCount
+	})
+	if estimate.expiredThrough = threshold; err != nil || due.totalCount == 0 {
+		return err
+	}
+	if due.totalCount == maxEstimatedEntryCount {
+		estimate.expiredBytes = estimate.baseBytes
+		return nil
+	}
+	c, err := s.openBaseCursor()
+	if err != nil {
+		return err
+	}
+	var sampledBytes int64
+	for _, sampled := range due.versions {
+		if c.seekIndexedVersion(indexChange{engineKey: sampled.key}) {
+			sampledBytes += GetVersionSize(c.Key, c.Value)
+		}
+	}
+	estimate.expiredBytes += due.scaleToTotal(sampledBytes)
+	return c.Close()
 }

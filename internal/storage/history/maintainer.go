@@ -180,10 +180,9 @@ func (m *Maintainer) runTask(action string, work func() error, finish func(lacks
 }
 
 func (m *Maintainer) updateEstimate(c Conditions) {
-	var estimate spaceEstimate
-	lastID := m.store.lastID
+	estimate, lastID := m.schedule.estimate, m.store.lastID
 	m.runTask("estimating the space of deleted rows", func() (err error) {
-		estimate, err = m.store.estimateSpace(c.Threshold)
+		estimate, err = m.store.estimateSpace(estimate, c.Threshold)
 		return err
 	}, func(bool) {
 		m.schedule.setEstimate(estimate, lastID, m.host.GetConditions())
