@@ -123,12 +123,19 @@ func runHotKey(s *session) {
 const lightWritesRetention = 5 * time.Second
 
 // runLightWrites expects that an expiry reads what has been written since the last, not the ranges that hold it.
-// Every sixth is followed by a compaction of up to 16 MiB, whatever the size of the data.
+// Light writes alone would postpone the expiries, so it also deletes an empty interval several times per retention period.
 func runLightWrites(s *session) {
 	const periodCount = 6
 	dataBytes := float64(s.config.Scale.KeyCount * workload.DefaultValueBytes)
 	load := s.newLoad(workload.Spec{WrittenRangeFraction: 1})
+	connection, err := dialNode(s.ctx, s.listMembers()[0])
+	s.requireNoError(err)
+	defer connection.Close()
 	s.expectNoFailedRequests(s.runUnderLoad(load, func() {
+		defer s.startRepeating(lightWritesRetention/4, func(ctx context.Context) {
+			// A failure lowers the count of expiries, which is checked below.
+			_, _ = connection.DeleteRange(ctx, client.DeleteRangeRequest{Start: []byte("unused/"), End: []byte("unused0")})
+		})()
 		s.waitUntil("the data load has expired", progressTimeout, func(context.Context) error {
 			if sizeBytes := s.sumMetric("tidemark_history_generation_bytes") + s.sumMetric("tidemark_history_buffer_bytes"); sizeBytes > dataBytes/100 {
 				return fmt.Errorf("the history still has %.0f bytes", sizeBytes)
