@@ -3,6 +3,7 @@ package pebbleengine
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/storage/engine"
@@ -93,6 +94,28 @@ func TestKnownIssueFewOverwritesStartACompactionOfTheLastLevel(t *testing.T) {
 	var violation error
 	if readBytes := f.db.Metrics().Total().TableBytesRead; readBytes > 2*firstLevelBytes {
 		violation = fmt.Errorf("after 360 overwrites, compactions have read %d bytes, expected about %d", readBytes, firstLevelBytes)
+	}
+	testkit.RequireKnownIssue(t, violation)
+}
+
+// The overwrites extend the table of the appended rows over all others, and its unused part is under minDeletedShare of that span.
+func TestKnownIssueDeletedRowsBesideScatteredOverwritesKeepTheirSpace(t *testing.T) {
+	const appendedCount = twoLevelRowCount / 12
+	f := newTwoLevelFixture(t, 1)
+	ingestTables(t, f.Engine, func(w engine.TableWriter) {
+		random := rand.NewChaCha8([32]byte{})
+		for index := range twoLevelRowCount + appendedCount {
+			if value := make([]byte, twoLevelValueBytes); index%1000 == 0 || index >= twoLevelRowCount {
+				_, _ = random.Read(value)
+				w.Set(makeBaseKey(index), value)
+			}
+		}
+	})
+	f.changeRows(twoLevelRowCount, twoLevelRowCount+appendedCount, 1, 0)
+	f.finishRewrites()
+	var violation error
+	if sizeBytes, maxBytes := f.measureTableFiles(), uint64(twoLevelRowCount+appendedCount/2)*twoLevelValueBytes; sizeBytes > maxBytes {
+		violation = fmt.Errorf("after the deletion of 8%% of the rows, the tables take %d bytes, expected at most %d", sizeBytes, maxBytes)
 	}
 	testkit.RequireKnownIssue(t, violation)
 }

@@ -82,14 +82,16 @@ func (f *spaceFixture) checkSpace(maxBytes uint64) {
 		}
 	}
 	testkit.RequireNoError(f.t, iterator.Close())
-	waitUntilAtMost(f.t, "the size of the tables", maxBytes, func() (sizeBytes uint64) {
-		for _, path := range listEngineFiles(f.t, f.config.FS, "", ".sst") {
-			if info, err := f.config.FS.Stat(path); err == nil {
-				sizeBytes += uint64(info.Size())
-			}
+	waitUntilAtMost(f.t, "the size of the tables", maxBytes, f.measureTableFiles)
+}
+
+func (f *spaceFixture) measureTableFiles() (sizeBytes uint64) {
+	for _, path := range listEngineFiles(f.t, f.config.FS, "", ".sst") {
+		if info, err := f.config.FS.Stat(path); err == nil {
+			sizeBytes += uint64(info.Size())
 		}
-		return sizeBytes
-	})
+	}
+	return sizeBytes
 }
 
 func TestDeletedLargeValuesBetweenSmallRowsFreeTheirSpace(t *testing.T) {
