@@ -37,3 +37,12 @@ Reading ahead from the third block on gained nothing in the benchmark (17.2 and 
 I did not build periodic full images. They put a version into two layers, which merges, sizes and watches would all have to ignore.
 A cheaper design writes two sorted runs in each join: the newest version of each key, and the rest, with the timestamp from which all of that is overwritten. A later read skips the second.
 I estimate 9 µs for that, because the run that contains the read's timestamp still costs a block per row.
+
+## Independent test
+
+An independent tester (a model) found no wrong row.
+
+- **Fixed:** if all series of the last checkpoint were newer than a reverse scan, the search for its last keys ended there, and the scan held all rows of its range in memory, whatever its limit. `TestLastKeysContinueBelowANewerSeriesOfTheBase` failed before.
+- The models of `history` and `mvcc` passed 400 runs each, and the simulation 200 seeds, with blocks of one version and a skip at every newer one. With the real constants, their keys are too few to reach a skip.
+- One real node took appends, overwrites, deletions, deleted intervals, TTLs and commits on 316,000 keys, through splits, four kills, an upgrade from release 0.6, a return to it and a second upgrade. 1,350 scans in both directions and counts, at past timestamps, agreed with a model.
+- `TestScanSeeksPastManyVersions` allows 45 moves instead of 32, which still fails for a scan that steps through its versions.

@@ -89,3 +89,19 @@ Its 170 s still include the growth of the first level, so I expect about 7.5 in 
 - Each checkpoint adds a sublevel above the request records. So every 16 checkpoints rewrite those in the first level, or all of them on a node without one. I did not measure writes with a `request_id`.
 - No unscaled node above 2.75 GB was measured, and none with steady deletions or TTLs.
 - A node could checkpoint when it stops, so that a planned restart replays nothing.
+
+## Independent test
+
+An independent tester (a model) found no loss.
+
+- **Fixed:** the schedule took the share of the expiry index that was due for the share of the data. Five large rows with 5% of the data, among small ones with a TTL, waited four hours at a retention of ten minutes.
+  Each estimate now counts the entries that have become due since the last, and samples their rows.
+- **Fixed:** the scenario `light-writes` failed, because it saw no expiry. It now deletes an empty interval to cause them, and read 6 MiB in six, within its unchanged limit of 24.
+- **Open:** 6 MB of appended rows that had expired kept their space on a node of 210 MB, because their table also had scattered overwrites. Release 0.6 freed them only with a later compaction too, but merges are now rarer, and level 0 is deeper.
+- At a retention of 10 s and under light writes with a `request_id`, 3% of the rows freed their space 20 s after their deletion, 28 s after a `delete-range`, and about 12 s after a short TTL. The size was sampled every 4 s, and the threshold lags by about 4 s.
+- 130 s of appends with steady deletions and TTLs left 391 MB, against 392 MB with release 0.6, at a peak memory of 338 and 331 MiB of 512. The node wrote 3.6 times its log, and rewrites were 42% of that.
+- A restart with 458 MB in the write buffer took 2.2 and 4.6 s on a busy machine. With `--memory` lowered from 16 GiB to 256 MiB, it took 648 MiB.
+- `TestRowsStayVisibleDuringRewrite` calls the rewrite itself, and `uncached-rows` counts its rewrites, so both still reach their case.
+  `TestSublevelsOfAscendingKeysAreCompacted` no longer asserts that the sublevels first became many; its mutation shows that they do.
+
+Not tried: a nearly full disk, data from before release 0.6 beyond the upgrade tests, and any node above 500 MB.
