@@ -30,6 +30,8 @@ The follower is paused only when the log budget is about to drop those entries, 
   So half of the budget follows the recent demand.
 - My first version counted the entries in transit against the same budget. At `--memory 256MiB`, with 90 MB/s of puts and a round trip of 146 ms, the farther follower then
   fell behind and took 64 snapshots, against none without credit. A follower that keeps up now adds what it has recently synced, up to one more share. Two runs then had 0 and 1.
+- Credit first returned only at the end of a sync. An independent tester (a model) found a seed in which a follower was sent entries that it already had. They started no sync,
+  so each grant waited 500 ms for that of the next heartbeat. Credit now also returns whenever the log is idle.
 - A delayed append keeps Raft's own commit index. Early commit is decided when a part leaves, because a part can end in an entry of an earlier term.
 - A range has no timer while it waits for credit.
 

@@ -59,6 +59,11 @@ func (w *Writer[T]) AfterSync(done func()) { w.open.Callbacks = append(w.open.Ca
 // CanStartSync reports whether work waits for a sync, and none is in progress.
 func (w *Writer[T]) CanStartSync() bool { return w.syncStartedAt == 0 && !w.open.isEmpty() }
 
+// IsIdle reports whether no work waits for a sync, or in Durable.
+func (w *Writer[T]) IsIdle() bool {
+	return w.syncStartedAt == 0 && w.open.isEmpty() && w.Durable.isEmpty()
+}
+
 // StartSync requires CanStartSync.
 func (w *Writer[T]) StartSync(now hlc.Instant) {
 	w.open, w.syncing, w.syncStartedAt = w.syncing, w.open, now

@@ -82,12 +82,12 @@ func (p *Peer) IsBlocked() bool { return p.credit.isBlocked }
 // SetBlocked records whether entries for p wait for credit. With true, it asks p for some, and must be repeated in case that is lost.
 func (ob *Outboxes) SetBlocked(p *Peer, isBlocked bool) {
 	if p.credit.isBlocked = isBlocked; isBlocked {
-		ob.sendHeader(p)
+		ob.SendPromptly(p)
 	}
 }
 
-// sendHeader makes a message to p leave at the end of this pass, even without an item.
-func (ob *Outboxes) sendHeader(p *Peer) {
+// SendPromptly makes a message to p leave at the end of this pass, even without an item.
+func (ob *Outboxes) SendPromptly(p *Peer) {
 	ob.ReserveItem(p, UrgencyDeferred, 0)
 	p.outbox.urgency = max(p.outbox.urgency, UrgencyReply)
 }
@@ -126,7 +126,7 @@ func RecordSyncEnd(all []*Peer) {
 func (ob *Outboxes) GrantCredit(all []*Peer) {
 	for _, p := range all {
 		if p.credit.awaitsGrant && ob.canGrant(p) {
-			ob.sendHeader(p)
+			ob.SendPromptly(p)
 		}
 	}
 }

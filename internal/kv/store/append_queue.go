@@ -25,6 +25,7 @@ type appendQueues struct {
 	scheduler  *scheduler
 	health     *health
 	peers      *peerSet
+	log        *logWriter
 	storage    *storage
 	outboxes   *outboxSet
 	replicator *replicator
@@ -141,6 +142,11 @@ func (aq *appendQueues) resumeAppends() {
 	if aq.err != nil || !aq.health.isVerified() {
 		return
 	}
+	if aq.log.IsIdle() && len(aq.scheduler.queue) == 0 {
+		// Entries that were rejected, or that the log already had, start no sync.
+		peers.RecordSyncStart(aq.peers.All)
+		peers.RecordSyncEnd(aq.peers.All)
+	}
 	aq.outboxes.GrantCredit(aq.peers.All)
 	aq.blocked = slices.DeleteFunc(aq.blocked, func(queue *appendQueue) bool {
 		isFinished := aq.sendQueued(queue)
@@ -173,6 +179,7 @@ func (aq *appendQueues) sendQueued(queue *appendQueue) bool {
 			sentBytes += raftdriver.GetCreditBytes(aq.message.Entries)
 			aq.replicator.sendRaftMessage(r, &aq.message)
 			aq.message.Entries = nil
+			aq.outboxes.SendPromptly(queue.peer) // A deferral would lengthen each round trip of the credit.
 		}
 		if canSend && !delayed.IsEmpty() {
 			queue.replicas.Append(r)

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -174,6 +176,22 @@ func TestDistantFollowerThatKeepsUpGetsCreditForTheEntriesInTransit(t *testing.T
 	if writeFor(time.Second); c.nodes[1].store.counts.DelayedAppendCount > delayedCount || len(c.nodes[1].store.appends.blocked) > 0 {
 		t.Error("entries still wait for credit after 2 s at a steady rate")
 	}
+}
+
+func TestEntriesThatNeedNoSyncReturnTheirCredit(t *testing.T) {
+	c := startCreditTest(t, func(*Config) {})
+	leader, r := c.leader.store, c.leader.store.replicas.GetReplica(1)
+	// The follower rejects this append, which follows an entry that it lacks.
+	index := uint64(r.group.GetLastIndex()) + 10
+	leader.outboxes.sendToNode(r, 3, &envelope{kind: envelopeRaft, message: raftpb.Message{
+		Type: raftpb.MsgApp, Term: uint64(r.leader.term), Index: index, LogTerm: uint64(r.leader.term),
+		Entries: []raftpb.Entry{{Index: index + 1, Term: uint64(r.leader.term), Data: make([]byte, creditTestIntakeBytes)}},
+	}})
+	if leader.outboxes.HasCredit(leader.peers.GetPeer(3)) {
+		t.Fatal("the append has not used up the credit")
+	}
+	c.writeFor(virtualStep)
+	c.waitForCatchUp()
 }
 
 func TestEntryAboveTheWholeBudgetIsReplicated(t *testing.T) {

@@ -34,7 +34,7 @@ func (p *parts) connectPipelineParts(env *environment) {
 	}
 	p.appends = appendQueues{
 		environment: env, scheduler: &p.scheduler, health: &p.health, peers: &p.peers, storage: &p.storage, outboxes: &p.outboxes,
-		replicator: &p.replicator,
+		log: &p.log, replicator: &p.replicator,
 	}
 	p.pipeline = pipeline{
 		environment: env, scheduler: &p.scheduler, pacer: &p.pacer, health: &p.health, storage: &p.storage, log: &p.log, views: &p.views,

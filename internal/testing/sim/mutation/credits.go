@@ -32,6 +32,8 @@ var creditMutations = []Mutation{
 		newEdit("kv/store/store.go", "!peers.UsesCredit(payload)", "!peers.UsesCredit(nil)")),
 	newMutation("A distant follower grants no credit for entries in transit", inPackage("kv/store", "TestDistantFollowerThatKeepsUpGetsCreditForTheEntriesInTransit"),
 		newEdit(creditFile, "const transitFactor = 2", "const transitFactor = 0")),
+	newMutation("A rejected append keeps its credit until some other sync", inPackage("kv/store", "TestEntriesThatNeedNoSyncReturnTheirCredit"),
+		newEdit(appendQueueFile, "if aq.log.IsIdle() &&", "if false &&")),
 	newMutation("A lost grant is not requested again", inPackage("kv/store", "TestLostGrantIsRequestedAgain"),
 		newEdit(appendQueueFile, "aq.outboxes.SetBlocked(queue.peer, true)", "")),
 	newMutation("A delayed append leaves without a timer", inPackage("kv/store", "TestLostDelayedAppendIsRetransmitted"),
