@@ -104,4 +104,7 @@ An independent tester (a model) found no loss.
 - `TestRowsStayVisibleDuringRewrite` calls the rewrite itself, and `uncached-rows` counts its rewrites, so both still reach their case.
   `TestSublevelsOfAscendingKeysAreCompacted` no longer asserts that the sublevels first became many; its mutation shows that they do.
 
-Not tried: a nearly full disk, data from before release 0.6 beyond the upgrade tests, and any node above 500 MB.
+- 150,000 rows from commits 2d09ae0a, 27f54bb7 and 9720c0a7, with 100, 260 and 20 MiB free, were equal to a model after six kills of the new binary, after 40,000 deletions, and after a return to the old binary.
+- The scenarios `random`, `uncached-rows`, `merges`, `corruption`, `collected-scan`, `retention`, `hot-key`, `ascending-local` and `split-by-size` passed once each, and the storage packages under the race detector before the estimate changed.
+
+Not tried: any node above 500 MB, a slow disk, a limit of the container that falls while the node runs, and watches or backups during a postponed merge.
