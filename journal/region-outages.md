@@ -88,3 +88,17 @@ An independent tester (a model) ran real processes under checked load with trans
 | A partition that moves from a dead region to another, with no interval, stops the cluster. The members have excluded the dead voter, and only a commit ends that. The scripted simulation test leaves 5 s between the two | A known issue. A cluster of three nodes has always waited there, and the exclusion is what lets a node reboot during the outage |
 | After a power loss of the two running regions, the cluster waits for the dead one. The repair of commit 9720c0a7 had removed its voters by then | In the manual. It is the price of keeping that voter |
 | A rolling restart of six nodes with 13 s of downtime each shrank the system group to three voters, because the restarted nodes were in their stable period | Fixed: such a node takes a vote if the group would otherwise shrink |
+
+These passed, with 1 to 39 nodes:
+
+- While expanded: a further node, a partition that moves after 4 s, a power loss of all nodes, an old disk, an empty disk, a full disk, `drain`, `decommission` of nodes and of the region, backups, `recover`, and three read-only regions.
+- A rolling upgrade from commit 9720c0a7 and back, with reboots and a power loss. No request failed. A `finalize` during an outage starts the expansion.
+- With 39 nodes, one had 22 peers during the outage, and no request failed. Only the planner reads `MaxPeers`.
+- One zone after another down for 17 s, in one region and in two, after the fix.
+- Four idle nodes sent 165 messages per second with 24 expanded ranges, and 157 with 600.
+- A cluster built with the race detector, and 1,300 fresh seeds with region outages.
+
+The random tests seldom replaced a system voter before it was dead, because their dead node timeouts are at most 10 s or longer than the run.
+With a voter timeout of 3 s, 1,200 seeds of the simulation and 200 of the system group passed. The latter's test now has such runs.
+
+Not tried: an expansion of much data, or one that fills a disk midway.

@@ -25,22 +25,34 @@ func TestRandomFaults(t *testing.T) {
 	for seed := range limitSeeds(*seedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			runRandomFaults(t, seed)
+			runRandomFaults(t, seed, setShortDeadNodeTimeout)
 		})
 	}
 }
 
+// No node is dead in these runs, so the group replaces voters that the restart check still waits for.
+func TestRandomFaultsWithShortVoterTimeout(t *testing.T) {
+	for seed := range limitSeeds(*seedCount / 4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runRandomFaults(t, seed, func(config *Config) { config.VoterTimeout, config.StablePeriod = 3*time.Second, 4*time.Second })
+		})
+	}
+}
+
+func setShortDeadNodeTimeout(config *Config) { config.DeadNodeTimeout = 5 * time.Second }
+
 func TestRunsAreReproducible(t *testing.T) {
 	testkit.SkipIfShort(t)
-	first, second := runRandomFaults(t, 7), runRandomFaults(t, 7)
+	first, second := runRandomFaults(t, 7, setShortDeadNodeTimeout), runRandomFaults(t, 7, setShortDeadNodeTimeout)
 	requireEqual(t, "the byte counts of the second run", second.byteCounts, first.byteCounts)
 }
 
-func runRandomFaults(t *testing.T, seed uint64) *testCluster {
+func runRandomFaults(t *testing.T, seed uint64, setTimeouts func(*Config)) *testCluster {
 	t.Helper()
 	c := newTestCluster(t, seed, []int{3, 4, 6, 9}[seed%4], 50, func(config *Config) {
 		useSmallCheckpoints(config)
-		config.DeadNodeTimeout = 5 * time.Second
+		setTimeouts(config)
 	})
 	c.startAll()
 	allocated := make(map[meta.RangeID]bool)
