@@ -68,3 +68,28 @@ No run needed a snapshot. Once, with all three nodes and the generator on three 
 - A sender that restarts loses its queue, and takes its leases back. Its ranges then get snapshots, although the other survivor has their entries.
 - Ranges catch up in the order of the queue, so most become readable only near its end.
 - No run had a real disk, a region of several nodes, or an outage of more than a minute.
+
+## Independent test
+
+An independent tester (a model) found no lost write and no replicas that differ, and fixed two stalls. Both figures are from the simulation.
+
+| Stall | Cause | Before | After |
+|---|---|---|---|
+| A second voter fails during a catch-up, and a write waits for the whole queue | The stream kept advancing the range's last write, so the follower refused each incremental snapshot. The range now leaves the queue. Chunks in flight still cost one increment | 10 s, the whole queue | 5 s |
+| Over a round trip above 1 s, the window stays at 64 KiB | Each reply reset the timeout to 1 s, and each timeout reset the window. The timeout now follows the round trip | 54 s for 3.3 MB, against 12 s by snapshot | 11 s |
+
+Clusters of three or six processes with `--memory 256MiB` ran `bench` with transactions and watches, beside splits, TTLs, deletions of intervals and conditional writes. All replicas were then compared with each other, and the latter writes with a model.
+The faults were:
+
+- an outage beyond the retention, with a restart of the receiver and a crash of a sender during a stream
+- pauses, partitions, stalled, slow and full disks, and a slow link
+- a node that is replaced and decommissioned; its queues' files were removed
+- file systems of 700 MiB, where the queues were discarded at their limit and no write of `bench` failed
+- upgrades from 9720c0a7, with a rollback, and with a node that is down across `finalize`
+
+No node exceeded its memory. 2,500 seeds passed with log budgets of 1 to 2,000 bytes, more writes and no limit on the queues, since the ordinary ones stream only about 13 entries each.
+
+Still open:
+
+- With entries that each take over a second on the link (200 KiB at 125 KB/s), a stream repeats some, and sent up to 1.55 times the missed bytes.
+- Not tried: real disks, five voters on real processes, `recover` on real processes, and over 100 ranges.

@@ -52,3 +52,11 @@ so the counts vary widely. No answer was wrong.
 
 **Credit alone gained nothing**, as the third and fourth rows show. The log budget equals the former limit, so a follower that was far enough behind
 to lose messages needed snapshots anyway. The gain comes from knowing which entries were never sent, and queueing those on disk.
+
+## Independent test
+
+An independent tester (a model) ran the [tests of the catch-up](catch-up-stream.md#independent-test) with credit, and found no wrong answer.
+At 10 writes a second, the median latency equaled that of 9720c0a7. With values of 64 KiB and `--memory 128MiB`, 64 writers got 461 and 436 writes a second, against 458 twice, and the largest node took 120 and 126 MiB, against 116 and 123.
+
+Two seeds with `-transactions` exceeded the timeout for progress. Both had a credit of 200 bytes and a round trip of 146 ms, so a follower replayed about three entries per round trip.
+The first also showed that repeated entries held their credit until the next heartbeat's sync, which is fixed. After that fix, 1,200 seeds with those parameters passed, but the rate of the second was limited by the round trip alone, so such a seed can still fail.
