@@ -67,6 +67,8 @@ type Client struct {
 	commits   commitState
 	watches   watchState
 	memory    *budget.Budget
+	// readOverload tells a stall from a lasting overload.
+	readOverload overloadPeriod
 	// clock follows the pongs of all nodes.
 	clock *hlc.ClusterClock
 	// timeRequestedAt is the hlc.Instant of the last ping of requestTimeFromPeer.

@@ -2,6 +2,7 @@ package router
 
 import (
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -11,20 +12,41 @@ import (
 const (
 	// maxFollowerWait is how long a read that the leaseholder refuses as overloaded waits for a follower to close its timestamp.
 	maxFollowerWait = time.Second
-	// maxCapacityWait is the age up to which a small read that all replicas have refused pauses and asks them again.
+	// maxCapacityWait is the age, of a small read that all replicas have refused and of its overloadPeriod,
+	// up to which the read pauses and asks them again.
 	maxCapacityWait = 600 * time.Millisecond
+	// maxRefusalGap exceeds the pause of such a read, so its retries extend the overloadPeriod.
+	maxRefusalGap = 2 * maxBackoff
 )
 
 var errReplicasOverloaded = meta.NewOverloadedError(meta.ReasonReads, "no replica on the route has capacity for the read")
 
+// overloadPeriod is a series of reads that all replicas have refused, without a gap of maxRefusalGap.
+// It is safe for concurrent use.
+type overloadPeriod struct {
+	mutex                sync.Mutex
+	startedAt, refusedAt hlc.Instant
+}
+
+// recordRefusal returns the duration of the period so far.
+func (p *overloadPeriod) recordRefusal(now hlc.Instant) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.refusedAt == 0 || now.Sub(p.refusedAt) >= maxRefusalGap {
+		p.startedAt = now
+	}
+	p.refusedAt = max(p.refusedAt, now)
+	return now.Sub(p.startedAt)
+}
+
 // pauseOrRefuseRead follows a round in which no replica had capacity. A stall of a node or of its disk leaves a queue
-// that is gone soon after, so the read asks again. In a lasting overload, a retry would only displace another read,
-// so reads fail at once: the client has found a standing queue, or the nodes' refusals have spent the budget.
+// that is gone soon after, so the read asks again. In a lasting overload it fails at once, because its retry would only
+// displace another read.
 func (c *call) pauseOrRefuseRead(now hlc.Instant) {
 	isSmallRead := c.read != nil && !c.read.request.IsLarge() && !isMemoryExhausted(c.retry.LastError)
+	isBrief := isSmallRead && c.client.readOverload.recordRefusal(now) < maxCapacityWait
 	hasTime := now.Sub(c.startedAt) < min(maxCapacityWait, c.deadline.Sub(c.startedAt)/4)
-	nodes := c.client.nodes
-	if !isSmallRead || !hasTime || c.hedge != nil || nodes.HasStandingQueue(now) || !nodes.Budget.TryRetryRefusedRead(now) {
+	if !isBrief || !hasTime || c.hedge != nil || !c.client.nodes.Budget.TryRetryRefusedRead(now) {
 		c.operation.failCall(errReplicasOverloaded)
 	} else if resumeAt := now.Add(min(maxBackoff/2+rand.N(maxBackoff/2), c.deadline.Sub(now)/2)); c.beginWait() {
 		c.client.waiting.pauseCall(c, resumeAt, resumeAt) // It has its token.

@@ -35,6 +35,26 @@ func TestReadOutlastsABriefOverloadOfAllReplicas(t *testing.T) {
 	})
 }
 
+func TestRefusedReadIsRetriedOnlyAtTheStartOfEachOverload(t *testing.T) {
+	runWithoutHedging(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster, db *router.Client) {
+		getKey(t, db, "a", stale)
+		refuseReads(cluster, time.Hour)
+		measureRefusal := func() time.Duration {
+			startedAt := time.Now()
+			_, err := db.Get(newContext(t), []byte("a"), stale)
+			expectError(t, err, router.ErrOverloaded)
+			return time.Since(startedAt)
+		}
+		measureRefusal()
+		time.Sleep(200 * time.Millisecond)
+		expectAtMost(t, "duration of a refusal in a lasting overload", measureRefusal(), 50*time.Millisecond)
+
+		time.Sleep(time.Second)
+		refuseReads(cluster, 400*time.Millisecond)
+		getKey(t, db, "a", stale)
+	})
+}
+
 func TestLastingOverloadFailsReadsQuicklyWithFewRetries(t *testing.T) {
 	const readCount = 8000
 	runInVirtualTime(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster) {

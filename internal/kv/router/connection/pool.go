@@ -59,8 +59,6 @@ type Pool struct {
 	congestion routepolicy.Congestion
 	// shortestDial is the duration of a Go client's fastest dial in nanoseconds, or zero.
 	shortestDial atomic.Int64
-	// overloadedUntil is an hlc.Instant: the latest readLimiter.overloadedUntil of any connection.
-	overloadedUntil atomic.Int64
 	// isHedgingForced is false except in tests.
 	isHedgingForced atomic.Bool
 

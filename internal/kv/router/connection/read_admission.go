@@ -50,7 +50,6 @@ func (c *Conn) limitReadsLocked(now hlc.Instant) {
 		limiter.unlimitedAt = now
 	} else if limiter.hasRefusedRead && now.Sub(limiter.unlimitedAt) >= maxBurstDuration {
 		limiter.overloadedUntil = now.Add(overloadDuration)
-		c.node.pool.overloadedUntil.Store(int64(limiter.overloadedUntil))
 	}
 	// Only replies show that a queue has gone. Without this, each gap in an overloaded node's replies would admit
 	// maxReadsInFlight, and restart maxBurstDuration.
@@ -66,9 +65,6 @@ func (c *Conn) limitReadsLocked(now hlc.Instant) {
 	}
 	limiter.limit = int32(min(max(limiter.readsPerSecond*delay.Seconds(), spillReadCount), maxReadsInFlight))
 }
-
-// HasStandingQueue reports whether maxStandingQueueDelay applies to any connection.
-func (p *Pool) HasStandingQueue(now hlc.Instant) bool { return int64(now) < p.overloadedUntil.Load() }
 
 // hasQueueLocked reports whether the node answers, but has left requests unanswered for maxAge.
 // A ping shows only the queue in the sockets, because it overtakes the reads that missed the cache.
