@@ -71,3 +71,10 @@ The first run before was also slow in its phase of puts, so its machine may have
 
 The monitor already asked the store for its status through the ordinary queue, and waited without a limit, with the last answer as the truth.
 That wait is now the measurement. From 2 s on it fails `/readyz`, and `status` answers from the last sample with a warning, instead of timing out as "unreachable".
+
+## Independent test
+
+An independent tester (a model) found no wrong or undecided transaction, by reading or in these runs: the scenarios `transactions` and `transfers`, `transactions` twice with four of nine nodes on 9720c0a7, and 2,500 seeds with `-transactions`.
+One of those seeds, 77120228, missed the bound on progress: with an intake of 200 bytes, replication served one range after another, and the last waited for 55 s.
+In one mixed run, replicas needed 19 s to serve reads after a partition, while another load used the same three cores. Without that load, the same seed needed 1.2 s.
+The scenario `overload` missed its bound of 1 s on refusals (1.28 s, one run on three shared cores), which is a known issue. No node lost its readiness in bulk loads of 300 MB, or at three times the capacity for reads.

@@ -53,3 +53,10 @@ A node that is short of CPU time now counts no starting peer as healthy, and no 
 
 Three nodes of one core with 20,000 ranges, at half of their capacity, while one returns after 45 s: the tester counted 60,201 transfers, and 61 to 66% of the writes failed.
 One run now had 4 transfers and no failure. It also had the cheaper catch-up of the same day, with which the survivors stayed below 0.85 cores. So **this rule's own gain was not measured**.
+
+## Independent test
+
+An independent tester (a model) found that lease preferences, drains and a graceful stop take as long as on 9720c0a7, with 300 ranges and also just after a restart. In the simulation, a drain whose only willing follower lags by 2 s keeps
+the written ranges for as long as that lasts, and then completes. Bulk loads of 300 MB degraded no node. Repairs under heavy writes were not tried.
+
+At 30% packet loss, 3 of about 100 seeds delay writes, before and after these changes. `TestKnownIssuePacketLossDelaysWrites` again runs its five seeds at 30%, before the search at 45%.

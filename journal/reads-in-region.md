@@ -70,3 +70,25 @@ Without refused writes, the new client had 95.8 to 99.7% and the old one 94.5 to
 
 The scenario `overload-pause` exceeded its bound on the closed timestamp's lag in 5 of 8 runs with the new client, in 2 of 4 without its [rejoining of writes](repeated-writes.md), and in 1 of 3 with the old client.
 All but one of those runs had nodes of 9720c0a7. That is too few to tell the clients apart.
+
+## Independent test
+
+An independent tester (a model) offered 40,000 reads a second to fake nodes that answer about 16,000, in virtual time. The retries of refused reads had three faults, which are fixed:
+
+| Fault | 9720c0a7 | With the fault | Fixed |
+|---|---|---|---|
+| A gap of 100 ms in a node's replies lifted the limit on its queue, and restarted the 500 ms before the lower limit | Longest read 242 ms | 2.8 s | 0.9 s |
+| Retries went on in a lasting overload, where they only displace other reads | The same | 0.9 s | Under 250 ms in the third second |
+| Retries spent the whole budget, of which a write's retry needs half | A write with one retry took 147 ms | It timed out after 5 s | Under 1 s |
+
+**Open: long waits when all regions are overloaded.** Three real nodes shared one core, and served 70,000 to 105,000 of 250,000 uniform gets a second from one region. After 2 s of warm-up, the longest read took
+209 to 241 ms with the client of 9720c0a7 (four runs), 1,346 and 1,548 ms before these fixes, and 765 to 1,147 ms now (three runs). Both clients took over 1.2 s in the first second.
+Without the retries and without the 500 ms it still took 1,033 and 1,107 ms, so those are not the cause. The new windows are the suspect: they may pass the whole excess to a distant node at once. That was not traced.
+Refused reads were as many with either client, and no write failed.
+
+**`overload-pause` does not tell the clients apart.** On eight quiet cores, with today's nodes, it missed its bound on the lag in 3 of 6 runs with the new client, and in 3 of 4 with the old one. The first four pairs alternated.
+On nodes of 9720c0a7 it was 1 of 2 and 0 of 2. On today's nodes, writes of the flood got `outcome_unknown` in 4 of 6 runs with the new client (182 to 8,442) and in 1 of 4 with the old one (6,934).
+In a traced run, 2 of 1,079 such writes had rejoined an attempt, and a run without rejoining had them too.
+
+**A frozen or killed node** in a cluster of one region cost a read at most 25 ms, at 50 to 20,000 reads a second, and 23 ms with the old client.
+The model's test that went from 100 to 150 ms counts hedges, not latency. `TestOneDegradedNodeCostsAReaderOneRoundTrip` still bounds each read at 250 ms.

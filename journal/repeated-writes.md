@@ -31,3 +31,8 @@ The nonce made that harmless, but not cheap. The connection now keeps such an at
 
 Joining the two attempts on the node was rejected without a measurement. It needs an index of all writes in progress on the store's thread, and the repeat would still cross the network.
 A repeat on a new connection, and a step of a commit, are still sent again.
+
+## Independent test
+
+An independent tester (a model) ran 240 callers of the Go client for 100 s: increments with and without a request ID, conditional puts, and puts that were read back. One to three of three nodes were paused for 0.6 to 4 s at a time, during 221 lease transfers.
+Of 2,430 detached attempts, 454 had their reply taken and 78 were waited for again, and 11 connections were replaced. None of 118,154 acknowledged writes applied twice or was overwritten, and no definite failure had taken effect. Gateways were not tried.
