@@ -160,3 +160,22 @@ func TestBusyRangeLeavesIdleRangesTheirLogs(t *testing.T) {
 		oracle.Require(snapshotCount == 1, "%v has installed %d snapshots, expected that of the busy range", s.holder, snapshotCount)
 	})
 }
+
+// The leader has dropped the deletion together with the row, so no increment could remove the follower's copy.
+func TestFollowerLearnsOfACollectedDeletion(t *testing.T) {
+	t.Parallel()
+	p := newParameters(3)
+	p.node.Store.RetainedLogBytes, p.node.Store.Retention, p.node.System.MinRetention = 0, 2*time.Second, 2*time.Second
+	runScenario(t, p, func(s *scenario) {
+		s.requireWriteOfSize(1, 100)
+		s.requireEvent(time.Second, "the put on the follower", s.hasFollowerCaughtUp)
+		s.missEntries(time.Minute, func() {
+			s.requireWriteOfSize(1, 0)
+			s.requireEvent(50*time.Second, "the removal of the deleted row", func() bool {
+				key, err := s.holder.getStore().GetData().FindFirstKey(meta.Span{Start: s.makePut(1).Key})
+				return key == nil && err == nil && s.holder.getStore().GetHistory().GetStats().SortedRunCount == 0
+			})
+		})
+		s.requireProgress()
+	})
+}

@@ -91,7 +91,7 @@ var historyMutations = []Mutation{
 		newEdit("kv/snapshot/stager.go", "s.stage.ClearSpan(s.span)", "")),
 	newMutation("Snapshots: a staged one omits the records of request IDs", randomSeeds,
 		newEdit("kv/snapshot/stager.go", "VisitBlock(s.span, block, s.requests", "VisitBlock(s.span, block[:0], s.requests")),
-	newMutation("Snapshots: an incremental one omits a collected deletion", randomSeeds,
+	newMutation("Snapshots: an incremental one omits a collected deletion", inPackage("testing/sim", "TestFollowerLearnsOfACollectedDeletion"),
 		newEdit("kv/store/snapshot_receive.go", "state.LastWrite) > complete {", "state.LastWrite) > complete && false {")),
 	newMutation("A node collects history while it may have missed a hold", inPackage("testing/sim", "TestNodeThatMissesAPartialHoldCollectsNothing"),
 		newEdit("kv/store/history_compaction.go", "if !mg.health.liveness.IsGuaranteed(mg.now) {", "if false {")),
