@@ -59,4 +59,4 @@ One run now had 4 transfers and no failure. It also had the cheaper catch-up of 
 An independent tester (a model) found that lease preferences, drains and a graceful stop take as long as on 9720c0a7, with 300 ranges and also just after a restart. In the simulation, a drain whose only willing follower lags by 2 s keeps
 the written ranges for as long as that lasts, and then completes. Bulk loads of 300 MB degraded no node. Repairs under heavy writes were not tried.
 
-At 30% packet loss, 3 of about 100 seeds delay writes, before and after these changes. `TestKnownIssuePacketLossDelaysWrites` again runs its five seeds at 30%, before the search at 45%.
+At 30% packet loss, 4 of about 100 seeds delayed writes before these changes, and 3 after them. `TestKnownIssuePacketLossDelaysWrites` again runs its five seeds at 30%, before the search at 45%.

@@ -81,9 +81,10 @@ An independent tester (a model) offered 40,000 reads a second to fake nodes that
 | Retries went on in a lasting overload, where they only displace other reads | The same | 0.9 s | Under 250 ms in the third second |
 | Retries spent the whole budget, of which a write's retry needs half | A write with one retry took 147 ms | It timed out after 5 s | Under 1 s |
 
-**Open: long waits when all regions are overloaded.** Three real nodes shared one core, and served 70,000 to 105,000 of 250,000 uniform gets a second from one region. After 2 s of warm-up, the longest read took
-209 to 241 ms with the client of 9720c0a7 (four runs), 1,346 and 1,548 ms before these fixes, and 765 to 1,147 ms now (three runs). Both clients took over 1.2 s in the first second.
-Without the retries and without the 500 ms it still took 1,033 and 1,107 ms, so those are not the cause. The new windows are the suspect: they may pass the whole excess to a distant node at once. That was not traced.
+**Long waits when all regions are overloaded.** Three real nodes shared one core, and served 70,000 to 105,000 of 250,000 uniform gets a second from one region. After 2 s of warm-up, the longest read took
+209 to 241 ms with the client of 9720c0a7 (four runs), 1,346 and 1,548 ms before these fixes, and 765 to 1,147 ms after them (three runs). Both clients took over 1.2 s in the first second.
+Without the retries and without the 500 ms it still took 1,033 and 1,107 ms, so those are not the cause. The waits returned after 3 s, when a distant node stops counting as saturated.
+Its window could then be lifted at once, which passed it the whole excess. That window now lasts while the client's region is overloaded, and the longest read took 272, 320 and 398 ms, with generator delays of 45 to 69 ms. That is still above the old client's.
 Refused reads were as many with either client, and no write failed.
 
 **`overload-pause` does not tell the clients apart.** On eight quiet cores, with today's nodes, it missed its bound on the lag in 3 of 6 runs with the new client, and in 3 of 4 with the old one. The first four pairs alternated.

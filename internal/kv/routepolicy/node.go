@@ -184,7 +184,8 @@ func (n *Node) Update(distance Distance, shared *Congestion, now hlc.Instant) {
 	}
 	if n.window.Load() != 0 {
 		n.sinceMeasurement.addObservation(observed)
-		n.resizeWindowLocked(now)
+		// The excess of an overloaded region would reach a distant node at once, and fill its queue for a second.
+		n.resizeWindowLocked(distance.Bias != 0 || !shared.isLocalRegionOverloaded(now), now)
 	} else if n.slowSince != 0 && now.Sub(n.slowSince) >= n.detour {
 		n.setWindowLocked(n.computeWindowLocked(observed, MinHedgeDelay), now)
 	}
@@ -192,12 +193,12 @@ func (n *Node) Update(distance Distance, shared *Congestion, now hlc.Instant) {
 }
 
 // resizeWindowLocked raises the window at once, and lowers or lifts it only after a whole controlInterval.
-func (n *Node) resizeWindowLocked(now hlc.Instant) {
+func (n *Node) resizeWindowLocked(canLift bool, now hlc.Instant) {
 	observed, elapsed, window := n.sinceMeasurement, now.Sub(n.measuredAt), n.window.Load()
 	switch measuredWindow := n.computeWindowLocked(observed, max(elapsed, MinHedgeDelay)); {
 	case elapsed < controlInterval:
 		n.window.Store(max(window, measuredWindow))
-	case observed.totalLatency < time.Duration(window)*elapsed/2 && now.Sub(hlc.Instant(n.slowAt.Load())) >= minWindowLifetime:
+	case canLift && observed.totalLatency < time.Duration(window)*elapsed/2 && now.Sub(hlc.Instant(n.slowAt.Load())) >= minWindowLifetime:
 		// On average the window was less than half full, so the node can serve all reads.
 		n.setWindowLocked(0, now)
 	default:

@@ -7,6 +7,11 @@ func (c *Congestion) RecordLocalOverload(now hlc.Instant) {
 	c.overloadedAt.Store(int64(now))
 }
 
+func (c *Congestion) isLocalRegionOverloaded(now hlc.Instant) bool {
+	overloadedAt := hlc.Instant(c.overloadedAt.Load())
+	return overloadedAt != 0 && now.Sub(overloadedAt) < sampleLifetime
+}
+
 // isSaturated reports whether a node of another region has recently been slow while the client's region is overloaded.
 // The excess would fill any window, and each read that the node served would displace one of its own region.
 func (n *Node) isSaturated(shared *Congestion, now hlc.Instant) bool {
