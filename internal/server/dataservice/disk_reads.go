@@ -17,6 +17,8 @@ const (
 	maxInlineKeyCount = 32
 	// A goroutine that has not been idle for minIdleDuration is what its callers wait for, so it looks up keys only for a lone request.
 	minIdleDuration = 300 * time.Microsecond
+	// Many callers can send lone requests too, as through a gateway. So those get one key per inlineKeyInterval, which is about a tenth of the time.
+	inlineKeyInterval = 100 * time.Microsecond
 
 	// A connection that gets a batch of several requests every maxBatchInterval finishes its disk reads with the next batch.
 	// That saves a wake-up and a write per read. If no batch comes for pollTimeout, a timer finishes them.
@@ -28,11 +30,24 @@ const (
 	minPolledBatchCount, pausePenalty = 8, 20 * time.Millisecond
 )
 
+// attemptLimiter bounds the uncached keys that a busy connection's goroutine looks up.
+type attemptLimiter struct{ claimedAt hlc.Instant }
+
+// tryClaim returns false if a worker should look up the keyCount keys.
+func (l *attemptLimiter) tryClaim(now hlc.Instant, keyCount int) bool {
+	if keyCount > maxInlineKeyCount || now.Sub(l.claimedAt) < time.Duration(keyCount)*inlineKeyInterval {
+		return false
+	}
+	l.claimedAt = now
+	return true
+}
+
 // polledReads holds the reads whose loads wake no thread, because their connection's goroutine will soon run anyway.
 type polledReads struct {
 	// These belong to the connection's goroutine. steadyDuration is the time for which batches have kept coming.
 	steadyDuration time.Duration
 	lastBatchAt    hlc.Instant
+	attempts       attemptLimiter
 	// polledBatchCount counts the batches that have finished a read since the last timeout.
 	polledBatchCount int
 	// These describe the current batch so far. wasIdle is set at its first miss.
@@ -75,7 +90,10 @@ func (c *connection) tryMissInline(read *deferredRead) bool {
 		p.wasIdle = c.service.config.Time.ReadMonotonic().Sub(p.lastBatchAt) >= minIdleDuration
 	}
 	p.missedKeyCount += len(read.request.Keys)
-	if p.missedKeyCount > maxInlineKeyCount || !p.wasIdle && p.frameCount > 1 || !c.service.diskQueue.HasCapacity() {
+	if p.missedKeyCount > maxInlineKeyCount || !c.service.diskQueue.HasCapacity() {
+		return false
+	}
+	if !p.wasIdle && (p.frameCount > 1 || !p.attempts.tryClaim(p.lastBatchAt, len(read.request.Keys))) {
 		return false
 	}
 	c.attemptInline(read)

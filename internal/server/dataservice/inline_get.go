@@ -22,6 +22,7 @@ type InlineGetter struct {
 	reply          []byte
 	maxReplyLength int
 	isTooLarge     bool
+	attempts       attemptLimiter
 }
 
 // NewInlineGetter returns a getter whose answers are those of the KV server of client.
@@ -56,7 +57,7 @@ func (g *InlineGetter) AppendResponse(reply, encodedRequest []byte, caller *secu
 		return nil, nil
 	}
 	get := &deferredGet{getter: InlineGetter{service: g.service, gateway: g.gateway}, read: read}
-	if len(read.Keys) <= maxInlineKeyCount && g.service.diskQueue.HasCapacity() {
+	if g.service.diskQueue.HasCapacity() && g.attempts.tryClaim(g.service.config.Time.ReadMonotonic(), len(read.Keys)) {
 		get.read.Blocks = &get.blocks
 	}
 	extended, isMiss := get.tryAnswer(reply, g.service.config.Store)
