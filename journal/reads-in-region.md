@@ -93,3 +93,5 @@ In a traced run, 2 of 1,079 such writes had rejoined an attempt, and a run witho
 
 **A frozen or killed node** in a cluster of one region cost a read at most 25 ms, at 50 to 20,000 reads a second, and 23 ms with the old client.
 The model's test that went from 100 to 150 ms counts hedges, not latency. `TestOneDegradedNodeCostsAReaderOneRoundTrip` still bounds each read at 250 ms.
+
+**On overloaded nodes of 9720c0a7,** with the same load and all fixes, the longest read took 249 and 250 ms, and 190 and 225 ms with the old client. The new one was served 3 to 7% fewer reads. No write failed.
