@@ -122,6 +122,7 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 - [A third of the CPU](main-job.md)
 - [Where the time goes](time-breakdown.md)
 - [Where the time goes on 30 machines: the baseline](thirty-machines.md)
+- [Where the time goes on the slice](slice.md)
 - [Untuned inputs](wide-inputs.md)
 
 ## Correctness

@@ -183,3 +183,8 @@ With these bounds, one run of ten network faults at `--rate 300` had no wrong an
 | Golden formats omit `AbsentSince` | The new format had no golden value, and now has one |
 | `TestReplacedLeaseholderResolvesNothing`, a recovery's threshold, the three other former known issues, a resumed restore, blank lines in unquoted exports | As strict or stricter |
 | A sweep's model allows for a running flush; setups for `recover`, the heap limit and snapshots; renamed fields and mutations | They follow the code, with the same assertions otherwise |
+
+## A fault test whose setup changed
+
+`decommission` over HTTP now needs a ticket, so an independent tester's script for a system snapshot on a slow link stops in its setup.
+A copy that obtains the ticket passes, and fails on the parent of 70f8f492, which had the bug: the decommission is incomplete after 120 s. The project's own test of that bug is `TestSnapshotUsesALinkOfAnySpeed`.
