@@ -108,3 +108,9 @@ An independent tester (a model) found no loss.
 - The scenarios `random`, `uncached-rows`, `merges`, `corruption`, `collected-scan`, `retention`, `hot-key`, `ascending-local` and `split-by-size` passed once each, and the storage packages under the race detector before the estimate changed.
 
 Not tried: any node above 500 MB, a slow disk, a limit of the container that falls while the node runs, and watches or backups during a postponed merge.
+
+## Expiries that kept out the joins
+
+One of 14,000 new seeds (930011776) refused writes for over 5 s. Under a hold, an old version in a newer sorted run made an expiry due at each turn, although it had no input.
+Release 0.6 went on to a join in the same call. The new maintainer first measured the base in the background, and by then the next expiry was due, so the sorted runs passed their limit.
+A join now follows that measurement directly. The seed had a retention of 200 ms; with the default, the pause between two expiries leaves time for joins. `TestExpiriesWithoutAnInputLeaveTimeForJoins` failed before.

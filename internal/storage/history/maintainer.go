@@ -232,7 +232,12 @@ func (m *Maintainer) finishExpiry(plan *ExpiryPlan, unlimitedKeys [][]byte) {
 	m.runTask("measuring the base", func() (err error) {
 		baseBytes, err = m.store.estimateBaseBytes()
 		return err
-	}, func(bool) { m.schedule.estimate.baseBytes = baseBytes })
+	}, func(bool) {
+		c := m.host.GetConditions()
+		m.schedule.estimate.baseBytes, m.startedAt = baseBytes, c.Now
+		// The next expiry can be due already. If its limits let it collect nothing, such expiries would keep out all joins.
+		m.runJoin(m.store.newJoin(c.Threshold), func() { m.running = nil })
+	})
 }
 
 // runJoin is runMerge for a join, which may be nil.
