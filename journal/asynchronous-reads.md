@@ -73,6 +73,10 @@ So a scan of a written range took three attempts on average, and one in nine end
 | And prefetched filters, without the interval search | 41.8 | |
 | Before | 25.7, 33.3, 31.3 | 16 cores of a quiet machine, 15 s, alternating |
 | All, with the first admission filter | 34.7, 41.8, 37.8 | |
+| Before | 27.0, 29.9, 30.7 | The same, 10 s after a warm-up of 14 s, with later changes to storage in both |
+| All | 50.6, 51.7, 38.7 | The last run had four times the compaction writes of the second |
+| Before, with multi-key gets and scans | 5.8, 6.2, 6.1 | Read p99 126, 36 and 64 ms |
+| All | 7.3, 7.3, 8.2 | Read p99 15, 20 and 13 ms |
 
 On the slice's profile a miss now takes 40 µs, of which 10 are its submission. It took 81 on the same cores.
 
