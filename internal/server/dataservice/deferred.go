@@ -1,6 +1,8 @@
 package dataservice
 
 import (
+	"unsafe"
+
 	"github.com/tidemark-db/tidemark/internal/base/blockio"
 	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -11,6 +13,7 @@ import (
 // What a deferred request is charged besides its encoding. A large read also has a goroutine.
 const (
 	requestOverheadBytes   = 384
+	blockSetBytes          = int(unsafe.Sizeof(blockio.Set{}))
 	keyOverheadBytes       = 24
 	largeReadOverheadBytes = 16 << 10
 )
@@ -48,7 +51,7 @@ type deferredRead struct {
 
 // deferRead takes over c.request.
 func (c *connection) deferRead(frame dataprotocol.Frame, outcome readOutcome) {
-	size := len(frame.Body) + requestOverheadBytes + keyOverheadBytes*len(c.request.Keys)
+	size := len(frame.Body) + requestOverheadBytes + blockSetBytes + keyOverheadBytes*len(c.request.Keys)
 	hasGoroutine := c.request.IsLarge()
 	if hasGoroutine {
 		size += largeReadOverheadBytes
