@@ -61,6 +61,8 @@ A simulation of the real cache gave 9 to 19% fewer misses if a full cache admits
 
 A scan's first attempt requests a block of each layer, and for the base as many bytes as its rows probably take. A quarter of the sorted runs then need a second block, each of which shows only in a further attempt.
 So a scan of a written range took three attempts on average, and one in nine ended on a thread. Reading two blocks of each run would double its bytes, on a disk that scans already saturated.
+Requesting each layer's next block only once a scan fails again was built and dropped: 2.0 to 2.2 loads per scan instead of 2.0, and 66 KB instead of 50.
+In that run a third of the scans ended on a thread either way, probably because they lacked only blocks on their way into the page cache, which signal nothing.
 
 ## Measurements
 
@@ -90,3 +92,10 @@ One node with 1.5 M rows of 1,000 bytes, `--memory 384MiB` and evicted files, in
 | 64 | 82, 74, 82 | 148, 140, 147 |
 
 Ten connections with 4,000 reads a second each, as at full size, took 27.6 and 25.4 µs per read before, and 19.7 and 18.9 after, without the raw call.
+
+Under a seccomp filter that refuses io_uring, nine misses in ten were asynchronous. If it refuses AIO too, all wait on threads, at 61 µs per read instead of 35.
+
+## What is left
+
+One loop for sockets and disk was not built. With ten connections, the scheduler and its monitor thread are 16 to 25% of the CPU time, and `--max-procs 1` gave 17.5 µs per read instead of 19.
+A shared tick alone would not help, because a socket in Go's poller wakes a thread whether or not a goroutine waits. The sockets have to leave that poller, as those of `socket.BatchPoller` do, and still take writes and TLS.
