@@ -53,3 +53,26 @@ The leader's record of its frames would take a part of that back. In exchange, a
 
 The prototype's lead is its state: one cache line per range, in one array. Here a write visits its replica five times on the leader and three times on each follower,
 and each visit follows pointers into four to eight pages.
+
+## Bounds on what remains
+
+Each experiment is a change that is not usable as it is. It ran beside the unchanged build, twice, with 1.2 M puts. The figure is the change in the thread's CPU samples.
+
+| Experiment | 25,000 ranges | 1,000 ranges |
+|---|---|---|
+| The farther follower sends no acknowledgement, and the leader takes the nearer one's for both. No cumulative acknowledgement can make that follower cheaper | −7%, −2% | −1%, −3% |
+| Huge pages for the whole heap, which is about what a dense array saves in page walks | −10%, −5% | −8%, −2% |
+
+A pacing period of 16 ms instead of 4 ms, to put more writes in one entry, did not help `benchmarks/stores` either. The store's thread took 35% and 38% of a node's samples, against 35% and 33%.
+
+## Whole nodes
+
+Three alternating runs on eight reserved cores of a busy machine, before and after the three changes above and the [credit](peer-credits.md).
+
+| Measure | Before | After |
+|---|---|---|
+| `benchmarks/stores`, `batched/mix`: µs per read | 1.83, 2.20, 2.26 | 1.87, 1.98, 2.20 |
+| One node, puts of 32 bytes, 32,768 in flight: thousands a second | 224, 237, 254 | 242, 275, 323 |
+| The same: µs of CPU time per put | 6.25, 6.36, 6.75 | 5.57, 6.23, 6.48 |
+
+The first and last rows show no difference beyond the noise. In `benchmarks/slice`, the store's thread was only 4.4% of a node's CPU time before these changes.
