@@ -32,6 +32,8 @@ On a busy machine, pauses of the client turned polling off for two reads in five
 
 At first the connection's goroutine made every first attempt. With 64 callers on one connection and all files in the page cache, that served 132 to 161 thousand reads a second instead of 176 to 228,
 at less CPU time, because hits waited behind misses. Two lookups per batch still cost a sixth. Now a goroutine that has not been idle leaves a batch's misses to workers.
+**That did not close the gap:** on 8 quiet cores, 161 to 180 thousand instead of 204 to 247. A quarter of the lookups still ran inline, probably because the callers form one batch, which looks like an idle connection. On 3 cores no difference showed, nor in a later run on the 8 with a shorter warm-up: 131 to 161 before, 123 to 158 after, and 149 to 166 without any inline lookup.
+An independent tester (a model) found the same for gRPC and the pipeline, whose requests come singly. Those get one inline key per 100 µs.
 
 An ordinary system call wakes the runtime's monitor thread, which was a tenth of the CPU time with ten connections. Raw calls gave 15.7 and 17.3 µs per read instead of 19.7 and 18.9.
 One that blocks would stall the next garbage collection, so only `io_submit` is raw, and only while the disk has just answered.
