@@ -102,3 +102,12 @@ The random tests seldom replaced a system voter before it was dead, because thei
 With a voter timeout of 3 s, 1,200 seeds of the simulation and 200 of the system group passed. The latter's test now has such runs.
 
 Not tried: an expansion of much data, or one that fills a disk midway.
+
+## Two further seeds
+
+Two of 15,000 new seeds gave one region a range's majority.
+
+- **940008154 was a bug.** A leaseholder that was cut off from the system group had an assignment for a node whose record it lacked. It took the unknown region for a further one, and swapped that node in for a voter of another region.
+  A swap now waits until the leaseholder knows the region of each target. `TestSwapWaitsForTheRegionOfEachTarget` failed before.
+- **940009102 was the simulation's own order.** A random move named two nodes of one region, which suspends the oracle's check until the next fault phase. The leaseholder carried it out 15 s later, after the check had resumed.
+  The simulation is unchanged, so about one seed in 30,000 can fail like that. It should resume the check only once no store holds such a move.

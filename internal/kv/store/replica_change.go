@@ -133,7 +133,11 @@ func (mv *replicaMover) mustKeepExpansion(r *localReplica, isSurplus func(meta.R
 }
 
 // keepsRegionSpread is false if a swap would end a spread that the voters have before it, and that targets have too.
+// It is also false while this node does not know a target's region, because an assignment can overtake the node's record.
 func (mv *replicaMover) keepsRegionSpread(current *meta.Descriptor, targets []meta.NodeID, incoming, outgoing meta.Replica) bool {
+	if slices.ContainsFunc(targets, func(nodeID meta.NodeID) bool { return mv.getRegion(nodeID) == "" }) {
+		return false
+	}
 	voters := current.GetVoterSet().ListNodes()
 	if !mv.isSpread(voters) || !mv.isSpread(targets) {
 		return true
