@@ -1,9 +1,12 @@
 package routepolicy
 
 import (
+	"cmp"
 	"container/list"
 	"sync"
 	"time"
+
+	"github.com/google/btree"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 )
@@ -15,7 +18,8 @@ const (
 	minWindow                      = 4
 	// A burst, such as the backlog of a failover, may queue for maxWindowDelay. Beyond that the callers evidently do not slow down, so the queue
 	// is bounded by the limit until it has refused nothing for as long.
-	maxWindowDelay = 2 * time.Second
+	maxWindowDelay   = 2 * time.Second
+	grantOrderDegree = 16
 )
 
 // Window limits the concurrent requests to one node, from when that refuses one as overloaded until it has none.
@@ -26,19 +30,29 @@ type Window struct {
 	// limit is zero if there is none.
 	limit                    float64
 	decreasedAt, sheddingEnd hlc.Instant
-	waiters                  list.List
+	// waiters is in the order of arrival. grantOrder has the same waiters, and nextSequence numbers them.
+	waiters      list.List
+	grantOrder   *btree.BTreeG[*WindowWaiter]
+	nextSequence uint64
 }
 
 // WindowWaiter is a request that waits for a slot.
 type WindowWaiter struct {
 	// Granted is closed once the request has its slot.
-	Granted  chan struct{}
-	queuedAt hlc.Instant
-	element  *list.Element
+	Granted             chan struct{}
+	startedAt, queuedAt hlc.Instant
+	sequence            uint64
+	element             *list.Element
+}
+
+func isGrantedBefore(a, b *WindowWaiter) bool {
+	return cmp.Or(cmp.Compare(a.startedAt, b.startedAt), cmp.Compare(a.sequence, b.sequence)) < 0
 }
 
 // Acquire takes a slot, or else returns a queued waiter. It does neither if isRefused.
-func (w *Window) Acquire(now hlc.Instant) (waiter *WindowWaiter, isRefused bool) {
+// Waiters get their slots in the order of startedAt, the start of their call. A call that has already waited for a failover,
+// for another node's Window or for a refusal would otherwise time out behind later calls.
+func (w *Window) Acquire(startedAt, now hlc.Instant) (waiter *WindowWaiter, isRefused bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.hasSlotLocked() {
@@ -51,8 +65,13 @@ func (w *Window) Acquire(now hlc.Instant) (waiter *WindowWaiter, isRefused bool)
 			return nil, true
 		}
 	}
-	waiter = &WindowWaiter{Granted: make(chan struct{}), queuedAt: now}
+	waiter = &WindowWaiter{Granted: make(chan struct{}), startedAt: startedAt, queuedAt: now, sequence: w.nextSequence}
+	w.nextSequence++
 	waiter.element = w.waiters.PushBack(waiter)
+	if w.grantOrder == nil {
+		w.grantOrder = btree.NewG(grantOrderDegree, isGrantedBefore)
+	}
+	w.grantOrder.ReplaceOrInsert(waiter)
 	return waiter, false
 }
 
@@ -65,8 +84,14 @@ func (w *Window) Cancel(waiter *WindowWaiter) {
 	if waiter.element == nil {
 		w.releaseLocked()
 	} else {
-		w.waiters.Remove(waiter.element)
+		w.removeWaiterLocked(waiter)
 	}
+}
+
+func (w *Window) removeWaiterLocked(waiter *WindowWaiter) {
+	w.grantOrder.Delete(waiter)
+	w.waiters.Remove(waiter.element)
+	waiter.element = nil
 }
 
 // Release returns a slot. isAnswered is true if the node has served its request.
@@ -81,8 +106,8 @@ func (w *Window) Release(isAnswered bool) {
 
 func (w *Window) releaseLocked() {
 	for w.inFlightCount--; w.waiters.Len() > 0 && w.hasSlotLocked(); w.inFlightCount++ {
-		waiter := w.waiters.Remove(w.waiters.Front()).(*WindowWaiter)
-		waiter.element = nil
+		waiter, _ := w.grantOrder.Min()
+		w.removeWaiterLocked(waiter)
 		close(waiter.Granted)
 	}
 	if w.inFlightCount == 0 {

@@ -110,7 +110,7 @@ func (c *commitCall) acquireWindows(parts []transaction.Part) ([]*connection.Nod
 		deadline = c.getOverloadDeadline()
 	}
 	for i, leaseholder := range nodes {
-		waiter, isRefused := leaseholder.CommitWindow.Acquire(c.client.time.ReadMonotonic())
+		waiter, isRefused := leaseholder.CommitWindow.Acquire(c.startedAt, c.client.time.ReadMonotonic())
 		if waiter != nil && !c.waitForSignal(deadline, waiter.Granted) {
 			leaseholder.CommitWindow.Cancel(waiter)
 			isRefused = true
