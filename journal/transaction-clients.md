@@ -45,6 +45,17 @@ Now the limit per node alone paces the retries, the half counts from the takeove
 2,632 with only the new deadline, and none without the budget. The longer queue showed no gain alone in one run.
 Real nodes with 1,000 commits a second and windows of a sixteenth gave no usable total, because at a load average of 60 to 150 both versions often failed before the kill.
 
+That test still failed now and then: once in about eight runs for an independent tester (a model), and once in 50 runs of a repetition. The split of the router was suspected, wrongly.
+Each node's queue was first in, first out, so a commit joined its tail again for each leaseholder and after each refusal, behind commits that had started seconds later.
+The oldest commits have the earliest deadline for capacity, and five of them reached it. Slots are now granted in the order of the calls' starts, as throttled writes are.
+Ordering by deadline was rejected on paper, because commits with short timeouts would starve the others.
+
+| Version | Runs | Least time left before a commit's deadline for capacity, per run |
+|---|---|---|
+| 9720c0a7 | 10 | 264 to 654 ms |
+| First in, first out, after the split | 38 | 0 to 768 ms |
+| In the order of the starts (prototype with a heap) | 16 | 718 to 1,119 ms |
+
 ## The snapshot of `Transact`
 
 | Option | Assessment |
