@@ -122,7 +122,8 @@ func (r *concurrentRun) startFlush() {
 // startMerge starts an expiry, or else a join if one is needed.
 func (r *concurrentRun) startMerge(flushedThrough hlc.Timestamp) {
 	var plan *history.ExpiryPlan
-	if r.random.IntN(4) == 0 {
+	// Slow background work can leave only one turn per process, so the first expiry is not left to chance.
+	if r.random.IntN(4) == 0 || r.threshold.Load() == 0 {
 		threshold := max(hlc.Timestamp(r.threshold.Load()), flushedThrough-hlc.Timestamp(r.random.IntN(3000)))
 		r.threshold.Store(int64(threshold))
 		plan = &history.ExpiryPlan{Threshold: threshold, Limits: []history.Limit{{Threshold: threshold}}, OnFinish: func([][]byte) {}}
