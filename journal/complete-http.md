@@ -45,3 +45,8 @@ Every acknowledged write was stored with its timestamp, and none with a definite
 Roles, prefixes, rates, the owners of holds and the allowed origins held. The demo's suggested commands worked in their order.
 
 **Found** by reading: `deploy/nginx.conf` limited a body to 50 MiB, and a batch with many escapes can have 101 MiB. **Not tried:** a real proxy or browser, and wrong clocks.
+
+## The check of `bench` was too slow
+
+Its first version used strong scans, and took 7.5 s for 1 M rows in 20,000 ranges, nearly all of it round trips between regions. A fault test that gives `bench` 4 s to start then ran without its load.
+It now scans at the client's present timestamp, which nearby followers serve after a few hundred milliseconds.

@@ -67,6 +67,8 @@ func (c *Connection) CheckRowsOfLoad(ctx context.Context, load sample.Load) erro
 
 // checkRows takes ascending intervals.
 func (c *Connection) checkRows(ctx context.Context, shape sample.KeyShape, intervals []keyInterval) error {
+	// Nearby followers serve the present timestamp within a moment. Strong scans would each cross regions several times.
+	options := client.ReadOptions{Timestamp: c.GetClient().ReadClock()}
 	scans, ctx := errgroup.WithContext(ctx)
 	scans.SetLimit(concurrentScanCount)
 	for index := 0; index < len(intervals); {
@@ -77,14 +79,14 @@ func (c *Connection) checkRows(ctx context.Context, shape sample.KeyShape, inter
 		}
 		if start < end {
 			request := client.ScanRequest{Start: shape.AppendKey(nil, start), End: append(shape.AppendKey(nil, end-1), 0)}
-			scans.Go(func() error { return c.checkInterval(ctx, request) })
+			scans.Go(func() error { return c.checkInterval(ctx, request, options) })
 		}
 	}
 	return scans.Wait()
 }
 
-func (c *Connection) checkInterval(ctx context.Context, request client.ScanRequest) error {
-	for item, err := range c.GetClient().Scan(ctx, request, client.ReadOptions{}) {
+func (c *Connection) checkInterval(ctx context.Context, request client.ScanRequest, options client.ReadOptions) error {
+	for item, err := range c.GetClient().Scan(ctx, request, options) {
 		if err != nil {
 			return fmt.Errorf("look for the rows of other programs: %w", err)
 		}
