@@ -43,3 +43,9 @@ The run of 8 GiB was not repeated. The one before it was, and peaked at 3,943 Mi
 ## What remains
 
 After the disks of all three nodes had stalled, the runs with 83,000 ranges took over 30 s to accept their write rate again. The machine was overloaded, and short CPU profiles showed no dominant function.
+
+## Commits of 7 MB at the smallest memory
+
+An independent tester's script requires peaks of at most 192 MiB at `--memory 128MiB`. It failed in 4 of 12 runs after release 0.6 (161 to 210 MiB), and in 3 of 12 on that release (166 to 217).
+In the heap profiles, up to 36 MB of cursors for merges and splits, with one block of 1 MB per sorted run and no budget, coincide with 31 MB of proposed entries, 24 MB of write buffers and 16 MB of log buffers.
+Refusing commits below 25% of headroom kept 151 MiB, but let only 2 to 4 of about 25 through. Freeing large log buffers gave 188 MiB. Neither was kept; the cursors' blocks need a budget.
