@@ -245,6 +245,21 @@ func TestBusyReceiverGetsOneWindowOnce(t *testing.T) {
 	p.requireEnd(true)
 }
 
+// The receiver takes a second for whatever it has, as when it also restarts many replicas.
+func TestWindowGrowsForASlowReceiver(t *testing.T) {
+	p := newTestPair(t)
+	p.addEntries(1, 1000, 10_000)
+	for range 12 {
+		p.hasCapacity = true
+		p.runFor(100 * time.Millisecond)
+		p.hasCapacity = false
+		p.runFor(900 * time.Millisecond)
+	}
+	if p.applied[1] < p.queued[1] {
+		t.Fatalf("index %d of %d is applied after 12 s, expected all", p.applied[1], p.queued[1])
+	}
+}
+
 func TestFilesAreRemovedAsTheyAreSent(t *testing.T) {
 	p := newTestPair(t)
 	p.isLive = false

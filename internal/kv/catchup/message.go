@@ -12,6 +12,8 @@
 package catchup
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -115,6 +117,8 @@ type Message struct {
 	chunk    []byte // kindChunk
 	// maxWindowBytes is the sender's share of the receiver's memory.
 	maxWindowBytes int64 // kindAcknowledgement
+	// heldFor is the time from the arrival of the last finished chunk to the acknowledgement.
+	heldFor time.Duration // kindAcknowledgement
 	// refused lists the batches since the last acknowledgement that their replica has not appended.
 	refused []Batch // kindAcknowledgement
 }
@@ -131,7 +135,7 @@ func (m *Message) appendTo(buffer []byte) []byte {
 	if m.kind == kindChunk {
 		return append(buffer, m.chunk...)
 	}
-	buffer = wire.AppendInt(buffer, m.maxWindowBytes)
+	buffer = wire.AppendInt(wire.AppendInt(buffer, m.maxWindowBytes), m.heldFor)
 	for _, batch := range m.refused {
 		buffer = (&encodedBatch{Batch: batch}).appendTo(buffer)
 	}
@@ -150,7 +154,8 @@ func DecodeMessage(payload []byte) (*Message, error) {
 	case kindChunk:
 		m.chunk = decoder.ReadRest()
 	case kindAcknowledgement:
-		for m.maxWindowBytes = wire.ReadInt[int64](decoder); decoder.HasMore(); {
+		m.maxWindowBytes, m.heldFor = wire.ReadInt[int64](decoder), wire.ReadInt[time.Duration](decoder)
+		for decoder.HasMore() {
 			m.refused = append(m.refused, decodeBatch(decoder).Batch)
 		}
 	default:

@@ -58,16 +58,24 @@ type incomingStream struct {
 	id         snapshot.TransferID
 	receivedAt hlc.Instant
 	// received holds chunks by their sequence, from nextSequence on. It has gaps while some take a slower connection.
-	received     map[int][]byte
+	received     map[int]receivedChunk
 	nextSequence int
 	isDecoding   bool
 	// decoded holds, for each chunk, the appends that have not been delivered.
 	decoded     fifo.Queue[[]Append]
 	pending     fifo.Queue[pendingAppend]
 	pendingCost int
+	// arrivals has the time of arrival of each chunk from finishedCount to nextSequence, and finishedArrival that of the one before.
+	arrivals        fifo.Queue[hlc.Instant]
+	finishedArrival hlc.Instant
 	// finishedCount and refused are the content of the next acknowledgement.
 	finishedCount int
 	refused       []Batch
+}
+
+type receivedChunk struct {
+	data      []byte
+	arrivedAt hlc.Instant
 }
 
 type pendingAppend struct {
@@ -84,11 +92,12 @@ func (r *Receiver) HandleChunk(from meta.NodeID, m *Message) {
 	}
 	st := r.streams[index]
 	if st == nil || m.streamID > st.id {
-		st = &incomingStream{sender: from, id: m.streamID, received: map[int][]byte{}}
+		st = &incomingStream{sender: from, id: m.streamID, received: map[int]receivedChunk{}}
 		r.streams[index] = st
 	}
 	if m.streamID == st.id && m.sequence >= st.nextSequence && len(m.chunk) > 0 {
-		st.received[m.sequence], st.receivedAt = m.chunk, r.GetTime()
+		st.receivedAt = r.GetTime()
+		st.received[m.sequence] = receivedChunk{data: m.chunk, arrivedAt: st.receivedAt}
 	}
 }
 
@@ -119,16 +128,17 @@ func (r *Receiver) DeliverAppends() (hasDelivered bool) {
 }
 
 func (r *Receiver) startDecoding(st *incomingStream) {
-	chunk := st.received[st.nextSequence]
-	if chunk == nil || st.isDecoding || st.decoded.GetLength() >= maxDecodedCount {
+	chunk, isReceived := st.received[st.nextSequence]
+	if !isReceived || st.isDecoding || st.decoded.GetLength() >= maxDecodedCount {
 		return
 	}
 	delete(st.received, st.nextSequence)
+	st.arrivals.Append(chunk.arrivedAt)
 	st.nextSequence, st.isDecoding = st.nextSequence+1, true
 	var appends []Append
 	var err error
 	r.RunInBackground("decoding a catch-up", func() error {
-		appends, err = decodeChunk(chunk)
+		appends, err = decodeChunk(chunk.data)
 		return nil
 	}, func() {
 		if st.isDecoding = false; err != nil {
@@ -174,7 +184,8 @@ func (r *Receiver) finishAppends(st *incomingStream) {
 		}
 		st.pending.RemoveFirst(1)
 		if st.pendingCost -= first.cost; first.endsChunk {
-			st.finishedCount++
+			st.finishedCount, st.finishedArrival = st.finishedCount+1, st.arrivals.GetAll()[0]
+			st.arrivals.RemoveFirst(1)
 		}
 	}
 	if st.finishedCount > initialCount {
@@ -185,6 +196,7 @@ func (r *Receiver) finishAppends(st *incomingStream) {
 func (r *Receiver) sendAcknowledgement(st *incomingStream) {
 	m := Message{kind: kindAcknowledgement, streamID: st.id, sequence: st.finishedCount, refused: st.refused}
 	m.maxWindowBytes, st.refused = r.MemoryBytes/int64(len(r.streams)), nil
+	m.heldFor = r.GetTime().Sub(st.finishedArrival)
 	r.Send(st.sender, m.appendTo(nil))
 }
 

@@ -133,9 +133,9 @@ func (s *Sender) HandleReply(from meta.NodeID, m *Message) {
 	}
 	st.window.SetMemoryBytes(min(m.maxWindowBytes, s.GetLimits().WindowBytes/int64(len(s.queues))))
 	for _, chunk := range st.inflight[:count] {
-		roundTrip := now.Sub(chunk.sentAt)
-		st.window.RecordReply(chunk.sizeBytes, roundTrip)
-		st.timeout = min(max(2*roundTrip, minReplyTimeout), maxReplyTimeout)
+		// The window keeps the link free of a queue. One at the receiver only costs the memory that it has granted, and keeps it busy.
+		st.window.RecordReply(chunk.sizeBytes, max(now.Sub(st.inflight[count-1].sentAt)-m.heldFor, time.Microsecond))
+		st.timeout = min(max(2*now.Sub(chunk.sentAt), minReplyTimeout), maxReplyTimeout)
 		for i := range chunk.batches {
 			s.finishBatch(q, chunk.batches[i].Batch)
 		}

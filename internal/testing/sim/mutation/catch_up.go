@@ -58,4 +58,6 @@ var catchUpMutations = []Mutation{
 		newEdit("kv/store/catch_up_send.go", "case cs.outgoing.IsSendingIncrement(", "case false && cs.outgoing.IsSendingIncrement(")),
 	newMutation("Catch-up stream: its timeout ignores the round trip", inPackage("testing/sim", "TestCatchUpStreamWidensItsWindowOverALongRoundTrip"),
 		newEdit("kv/catchup/stream.go", "max(2*roundTrip, minReplyTimeout)", "minReplyTimeout")),
+	newMutation("Catch-up stream: a slow receiver shrinks its window", inPackage("kv/catchup", "TestWindowGrowsForASlowReceiver"),
+		newEdit("kv/catchup/stream.go", "-m.heldFor", "")),
 }
