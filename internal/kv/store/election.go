@@ -10,8 +10,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
 
-// silencePerProbeDelay relates the time since a leader's last message to the delay between the probes of a follower that is behind.
-const silencePerProbeDelay = 8
+// lagPerProbeDelay relates the lag of a follower to the delay between its probes.
+const lagPerProbeDelay = 8
 
 // elector runs the election.Search of each follower whose range is unserved.
 type elector struct {
@@ -39,11 +39,12 @@ func (el *elector) reconcileFollower(r *localReplica) {
 	// An announcer that stays behind its follower has been deposed, and learns that from the answer to its heartbeat.
 	if index != r.state.AppliedIndex && !el.scheduler.waitForBurst(r) {
 		silence, delay := el.now.Sub(r.search.LeaderContactAt), retransmitTimeout
-		if silence >= retransmitTimeout {
-			el.outboxes.sendToNode(r, announcer.ID, &envelope{kind: envelopeProbe})
-		}
 		if index > r.state.AppliedIndex {
-			delay = min(max(silence/silencePerProbeDelay, delay), election.MaxBackoff) // A leader sends nothing while the range waits for its catch-up.
+			// A leader sends nothing while the range waits for its catch-up.
+			delay = min(max(el.health.measureLag(r.getClosed())/lagPerProbeDelay, delay), election.MaxBackoff)
+		}
+		if silence >= delay {
+			el.outboxes.sendToNode(r, announcer.ID, &envelope{kind: envelopeProbe})
 		}
 		el.scheduler.wakeAfter(r, delay)
 	}
