@@ -170,6 +170,15 @@ func (s *Sender) GetUnsentBytes(target meta.NodeID) int64 {
 	return 0
 }
 
+// GetRemainingBytes returns the size of the queue for target, with the chunks that it has not applied.
+func (s *Sender) GetRemainingBytes(target meta.NodeID) int64 {
+	sizeBytes := s.GetUnsentBytes(target)
+	if q := s.findQueue(target); q != nil {
+		sizeBytes += q.stream.window.GetInflightBytes()
+	}
+	return sizeBytes
+}
+
 // GetDiskBytes returns the size of all queues on disk.
 func (s *Sender) GetDiskBytes() (sizeBytes int64) {
 	for _, q := range s.queues {

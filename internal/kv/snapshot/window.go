@@ -27,6 +27,9 @@ func NewWindow() Window { return Window{limitBytes: minWindowBytes} }
 // IsOpen reports whether another message may be sent.
 func (w *Window) IsOpen() bool { return w.inflightBytes < w.limitBytes }
 
+// GetInflightBytes returns the size of the unanswered messages.
+func (w *Window) GetInflightBytes() int64 { return w.inflightBytes }
+
 // GetChunkBytes returns the size of the next message.
 func (w *Window) GetChunkBytes() int { return int(w.limitBytes / maxInflightChunks) }
 

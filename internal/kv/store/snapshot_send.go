@@ -33,7 +33,7 @@ func (ss *snapshotSource) handleMissingReplica(r *localReplica, missing meta.Rep
 // reliesOnQueue reports whether follower needs no snapshot beside its catch-up queue. A waiting request takes whichever comes first.
 func (ss *snapshotSource) reliesOnQueue(r *localReplica, follower *raftdriver.Follower) bool {
 	_, isQueued := ss.queues.FindRange(r.getRangeID(), follower.Replica)
-	return isQueued && (ss.getCatchUpPriority(r, follower) != snapshot.PriorityAwaited || ss.queues.GetUnsentBytes(follower.NodeID) <= r.getSnapshotBytes())
+	return isQueued && (ss.getCatchUpPriority(r, follower) != snapshot.PriorityAwaited || ss.queues.GetRemainingBytes(follower.NodeID) <= r.getSnapshotBytes())
 }
 
 func (r *localReplica) makeSnapshotRequest(target meta.Replica) snapshot.Request {
