@@ -130,17 +130,14 @@ func TestLostGrantIsRequestedAgain(t *testing.T) {
 }
 
 func TestEntriesThatWaitForCreditBeyondTheLogBudgetGoToACatchUpQueue(t *testing.T) {
-	// Of the ten written ranges, one whose deferred acknowledgement arrives after the end of its stream still asks for a snapshot.
-	const maxSnapshotCount = 2
 	c := startCreditTest(t, func(config *Config) { config.RetainedLogBytes = creditTestIntakeBytes })
 	c.slowFollower.isSyncStalled = true
 	c.writeFor(1200 * time.Millisecond)
 	c.slowFollower.isSyncStalled = false
 	c.writeFor(time.Second)
 	c.waitForCatchUp()
-	if counts := c.slowFollower.store.counts; counts.SnapshotCount > maxSnapshotCount || counts.CatchUpEntryCount == 0 {
-		t.Errorf("the follower got %d snapshots and %d entries from a catch-up queue, expected entries and at most %d snapshots",
-			counts.SnapshotCount, counts.CatchUpEntryCount, maxSnapshotCount)
+	if counts := c.slowFollower.store.counts; counts.SnapshotCount > 0 || counts.CatchUpEntryCount == 0 {
+		t.Errorf("the follower got %d snapshots and %d entries from a catch-up queue, expected only entries", counts.SnapshotCount, counts.CatchUpEntryCount)
 	}
 }
 

@@ -32,6 +32,10 @@ func (cd *catchUpDestination) DeliverAppend(from meta.NodeID, a *catchup.Append,
 	if r == nil && hasPendingAppends || r != nil && cd.isAboutToPassCheck(r) {
 		return false
 	}
+	// Raft ignores all of an append that starts below its commit index. Once the replica has applied those entries, they are cut off.
+	if r != nil && meta.LogIndex(a.Entries[0].Index) <= r.group.GetLastIndex() && r.state.AppliedIndex < a.LastIndex && r.hasUnfinishedReady() {
+		return false
+	}
 	entries, previousTerm := a.Entries, uint64(a.PreviousTerm)
 	// An append that overlaps the log would need a Raft node. Applied entries are the same on all replicas.
 	for r != nil && len(entries) > 1 && meta.LogIndex(entries[0].Index) <= r.state.AppliedIndex {
@@ -64,10 +68,14 @@ func (cd *catchUpDestination) GetProgress(batch catchup.Batch) catchup.Progress 
 		return catchup.ProgressRefused
 	case r.state.AppliedIndex >= batch.LastIndex:
 		return catchup.ProgressApplied
-	case r.isPersisting() || r.group.HasReady() || meta.LogIndex(r.group.GetHardState().Commit) > r.state.AppliedIndex:
+	case r.hasUnfinishedReady():
 		return catchup.ProgressPending
 	}
 	return catchup.ProgressRefused
+}
+
+func (r *localReplica) hasUnfinishedReady() bool {
+	return r.isPersisting() || r.group.HasReady() || meta.LogIndex(r.group.GetHardState().Commit) > r.state.AppliedIndex
 }
 
 func (s *Store) handleCatchUpMessage(from meta.NodeID, payload []byte) error {

@@ -130,7 +130,7 @@ func (sd *snapshotDestination) AcceptSnapshot(from meta.NodeID, header *snapshot
 		sd.applier.applyAllCommitted(r)
 	}
 	for _, other := range sd.replicas.listOverlapping(sn.State.Descriptor) {
-		if other.isPersisting() || other.group.HasReady() || meta.LogIndex(other.group.GetHardState().Commit) > other.state.AppliedIndex {
+		if other.hasUnfinishedReady() {
 			return snapshot.VerdictPostponed
 		}
 	}

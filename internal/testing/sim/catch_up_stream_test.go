@@ -323,7 +323,7 @@ func TestWaitingWriteOvertakesACatchUpQueue(t *testing.T) {
 		s.requireWriteOfSize(splitKey, streamedValueBytes)
 		s.follower.startProcess()
 		s.waitForStreamedEntries()
-		s.follower.slowDisk = slowDisk{until: s.now + time.Minute, syncLatency: 300 * time.Millisecond}
+		s.slowDownNetwork(s.follower, slowNetwork{timePerByte: 5 * time.Microsecond}, time.Minute)
 		s.otherFollower.crashProcess()
 		w := s.startPut(s.holder, splitKey)
 		s.requireEvent(progressTimeout, "the write", func() bool { return w.acknowledgedAt != 0 })

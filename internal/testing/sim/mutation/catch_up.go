@@ -57,7 +57,9 @@ var catchUpMutations = []Mutation{
 	newMutation("Catch-up stream: it outdates each increment that a write waits for", inPackage("testing/sim", "TestWaitingWriteOvertakesAQueueWithEntriesOfItsRange"),
 		newEdit("kv/store/catch_up_send.go", "case cs.outgoing.IsSendingIncrement(", "case false && cs.outgoing.IsSendingIncrement(")),
 	newMutation("Catch-up stream: its timeout ignores the round trip", inPackage("testing/sim", "TestCatchUpStreamWidensItsWindowOverALongRoundTrip"),
-		newEdit("kv/catchup/stream.go", "max(2*roundTrip, minReplyTimeout)", "minReplyTimeout")),
+		newEdit("kv/catchup/stream.go", "max(2*now.Sub(chunk.sentAt), minReplyTimeout)", "minReplyTimeout")),
 	newMutation("Catch-up stream: a slow receiver shrinks its window", inPackage("kv/catchup", "TestWindowGrowsForASlowReceiver"),
 		newEdit("kv/catchup/stream.go", "-m.heldFor", "")),
+	newMutation("Catch-up stream: a batch starts below the commit index", inPackage("kv/store", "TestEntriesThatWaitForCreditBeyondTheLogBudgetGoToACatchUpQueue"),
+		newEdit("kv/store/catch_up_receive.go", "a.LastIndex && r.hasUnfinishedReady()", "a.LastIndex && false")),
 }
