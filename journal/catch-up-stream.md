@@ -54,20 +54,39 @@ Three nodes, with their data in tmpfs and round trips of 64 to 146 ms. `bench` c
 
 | Scenario | Missed | Stream | Until ready | Returning node until then | Failed writes |
 |---|---|---|---|---|---|
-| *Busy*, while only leaders queued | 454 MB | | 15 s | | None |
+| *Busy*, three runs, which first look at the node after 15 s | 454 MB | | At most 15 s | | None |
 | *Busy*, with a profile | 454 MB, and 130 until ready | 563 MB | 8.6 s | 13.4 CPU-seconds; 1,371 MB written | None |
 | *Idle*, three runs | 41 MB | 41, 45, 41 MB | | | |
 | 25,000 ranges, of which a tenth get 12,000 writes of 1,000 bytes a second; `--memory 1GiB`, `--retention 20s`; down for 60 s | 734 MB | 662, 672, 671 MB | 5.8, 7.9, 6.5 s | 8.4 to 10.3 CPU-seconds; 1,536 to 1,892 MB written | None |
 | 1,000 ranges, which all get 12,000 writes of 256 bytes a second; down for 60 s | 198 MB | 185, 185, 186 MB | 4.5, 5.7, 5.5 s | 9.8 to 11.6 CPU-seconds; 464 to 475 MB written | None |
+| 5,000 ranges, of which a tenth get 6,000 writes of 1,000 bytes a second, on ext4 and three shared cores; down for 60 s | 367 MB | 392 MB | 5.0 s | 5.5 CPU-seconds; 853 MB written | None |
 
 No run needed a snapshot. Once, with all three nodes and the generator on three shared cores, 34,689 writes failed during a catch-up at 25,000 writes a second; a second such run failed none. The cause was not traced.
+
+### Many ranges
+
+With 250,000 ranges on each node, the stream crawled for its first 10 s. The returning node was busy with its replicas, and the window took that delay for a queue on the link.
+Each waiting range also probed its leader every 400 ms. Now an acknowledgement says how long its chunk waited at the receiver, and probes are spaced by an eighth of the lag.
+The two changes were measured only together, in one run each, with nodes of two cores, `--memory 8GiB` and 18,000 writes of 256 bytes a second. The node was down for 40 s, and missed 198 MB.
+
+| Ranges | Until ready | CPU-seconds | Written | Failed writes after the restart |
+|---|---|---|---|---|
+| 250,000, before | 21.3 s | 20.3 | 644 MB | 40,790, and 39,228 before the restart |
+| 250,000, after | 8.0 s | 12.1 | 572 MB | None |
+| 1,000, before, on another machine | 4.6, 9.1, 3.9 s | 6.9, 14.2, 6.0 | 532 to 588 MB | None |
+| 1,000, after, at the same time | 4.7, 7.6, 3.8 s | 7.7, 13.2, 6.4 | 436 to 540 MB | None |
+
+With 1,000 ranges nearly everything was still in memory, and two of those six runs installed 2 and 4 snapshots. On that other machine, no run with 250,000 ranges ended within 165 s, with or without the changes; their phase was not recorded.
+A node with 250,000 ranges and `--memory 2GiB` is over its memory, and on one core it did not catch up in 90 s.
+
+A follower that had committed entries and not applied them refused an overlapping batch, because Raft ignores an append that starts below its commit index. Such a batch now waits for the apply.
 
 ## What remains
 
 - The receiver is limited by CPU time. In *busy*, its two cores went to the store's thread (31%), loading the read cache (18%) and checkpoints (17%).
 - A sender that restarts loses its queue, and takes its leases back. Its ranges then get snapshots, although the other survivor has their entries.
 - Ranges catch up in the order of the queue, so most become readable only near its end.
-- No run had a real disk, a region of several nodes, or an outage of more than a minute.
+- Only one run had a real disk, and none had a region of several nodes or an outage of more than a minute.
 
 ## Independent test
 
