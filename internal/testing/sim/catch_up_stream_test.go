@@ -314,21 +314,34 @@ func TestCatchUpStreamHasNoUncommittedEntry(t *testing.T) {
 
 func TestWaitingWriteOvertakesACatchUpQueue(t *testing.T) {
 	t.Parallel()
-	runScenario(t, newStreamParameters(2), func(s *scenario) {
-		s.requireLease(splitKey, s.holder)
-		s.stopMachine(s.follower)
-		for range 200 {
-			s.requireWriteOfSize(0, streamedValueBytes)
-		}
-		s.requireWriteOfSize(splitKey, streamedValueBytes)
-		s.follower.startProcess()
-		s.waitForStreamedEntries()
-		s.slowDownNetwork(s.follower, slowNetwork{timePerByte: 5 * time.Microsecond}, time.Minute)
-		s.otherFollower.crashProcess()
-		w := s.startPut(s.holder, splitKey)
-		s.requireEvent(progressTimeout, "the write", func() bool { return w.acknowledgedAt != 0 })
-		oracle.Require(!s.hasFollowerCaughtUp(), "the write has waited for the whole queue")
-	})
+	// Either fault makes the queue last several times as long as the election and the write.
+	for name, slowDownFollower := range map[string]func(*scenario){
+		"slow link": func(s *scenario) {
+			s.slowDownNetwork(s.follower, slowNetwork{timePerByte: 5 * time.Microsecond}, time.Minute)
+		},
+		"slow disk": func(s *scenario) {
+			s.follower.slowDisk = slowDisk{until: s.now + time.Minute, syncLatency: 300 * time.Millisecond}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runScenario(t, newStreamParameters(2), func(s *scenario) {
+				s.requireLease(splitKey, s.holder)
+				s.stopMachine(s.follower)
+				for range 400 {
+					s.requireWriteOfSize(0, streamedValueBytes)
+				}
+				s.requireWriteOfSize(splitKey, streamedValueBytes)
+				s.follower.startProcess()
+				s.waitForStreamedEntries()
+				slowDownFollower(s)
+				s.otherFollower.crashProcess()
+				w := s.startPut(s.holder, splitKey)
+				s.requireEvent(progressTimeout, "the write", func() bool { return w.acknowledgedAt != 0 })
+				oracle.Require(!s.hasFollowerCaughtUp(), "the write has waited for the whole queue")
+			})
+		})
+	}
 }
 
 // Without the limit, the follower would copy the retry records of all its missed splits at once.
