@@ -42,10 +42,10 @@ var variants = map[string]variant{
 // settings are the command's flags.
 type settings struct {
 	harness.Profile
-	variantNames                        []string
-	baseline, profileDirectory, apiName string
-	repeatCount, valueBytes             int
-	scale                               float64
+	variantNames                            []string
+	baseline, profileDirectory, apiName     string
+	repeatCount, valueBytes, generatorCount int
+	scale                                   float64
 }
 
 func main() {
@@ -63,6 +63,7 @@ func main() {
 		return nil
 	})
 	flags.Float64Var(&s.scale, "scale", 1, "`factor` for the rates, on a machine with fewer cores")
+	flags.IntVar(&s.generatorCount, "generators", 10, "`number` of generator processes, each with its own connection to every node")
 	flags.IntVar(&s.valueBytes, "value-size", 1000, "`bytes` per value")
 	flags.StringVar(&s.apiName, "interface", "client", "`API` of the generator: client, pipeline, grpc or http")
 	flags.StringVar(&s.baseline, "baseline", "", "`path` of another build, whose runs alternate with those of --tidemark")

@@ -20,6 +20,8 @@ const (
 	evictionInterval = 250 * time.Millisecond
 	// samplingMargin keeps the counters and the CPU profile inside the measured period.
 	samplingMargin = 3 * time.Second
+	// startDelay is the time in which all generators connect.
+	startDelay = 3 * time.Second
 )
 
 var resultColumns = []string{
@@ -76,15 +78,15 @@ func (r *clusterRun) measureVariant(ctx context.Context, name string) error {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	bench, err := r.demo.StartBench(ctx, r.scale*variants[name].rateFactor*r.ReadsPerSecond, "--expect-loaded", fmt.Sprint("--seed=", r.seed),
-		"--workload", workloadPath, "--interface", r.apiName, "--warm-up", r.GetWarmUp().String(), "--duration", r.Duration.String())
-	if err != nil {
-		return err
-	}
 	var report *workload.Report
 	var rates counters
-	group.Go(func() (err error) { report, err = bench.WaitForReport(); return err })
-	if retry.SleepFor(ctx, r.GetWarmUp()+samplingMargin) == nil {
+	group.Go(func() (err error) {
+		report, err = r.demo.RunGenerators(ctx, r.generatorCount, time.Now().Add(startDelay), r.scale*variants[name].rateFactor*r.ReadsPerSecond,
+			"--expect-loaded", fmt.Sprint("--seed=", r.seed), "--workload", workloadPath, "--interface", r.apiName,
+			"--warm-up", r.GetWarmUp().String(), "--duration", r.Duration.String())
+		return err
+	})
+	if retry.SleepFor(ctx, startDelay+r.GetWarmUp()+samplingMargin) == nil {
 		sampledDuration := max(time.Second, r.Duration-2*samplingMargin)
 		group.Go(func() (err error) { rates, err = r.measureCounterRates(ctx, sampledDuration); return err })
 		if r.profileDirectory != "" {
