@@ -24,6 +24,9 @@ type Conn struct {
 	batched atomic.Pointer[io.ReadCloser]
 	// impaired is nil without fault injection.
 	impaired *impairedOutput
+	// These belong to the reader, and to polling.go.
+	isPolled           bool
+	remainingPollBytes int
 }
 
 // socketCall is the state of the calls in one direction, so that a call allocates no closure.
@@ -35,6 +38,8 @@ type socketCall struct {
 	size     int
 	err      error
 	attempt  func(descriptor uintptr) (isFinished bool)
+	// onWait, unless nil, is called before each wait.
+	onWait atomic.Pointer[func()]
 }
 
 // New returns a connection that behaves like conn, with fewer thread wake-ups.
@@ -52,6 +57,9 @@ func (c *socketCall) bindSystemCall(call func(descriptor uintptr, data []byte) (
 			c.size, c.err = call(descriptor, c.data)
 		}
 		if c.err == syscall.EAGAIN { //nolint:errorlint // As above.
+			if onWait := c.onWait.Load(); onWait != nil && c.mustWait {
+				(*onWait)()
+			}
 			c.size, c.err = 0, nil
 			return !c.mustWait
 		}
@@ -73,17 +81,21 @@ func (c *socketCall) runLocked(name string, poll func(func(uintptr) bool) error,
 	return c.size, nil
 }
 
-func (s *Conn) Read(buffer []byte) (int, error) {
+func (s *Conn) Read(buffer []byte) (size int, err error) {
 	if batched := s.batched.Load(); batched != nil {
 		return (*batched).Read(buffer)
 	}
 	s.reader.mutex.Lock()
 	defer s.reader.mutex.Unlock()
-	size, err := s.reader.runLocked("read", s.raw.Read, buffer, true)
+	if s.isPolled {
+		size, err = s.readPolledLocked(buffer)
+	} else {
+		size, err = s.reader.runLocked("read", s.raw.Read, buffer, true)
+	}
 	if size == 0 && err == nil && len(buffer) > 0 {
 		return 0, io.EOF
 	}
-	if s.impaired != nil {
+	if s.impaired != nil && size > 0 {
 		s.impaired.WaitToReceive(size)
 	}
 	return size, err

@@ -3,7 +3,6 @@ package dataservice
 import (
 	"sync"
 
-	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 )
 
@@ -23,8 +22,9 @@ type completionQueue struct {
 	// hasWork is signalled when queued gets its first entry, and by closeQueue.
 	hasWork              sync.Cond
 	isDraining, isClosed bool
-	// takenAt, the time of the last swapCompletions, and responder belong to the draining goroutine.
-	takenAt   hlc.Instant
+	// While isPolled is true, ServeTick takes the entries, and none wakes a goroutine.
+	isPolled bool
+	// responder belongs to the draining goroutine.
 	responder responder
 }
 
@@ -32,12 +32,35 @@ func (c *connection) queueCompletion(finished completion) {
 	queue := &c.completions
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	if queue.queued = append(queue.queued, finished); !queue.isDraining {
+	if queue.queued = append(queue.queued, finished); len(queue.queued) == 1 {
+		c.wakeDrainerLocked()
+	}
+}
+
+func (c *connection) wakeDrainerLocked() {
+	switch queue := &c.completions; {
+	case queue.isPolled || len(queue.queued) == 0:
+	case queue.isDraining:
+		queue.hasWork.Signal()
+	default:
 		queue.isDraining, queue.hasWork.L = true, &queue.mutex
 		go c.drainCompletions()
-	} else if len(queue.queued) == 1 {
-		queue.hasWork.Signal()
 	}
+}
+
+func (c *connection) setCompletionsPolled(isPolled bool) {
+	c.completions.mutex.Lock()
+	defer c.completions.mutex.Unlock()
+	c.completions.isPolled = isPolled
+	c.wakeDrainerLocked()
+}
+
+// takeQueued is swapCompletions without a wait.
+func (q *completionQueue) takeQueued(empty []completion) (batch []completion) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	batch, q.queued = q.queued, empty
+	return batch
 }
 
 // swapCompletions waits for completions, and exchanges them with the empty buffer. It returns none only after closeQueue.
@@ -64,27 +87,34 @@ func (q *completionQueue) closeQueue() {
 func (c *connection) drainCompletions() {
 	queue := &c.completions
 	for batch := queue.swapCompletions(nil); len(batch) > 0; batch = queue.swapCompletions(batch[:0]) {
-		queue.takenAt = c.service.config.Time.ReadMonotonic()
 		queue.responder.freeBytes = c.client.GetBufferBytes()
-		charged, hasChargedWrite := batch[:0], false
-		for _, finished := range batch {
-			finished.appendReply(&queue.responder)
-			// The client may send further writes as soon as it has these replies. One charge keeps the connection from counting as idle.
-			if _, isWrite := finished.(*deferredWrite); isWrite && hasChargedWrite {
-				finished.releaseMemory()
-			} else {
-				charged, hasChargedWrite = append(charged, finished), hasChargedWrite || isWrite
-			}
-			if queue.responder.needsFlush() {
-				c.flushReplies(&queue.responder)
-			}
-		}
-		c.flushReplies(&queue.responder)
-		for _, finished := range charged {
-			finished.releaseMemory()
-		}
-		clear(batch)
+		c.sendCompletions(batch, &queue.responder)
 	}
+}
+
+// sendCompletions writes the replies of batch behind those that replies holds, and clears batch.
+func (c *connection) sendCompletions(batch []completion, replies *responder) {
+	if len(batch) > 0 {
+		replies.takenAt = c.service.config.Time.ReadMonotonic()
+	}
+	charged, hasChargedWrite := batch[:0], false
+	for _, finished := range batch {
+		finished.appendReply(replies)
+		// The client may send further writes as soon as it has these replies. One charge keeps the connection from counting as idle.
+		if _, isWrite := finished.(*deferredWrite); isWrite && hasChargedWrite {
+			finished.releaseMemory()
+		} else {
+			charged, hasChargedWrite = append(charged, finished), hasChargedWrite || isWrite
+		}
+		if replies.needsFlush() {
+			c.flushReplies(replies)
+		}
+	}
+	c.flushReplies(replies)
+	for _, finished := range charged {
+		finished.releaseMemory()
+	}
+	clear(batch)
 }
 
 type goAway struct{}

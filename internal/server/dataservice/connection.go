@@ -32,15 +32,16 @@ type connection struct {
 	// Reads that take long leave the goroutine. Those that the cache can answer never queue behind the others.
 	largeReads, uncachedReads largeReadQueue
 	misses, scanMisses        missQueue
-	polled                    polledReads
 	burst                     replyBurst
 
-	// Used only by the connection's goroutine.
+	// Used only by the connection's goroutine, or by the loop that takes its place.
 	reader      *dataprotocol.FrameReader
 	input       progressReader
 	inline      responder
 	request     dataprotocol.ReadRequest
 	points      pointBatch
+	batch       batchState
+	attempts    attemptLimiter
 	newMisses   []*deferredRead
 	newClosings []*deferredRead
 	authorize   AuthorizeFunc
@@ -51,6 +52,13 @@ type connection struct {
 	access                frameAccess
 	accessKeys            [1][]byte
 	readCount, writeCount int
+	// These belong to ServeTick. hasFailed ends the connection.
+	polledCompletions []completion
+	hasFailed         bool
+
+	isPolled atomic.Bool
+	// polledLoadCount counts the reads in the diskQueue whose completion signals nothing.
+	polledLoadCount atomic.Int32
 
 	// scope is that of caller, for the goroutines that send replies.
 	scope atomic.Pointer[security.Scope]
@@ -158,29 +166,48 @@ func (c *connection) serveRequests() {
 	defer c.service.diskQueue.Submit()
 	defer c.flushDeferred()
 	defer c.isDisconnected.Store(true)
-	for {
-		bufferBytes := c.client.GetBufferBytes()
-		c.inline.freeBytes = bufferBytes
-		c.reader.SetMaxBufferBytes(bufferBytes)
-		c.input.isWithinFrame = c.reader.IsWithinFrame()
-		if frameBytes := c.reader.GetNextFrameBytes(); frameBytes > bufferBytes {
-			if !c.serveLargeFrame(frameBytes) {
+	polling := c.service.loops.NewConn(c.stream, &c.writeMutex, c)
+	for !c.hasFailed {
+		if !c.prepareInput() {
+			if !c.serveLargeFrame(c.reader.GetNextFrameBytes()) {
 				return
 			}
 		} else if c.reader.Fill() != nil {
 			return
 		}
-		if c.renewAuthorization() != nil || !c.serveFrames() {
+		if !c.serveFrames() {
 			return
 		}
+		if c.flushDeferred(); !c.flushReplies(&c.inline) {
+			return
+		}
+		c.service.diskQueue.Submit()
+		polling.FinishBatch(c.endBatch())
 	}
 }
 
-// serveFrames answers the frames that have arrived, and reports whether the connection is still usable.
+// prepareInput precedes each read of the stream. It returns false if the next frame needs serveLargeFrame.
+func (c *connection) prepareInput() bool {
+	bufferBytes := c.client.GetBufferBytes()
+	c.inline.freeBytes = bufferBytes
+	c.reader.SetMaxBufferBytes(bufferBytes)
+	c.input.isWithinFrame = c.reader.IsWithinFrame()
+	return c.reader.GetNextFrameBytes() <= bufferBytes
+}
+
+func (c *connection) endBatch() (frameCount int) {
+	frameCount, c.batch = c.batch.frameCount, batchState{previousEnd: c.service.config.Time.ReadMonotonic()}
+	return frameCount
+}
+
+// serveFrames handles the frames that have arrived, and reports whether the connection is still usable.
 func (c *connection) serveFrames() bool {
+	if c.renewAuthorization() != nil {
+		return false
+	}
 	needsInspection := c.caller.NeedsInspection()
 	for frame, isComplete := c.reader.TakeFrame(); isComplete; frame, isComplete = c.reader.TakeFrame() {
-		if c.polled.frameCount++; needsInspection && !c.inspectFrame(frame) {
+		if c.batch.frameCount++; needsInspection && !c.inspectFrame(frame) {
 			if !c.flushIfFull() {
 				return false
 			}
@@ -195,12 +222,7 @@ func (c *connection) serveFrames() bool {
 		}
 	}
 	c.recordLoad()
-	isUsable := c.servePoints()
-	c.flushDeferred()
-	c.finishPolledReads()
-	isUsable = isUsable && c.flushReplies(&c.inline)
-	c.service.diskQueue.Submit()
-	return isUsable
+	return c.servePoints()
 }
 
 func (c *connection) flushIfFull() bool { return !c.inline.needsFlush() || c.flushReplies(&c.inline) }

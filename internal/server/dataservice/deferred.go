@@ -45,7 +45,7 @@ type deferredRead struct {
 	// blocks is that of request from the read's first miss on. mustWait is true if the diskQueue cannot load what it lacks.
 	blocks   blockio.Set
 	mustWait bool
-	// isPolled is true while the diskQueue has the read, and it belongs to polledReads.
+	// isPolled is true if the read's last load counts in polledLoadCount.
 	isPolled bool
 }
 
@@ -99,7 +99,7 @@ func (r *deferredRead) continueRead(outcome readOutcome) {
 		r.blocks.Release()
 		r.request.Blocks, r.mustWait = nil, false
 	}
-	switch queue := &r.conn.service.diskQueue; {
+	switch {
 	case outcome == outcomeAnswered:
 		r.memory.Close()
 	case outcome == outcomeNotClosed && r.memory.MarkWaiting():
@@ -114,10 +114,13 @@ func (r *deferredRead) continueRead(outcome readOutcome) {
 		go r.runLarge(outcome)
 	case r.request.Blocks == nil:
 		r.queueAttempt()
-	case queue.Add(&r.blocks, r, true):
-		queue.Submit()
 	default:
-		r.queueWaitingAttempt()
+		queue := &r.conn.service.diskQueue
+		if isAdded, isUrgent := r.tryLoad(); !isAdded {
+			r.queueWaitingAttempt()
+		} else if isUrgent {
+			queue.Submit()
+		}
 	}
 }
 

@@ -1,7 +1,6 @@
 package dataservice
 
 import (
-	"sync"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -19,15 +18,6 @@ const (
 	minIdleDuration = 300 * time.Microsecond
 	// Many callers can send lone requests too, as through a gateway. So those get one key per inlineKeyInterval, which is about a tenth of the time.
 	inlineKeyInterval = 100 * time.Microsecond
-
-	// A connection that gets a batch of several requests every maxBatchInterval finishes its disk reads with the next batch.
-	// That saves a wake-up and a write per read. If no batch comes for pollTimeout, a timer finishes them.
-	maxBatchInterval, pollTimeout = 2 * time.Millisecond, 3 * time.Millisecond
-	// Each timeout costs timeoutPenalty of the time for which batches have kept coming. So callers that all wait
-	// for their replies lose at most 3% of their time, and a lone caller none.
-	timeoutPenalty, maxSteadyDuration = 100 * time.Millisecond, 500 * time.Millisecond
-	// After minPolledBatchCount batches have finished reads, a timeout is probably a pause of the client, and costs only pausePenalty.
-	minPolledBatchCount, pausePenalty = 8, 20 * time.Millisecond
 )
 
 // attemptLimiter bounds the uncached keys that a busy connection's goroutine looks up.
@@ -42,149 +32,59 @@ func (l *attemptLimiter) tryClaim(now hlc.Instant, keyCount int) bool {
 	return true
 }
 
-// polledReads holds the reads whose loads wake no thread, because their connection's goroutine will soon run anyway.
-type polledReads struct {
-	// These belong to the connection's goroutine. steadyDuration is the time for which batches have kept coming.
-	steadyDuration time.Duration
-	lastBatchAt    hlc.Instant
-	attempts       attemptLimiter
-	// polledBatchCount counts the batches that have finished a read since the last timeout.
-	polledBatchCount int
-	// These describe the current batch so far. wasIdle is set at its first miss.
+// batchState describes a connection's current batch of requests so far.
+type batchState struct {
 	frameCount, missedKeyCount int
-	wasIdle                    bool
-	spare                      []*deferredRead
-
-	mutex sync.Mutex
-	// count includes loaded and the reads that the queue has.
-	count  int
-	loaded []*deferredRead
-	// timer is armed while count is positive, and until the first timeout after that.
-	timer                *time.Timer
-	isArmed, hasTimedOut bool
+	// previousEnd is when the batch before it ended. wasIdle is set at the first miss.
+	previousEnd hlc.Instant
+	wasIdle     bool
 }
-
-// recordBatch follows each batch of requests.
-func (p *polledReads) recordBatch(now hlc.Instant, hasFinishedReads, hasTimedOut bool) {
-	if interval := now.Sub(p.lastBatchAt); hasTimedOut {
-		penalty := timeoutPenalty
-		if p.polledBatchCount >= minPolledBatchCount {
-			penalty = pausePenalty
-		}
-		p.steadyDuration, p.polledBatchCount = max(p.steadyDuration-penalty, 0), 0
-	} else if p.frameCount > 1 && interval <= maxBatchInterval {
-		p.steadyDuration = min(p.steadyDuration+interval, maxSteadyDuration)
-	}
-	if hasFinishedReads {
-		p.polledBatchCount++
-	}
-	p.lastBatchAt, p.frameCount, p.missedKeyCount = now, 0, 0
-}
-
-func (p *polledReads) isSteady() bool { return p.steadyDuration >= timeoutPenalty }
 
 // tryMissInline returns false if a worker should make the read's first attempt.
+// Otherwise the connection's goroutine must call Submit of the queue.
 func (c *connection) tryMissInline(read *deferredRead) bool {
-	p := &c.polled
-	if p.missedKeyCount == 0 {
-		p.wasIdle = c.service.config.Time.ReadMonotonic().Sub(p.lastBatchAt) >= minIdleDuration
+	batch := &c.batch
+	if batch.missedKeyCount == 0 {
+		batch.wasIdle = c.isPolled.Load() || c.service.config.Time.ReadMonotonic().Sub(batch.previousEnd) >= minIdleDuration
 	}
-	p.missedKeyCount += len(read.request.Keys)
-	if p.missedKeyCount > maxInlineKeyCount || !c.service.diskQueue.HasCapacity() {
+	batch.missedKeyCount += len(read.request.Keys)
+	if batch.missedKeyCount > maxInlineKeyCount || !c.service.diskQueue.HasCapacity() {
 		return false
 	}
-	if !p.wasIdle && (p.frameCount > 1 || !p.attempts.tryClaim(p.lastBatchAt, len(read.request.Keys))) {
+	if !batch.wasIdle && (batch.frameCount > 1 || !c.attempts.tryClaim(batch.previousEnd, len(read.request.Keys))) {
 		return false
 	}
-	c.attemptInline(read)
+	read.request.Blocks = &read.blocks
+	if outcome := read.tryAnswer(&c.inline); outcome != outcomeNotCached {
+		read.continueRead(outcome)
+		c.flushIfFull() // The next write fails too.
+	} else if isAdded, _ := read.tryLoad(); !isAdded {
+		read.queueWaitingAttempt()
+	}
 	return true
 }
 
-// attemptInline runs on the connection's goroutine, which must then call Submit of the queue.
-func (c *connection) attemptInline(read *deferredRead) {
-	read.request.Blocks = &read.blocks
-	outcome := read.tryAnswer(&c.inline)
-	if outcome != outcomeNotCached {
-		read.continueRead(outcome)
-		c.flushIfFull() // The next write fails too.
-		return
+// tryLoad adds the read to the diskQueue. If the load isUrgent, no loop will submit it.
+func (r *deferredRead) tryLoad() (isAdded, isUrgent bool) {
+	c := r.conn
+	// In this order, SetPolled cannot overlook the load.
+	c.polledLoadCount.Add(1)
+	isPolled := c.isPolled.Load()
+	r.isPolled = isPolled
+	if isAdded = c.service.diskQueue.Add(&r.blocks, r, !isPolled); !isAdded || !isPolled {
+		c.polledLoadCount.Add(-1)
 	}
-	isPolled := c.polled.isSteady()
-	if read.isPolled = isPolled; isPolled {
-		c.addPolledCount(1)
-	}
-	if !c.service.diskQueue.Add(&read.blocks, read, !isPolled) {
-		if read.isPolled = false; isPolled {
-			c.addPolledCount(-1)
-		}
-		read.queueWaitingAttempt()
-	}
-}
-
-func (c *connection) addPolledCount(count int) {
-	p := &c.polled
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.count += count; p.timer == nil {
-		p.timer = time.AfterFunc(pollTimeout, c.handlePollTimeout)
-	} else if !p.isArmed {
-		p.timer.Reset(pollTimeout)
-	}
-	p.isArmed = true
+	return isAdded, !isPolled
 }
 
 // FinishLoad implements blockio.Waiter.
 func (r *deferredRead) FinishLoad() {
-	switch p := &r.conn.polled; {
-	case r.isPolled:
-		r.isPolled = false
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		p.loaded = append(p.loaded, r)
-	case r.request.IsScan:
+	if r.isPolled {
+		r.conn.polledLoadCount.Add(-1)
+	}
+	if r.request.IsScan {
 		r.queueAttempt()
-	default:
+	} else {
 		r.conn.queueCompletion(r)
-	}
-}
-
-// finishPolledReads ends a batch of requests, before its replies are written.
-func (c *connection) finishPolledReads() {
-	p := &c.polled
-	p.mutex.Lock()
-	if p.count > len(p.loaded) {
-		p.mutex.Unlock()
-		c.service.diskQueue.TakeCompletions()
-		p.mutex.Lock()
-	}
-	loaded, hasTimedOut := p.loaded, p.hasTimedOut
-	p.loaded, p.count, p.hasTimedOut = p.spare, p.count-len(loaded), false
-	if p.isArmed {
-		// Postponing a timer is far cheaper than letting it fire, or than stopping and starting it.
-		p.timer.Reset(pollTimeout)
-	}
-	p.mutex.Unlock()
-	p.recordBatch(c.service.config.Time.ReadMonotonic(), len(loaded) > 0, hasTimedOut)
-	for _, read := range loaded {
-		c.attemptInline(read)
-	}
-	clear(loaded)
-	p.spare = loaded[:0]
-}
-
-// handlePollTimeout takes the place of the connection's goroutine, which waits for requests or for its client, or has ended.
-func (c *connection) handlePollTimeout() {
-	c.service.diskQueue.Submit()
-	c.service.diskQueue.TakeCompletions()
-	p := &c.polled
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for _, read := range p.loaded {
-		c.queueCompletion(read)
-	}
-	p.count, p.hasTimedOut = p.count-len(p.loaded), p.hasTimedOut || len(p.loaded) > 0
-	clear(p.loaded)
-	if p.loaded, p.isArmed = p.loaded[:0], p.count > 0; p.isArmed {
-		p.timer.Reset(pollTimeout / 3)
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -119,41 +118,49 @@ type steppingClock struct {
 
 func (c *steppingClock) ReadMonotonic() hlc.Instant { return hlc.Instant(c.now.Load()) }
 
-// connectSteadily returns a client whose connection polls its disk reads, if isSteady is true.
-func connectSteadily(t *testing.T, store Store, isSteady bool) (*Service, *testClient) {
+// connectPolled returns a client whose connection a loop serves, if isPolled is true.
+func connectPolled(t *testing.T, store Store, isPolled bool) (*Service, *testClient) {
 	t.Helper()
 	service := newTestService(store, 0)
-	clock := &steppingClock{ClusterSource: service.config.Time}
-	service.config.Time = clock
-	c := connectClient(t, dialTCP(t, service, authorizeWriter))
-	for ; isSteady && time.Duration(clock.now.Load()) <= maxSteadyDuration; clock.now.Add(int64(maxBatchInterval)) {
-		c.sendFrames(dataprotocol.AppendSignal(dataprotocol.AppendSignal(nil, dataprotocol.KindPing), dataprotocol.KindPing))
-		c.expectFrame(dataprotocol.KindPong)
-		c.expectFrame(dataprotocol.KindPong)
-	}
+	service.config.Time, service.loops.IsForced = &steppingClock{ClusterSource: service.config.Time}, isPolled
 	t.Cleanup(func() {
-		_ = c.stream.Close()
 		service.Close()
 		testkit.WaitUntil(t, testTimeout, "all memory is released", func() bool { return service.memory.GetUsedBytes() == 0 })
 	})
+	c := connectClient(t, dialTCP(t, service, authorizeWriter))
+	if isPolled {
+		waitUntilPolled(t, service, c)
+	}
 	return service, c
 }
 
-func hasPolledReads(service *Service) (hasPolled bool) {
-	service.mutex.Lock()
-	defer service.mutex.Unlock()
-	for conn := range service.connections {
-		conn.polled.mutex.Lock()
-		hasPolled = hasPolled || conn.polled.timer != nil
-		conn.polled.mutex.Unlock()
+// waitUntilPolled pings until loops serve exactly clients. A loop also ends when a busy machine has stalled it.
+func waitUntilPolled(t *testing.T, service *Service, clients ...*testClient) {
+	t.Helper()
+	testkit.WaitUntil(t, testTimeout, "the connections are polled", func() bool {
+		for _, c := range clients {
+			c.sendFrames(dataprotocol.AppendSignal(nil, dataprotocol.KindPing))
+			c.expectFrame(dataprotocol.KindPong)
+		}
+		return service.loops.GetMemberCount() == len(clients)
+	})
+}
+
+func (c *testClient) expectReplies(expected map[dataprotocol.CallID][]byte) {
+	c.tb.Helper()
+	for len(expected) > 0 {
+		frame := c.expectFrame(dataprotocol.KindRows)
+		if !bytes.Equal(frame.Body, expected[frame.CallID]) {
+			c.tb.Fatalf("call %d has the reply %x, expected %x", frame.CallID, frame.Body, expected[frame.CallID])
+		}
+		delete(expected, frame.CallID)
 	}
-	return hasPolled
 }
 
 func TestMissesAreAnsweredWithAndWithoutPolling(t *testing.T) {
 	for name, test := range map[string]struct {
 		batchLength, blockCount int
-		isSteady, expectsWaits  bool
+		isPolled, expectsWaits  bool
 	}{
 		"lone caller":         {1, storedBlockCount, false, false},
 		"batches":             {20, storedBlockCount, false, false},
@@ -163,19 +170,13 @@ func TestMissesAreAnsweredWithAndWithoutPolling(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			store, random := newFileStore(t), rand.New(rand.NewPCG(1, 1))
-			service, c := connectSteadily(t, store, test.isSteady)
+			service, c := connectPolled(t, store, test.isPolled)
 			for range 20 {
 				service.config.Time.(*steppingClock).now.Add(int64(minIdleDuration))
-				for expected := store.sendRandomReads(c, random, test.batchLength, test.blockCount); len(expected) > 0; {
-					frame := c.expectFrame(dataprotocol.KindRows)
-					if !bytes.Equal(frame.Body, expected[frame.CallID]) {
-						t.Fatalf("call %d has the reply %x, expected %x", frame.CallID, frame.Body, expected[frame.CallID])
-					}
-					delete(expected, frame.CallID)
-				}
+				c.expectReplies(store.sendRandomReads(c, random, test.batchLength, test.blockCount))
 			}
-			if waitingCount := store.waitingCount.Load(); (waitingCount > 0) != test.expectsWaits || hasPolledReads(service) != test.isSteady {
-				t.Errorf("%d attempts have waited, and polling is %t; expected %+v", waitingCount, hasPolledReads(service), test)
+			if waitingCount := store.waitingCount.Load(); (waitingCount > 0) != test.expectsWaits {
+				t.Errorf("%d attempts have waited, expected %+v", waitingCount, test)
 			}
 		})
 	}
@@ -184,23 +185,16 @@ func TestMissesAreAnsweredWithAndWithoutPolling(t *testing.T) {
 func TestMissesBeyondTheDiskQueueAreAllAnswered(t *testing.T) {
 	const readCount = 2000
 	store := newFileStore(t)
-	_, c := connectSteadily(t, store, true)
-	expected := store.sendRandomReads(c, rand.New(rand.NewPCG(1, 1)), readCount, storedBlockCount)
-	for range readCount {
-		frame := c.expectFrame(dataprotocol.KindRows)
-		if !bytes.Equal(frame.Body, expected[frame.CallID]) {
-			t.Fatalf("call %d has the reply %x, expected %x", frame.CallID, frame.Body, expected[frame.CallID])
-		}
-		delete(expected, frame.CallID)
-	}
+	_, c := connectPolled(t, store, true)
+	c.expectReplies(store.sendRandomReads(c, rand.New(rand.NewPCG(1, 1)), readCount, storedBlockCount))
 }
 
 func TestReadWhoseReplicaChangesDuringItsLoadIsRefused(t *testing.T) {
-	for _, isSteady := range []bool{false, true} {
+	for _, isPolled := range []bool{false, true} {
 		for _, code := range []meta.Code{meta.CodeRangeMismatch, meta.CodeNoLocalReplica, meta.CodeHistoryCollected} {
 			store := newFileStore(t)
 			store.laterErr = meta.NewError(code, "the view has changed")
-			_, c := connectSteadily(t, store, isSteady)
+			_, c := connectPolled(t, store, isPolled)
 			for range store.sendRandomReads(c, rand.New(rand.NewPCG(1, 1)), 20, storedBlockCount) {
 				c.expectError(code)
 			}
@@ -209,39 +203,11 @@ func TestReadWhoseReplicaChangesDuringItsLoadIsRefused(t *testing.T) {
 }
 
 func TestDisconnectionDuringLoadsReleasesTheirMemory(t *testing.T) {
-	for _, isSteady := range []bool{false, true} {
+	for _, isPolled := range []bool{false, true} {
 		store := newFileStore(t)
-		service, c := connectSteadily(t, store, isSteady)
+		service, c := connectPolled(t, store, isPolled)
 		store.sendRandomReads(c, rand.New(rand.NewPCG(1, 1)), 200, storedBlockCount)
 		_ = c.stream.Close()
 		testkit.WaitUntil(t, testTimeout, "a block is loaded", func() bool { return service.diskQueue.GetLoadedCount() > 0 })
-	}
-}
-
-func TestOnlyBatchesThatKeepComingArePolled(t *testing.T) {
-	for name, test := range map[string]struct {
-		interval                time.Duration
-		frameCount, timeoutStep int
-		expectedPercent         [2]int
-	}{
-		"open loop":      {time.Millisecond, 5, 1000, [2]int{95, 100}},
-		"pausing client": {time.Millisecond, 5, 30, [2]int{95, 100}},
-		"lone caller":    {50 * time.Microsecond, 1, 1, [2]int{0, 0}},
-		"sparse batches": {2 * maxBatchInterval, 5, 1, [2]int{0, 0}},
-		"closed loop":    {500 * time.Microsecond, 5, 1, [2]int{0, 1}},
-	} {
-		const batchCount = 10_000
-		var polled polledReads
-		polledCount, hasTimedOut := 0, false
-		for index := range batchCount {
-			polled.frameCount = test.frameCount
-			polled.recordBatch(hlc.Instant(time.Duration(index)*test.interval), polled.isSteady() && !hasTimedOut, hasTimedOut)
-			if hasTimedOut = polled.isSteady() && index%test.timeoutStep == 0; polled.isSteady() {
-				polledCount++
-			}
-		}
-		if percent := (100*polledCount + batchCount - 1) / batchCount; percent < test.expectedPercent[0] || percent > test.expectedPercent[1] {
-			t.Errorf("%s: %d%% of the batches are polled, expected %v", name, percent, test.expectedPercent)
-		}
 	}
 }

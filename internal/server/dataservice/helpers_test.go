@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/net/security"
+	"github.com/tidemark-db/tidemark/internal/net/socket"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
@@ -87,15 +88,21 @@ type testClient struct {
 // dialTCP returns a loopback connection that service serves.
 func dialTCP(tb testing.TB, service *Service, authorize AuthorizeFunc) net.Conn {
 	tb.Helper()
+	stream, accepted := connectSockets(tb)
+	go service.ServeConnection(accepted, authorize)
+	return stream
+}
+
+func connectSockets(tb testing.TB) (stream, accepted net.Conn) {
+	tb.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testkit.RequireNoError(tb, err)
 	defer listener.Close()
-	stream, err := net.Dial("tcp", listener.Addr().String())
+	stream, err = net.Dial("tcp", listener.Addr().String())
 	testkit.RequireNoError(tb, err)
-	accepted, err := listener.Accept()
+	accepted, err = listener.Accept()
 	testkit.RequireNoError(tb, err)
-	go service.ServeConnection(accepted, authorize)
-	return stream
+	return stream, socket.New(accepted.(*net.TCPConn))
 }
 
 var validHello = dataprotocol.Hello{Versions: clusterversion.GetSupportedRange(), ClusterID: "test", NodeID: testNodeID}

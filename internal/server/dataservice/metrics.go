@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/blockio"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/tickloop"
 )
 
 // readMetrics is tidemark_reads_total. Responders count successes privately and add them once per batch.
@@ -40,6 +41,13 @@ func registerDiskMetrics(registerer prometheus.Registerer, queue *blockio.Queue)
 		Name: "tidemark_asynchronous_disk_reads_total",
 		Help: "Reads from the disk, for misses of the read cache, that have occupied no thread.",
 	}, func() float64 { return float64(queue.GetLoadedCount()) })
+}
+
+func registerLoopMetrics(registerer prometheus.Registerer, loops *tickloop.Pool) {
+	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tidemark_polled_connections",
+		Help: "Busy client connections that are served once a millisecond, to save CPU time.",
+	}, func() float64 { return float64(loops.GetMemberCount()) })
 }
 
 func (m *readMetrics) countError(requestErr *meta.Error, nodeID meta.NodeID) {

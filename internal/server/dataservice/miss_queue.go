@@ -115,8 +115,10 @@ func (c *connection) serveMissGroup(group []*deferredRead, cutoff hlc.Instant, r
 		if read.queuedAt < cutoff {
 			read.outcome = replies.settleError(read.callID, &read.request, errMissesCongested)
 		} else if !read.mustWait && (service.diskQueue.HasCapacity() || !read.blocks.IsFirstAttempt()) {
-			if read.appendReply(replies); read.outcome == outcomeNotCached && service.diskQueue.Add(&read.blocks, read, true) {
-				continue
+			if read.appendReply(replies); read.outcome == outcomeNotCached {
+				if isAdded, _ := read.tryLoad(); isAdded {
+					continue
+				}
 			}
 		}
 		if group[keptCount], keptCount = read, keptCount+1; replies.needsFlush() {

@@ -50,6 +50,8 @@ type responder struct {
 	rowBytes, maxRowBytes int
 	// requestCount counts the calls of needsFlush since the last reset.
 	requestCount int
+	// takenAt is when the current batch of completions left their queue.
+	takenAt hlc.Instant
 	// Successful reads since the last reset.
 	followerReadCount, leaseholderReadCount int
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/net/security"
+	"github.com/tidemark-db/tidemark/internal/net/tickloop"
 )
 
 const defaultMaxPendingBytes = 256 << 20
@@ -76,6 +77,7 @@ type Service struct {
 	largeReadGate, uncachedReadGate *budget.Gate
 	diskReadTokens                  chan struct{}
 	diskQueue                       blockio.Queue
+	loops                           tickloop.Pool
 	// deferredGetTokens bounds the workers of InlineGetters, which may wait for their clients.
 	deferredGetTokens *semaphore.Weighted
 	missWorkers       workerPool
@@ -107,7 +109,9 @@ func New(config Config) *Service {
 		connections:       map[*connection]struct{}{},
 		drained:           make(chan struct{}),
 	}
+	s.loops.FinishPass = s.diskQueue.Submit
 	registerDiskMetrics(config.Registerer, &s.diskQueue)
+	registerLoopMetrics(config.Registerer, &s.loops)
 	s.missWorkers = workerPool{tasks: make(chan func()), stopped: s.drained}
 	s.inlineMemory = s.memory.NewShare().NewReservation()
 	s.backgroundReader.store = config.Store

@@ -77,7 +77,7 @@ func (s *deferredStep) appendReply(replies *responder) {
 	service.stepMetrics.countVote(s.request.Kind, &s.vote)
 	replies.buffer = dataprotocol.AppendVote(replies.buffer, s.callID, &s.vote)
 	if latency := service.config.WriteLatency; latency != nil && s.request.HasPart() {
-		latency.Observe(s.conn.completions.takenAt.Sub(s.startedAt).Seconds())
+		latency.Observe(replies.takenAt.Sub(s.startedAt).Seconds())
 	}
 }
 

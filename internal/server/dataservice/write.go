@@ -90,7 +90,7 @@ func (w *deferredWrite) appendReply(replies *responder) {
 	} else {
 		replies.buffer = w.request.AppendReply(replies.buffer, w.callID, w.timestamp, w.value)
 		if latency := replies.service.config.WriteLatency; latency != nil {
-			latency.Observe(w.conn.completions.takenAt.Sub(w.startedAt).Seconds())
+			latency.Observe(replies.takenAt.Sub(w.startedAt).Seconds())
 		}
 	}
 }
