@@ -65,6 +65,7 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 - [Scans that skip by timestamp](scans-by-timestamp.md)
 - [Slices and pacing](background-pacing.md)
 - [Uncached reads](uncached-reads.md)
+- [One loop for sockets and disk](tick-loop.md)
 - [Asynchronous reads](asynchronous-reads.md), and their [independent test](asynchronous-reads-test.md)
 - [Counts, reverse scans and absent keys](count-and-reverse-scans.md)
 - [Read overload and isolation](read-isolation.md)
