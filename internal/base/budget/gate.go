@@ -19,12 +19,10 @@ type Gate struct {
 // NewGate returns an open, empty gate.
 func NewGate() *Gate { return &Gate{} }
 
-func getGateCapacity() int { return (runtime.GOMAXPROCS(0) + 1) / 2 }
-
 // Enter waits for the caller's turn. The caller must not block before Leave, other than on the disk.
 func (g *Gate) Enter() {
 	g.mutex.Lock()
-	if g.activeCount == 0 || len(g.waiters) == 0 && g.activeCount < getGateCapacity() {
+	if g.activeCount == 0 || len(g.waiters) == 0 && g.activeCount < processors.GetHalfCount() {
 		g.activeCount++
 		g.mutex.Unlock()
 		processors.WakePoller()
@@ -43,7 +41,7 @@ func (g *Gate) Enter() {
 func (g *Gate) Leave() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	for g.activeCount--; len(g.waiters) > 0 && g.activeCount < getGateCapacity(); g.activeCount++ {
+	for g.activeCount--; len(g.waiters) > 0 && g.activeCount < processors.GetHalfCount(); g.activeCount++ {
 		close(g.waiters[0])
 		g.waiters = g.waiters[1:]
 	}

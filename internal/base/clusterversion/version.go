@@ -53,6 +53,8 @@ const (
 	InheritedUncertainty Version = 8
 	// PeerCredits lets a store grant its peers credit for log entries, and keep within theirs.
 	PeerCredits Version = 9
+	// ReadOperations lets a client send the deadline of a large read, and cancel it.
+	ReadOperations Version = 9
 	// HistoryChecks lets a node tell clients that every live node checks the history that they present.
 	HistoryChecks Version = 9
 	// ExpandedRanges lets a range have five voters while one of its regions is absent.

@@ -56,6 +56,16 @@ func NewOverloadedError(reason Reason, format string, arguments ...any) *Error {
 // SetReason sets Reason, and its RetryAfter.
 func (e *Error) SetReason(reason Reason) { e.Reason, e.RetryAfter = reason, retryDelays[reason] }
 
+// Bounds of a computed RetryAfter. A shorter one would only cause more refusals, and the estimate of a longer one is unreliable.
+const minRetryAfter, maxRetryAfter = 10 * time.Millisecond, 10 * time.Second
+
+// WithRetryAfter returns a copy of e whose RetryAfter is the time in which the queue that has caused it drains.
+func (e *Error) WithRetryAfter(drainTime time.Duration) *Error {
+	refusal := *e
+	refusal.RetryAfter = min(max(drainTime, minRetryAfter), maxRetryAfter).Round(time.Millisecond)
+	return &refusal
+}
+
 // IsCapacityError reports whether e is a refusal that a sender avoids by having fewer requests in progress on the node.
 func (e *Error) IsCapacityError() bool {
 	return e.Code == CodeOverloaded && e.Reason != ReasonDiskSpace && e.Reason != ReasonRate

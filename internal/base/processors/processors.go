@@ -51,6 +51,10 @@ func SetShrunk(isShrunk bool) {
 	}
 }
 
+// GetHalfCount returns the number of processors that one kind of long request may occupy, so that the node's own
+// goroutines never wait behind hundreds of runnable ones.
+func GetHalfCount() int { return (runtime.GOMAXPROCS(0) + 1) / 2 }
+
 // RunLongTask runs a task that may compute or stay in a system call for many milliseconds. On a shared processor, each request would
 // wait 10 to 20 ms for the runtime to take it back. A change of the count waits for a running collection and
 // stops the world, so short and urgent tasks must not use this.

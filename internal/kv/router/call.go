@@ -91,6 +91,7 @@ type call struct {
 var (
 	_ connection.WriteAttempt       = (*call)(nil)
 	_ connection.LeaseholderAttempt = (*call)(nil)
+	_ connection.OperationAttempt   = (*call)(nil)
 	_ connection.HedgeableAttempt   = (*call)(nil)
 	_ connection.HedgeableAttempt   = (*batchedGet)(nil)
 )
@@ -182,6 +183,14 @@ func (c *call) GetWeight() int { return 1 + c.extraWeight }
 
 func (c *call) AppendRequest(buffer []byte, callID dataprotocol.CallID) []byte {
 	return c.operation.AppendRequest(buffer, callID)
+}
+
+// GetOperation implements connection.OperationAttempt. A small read ends sooner than a cancellation could reach it.
+func (c *call) GetOperation() *connection.Operation {
+	if c.read == nil || !c.read.request.IsLarge() {
+		return nil
+	}
+	return c.read.userCall
 }
 
 // IsAbandoned reports whether nobody waits for the call's outcome any more.

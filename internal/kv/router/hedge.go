@@ -51,7 +51,7 @@ func (r *readCall) tryHedge(now hlc.Instant) *hedge {
 		return nil
 	}
 	h := &hedge{lateRequest: r.request.Clone(), lateNode: r.target.ID, parent: r.hedge, reservedBytes: size}
-	h.call, h.request, h.spanEnd = r.call, h.lateRequest, bytes.Clone(r.spanEnd)
+	h.call, h.request, h.spanEnd, h.userCall = r.call, h.lateRequest, bytes.Clone(r.spanEnd), r.userCall
 	h.operation, h.read, h.hedge, h.key, h.retry.Round, h.roundCount = h, &h.readCall, h, h.request.GetFirstKey(), retrypolicy.Round{}, 0
 	r.isHedged = true
 	h.original.Store(r)

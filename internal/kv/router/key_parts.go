@@ -40,7 +40,7 @@ func (k *keyParts) runGroups(r *keyRead, groups []keyGroup) *Error {
 	return r.runBatch(len(groups), 0, func(index int, batch *partBatch) {
 		part, group := &k.parts[index], groups[index]
 		part.request.Keys, part.isOptional = r.sortedKeys[group.start:group.end], len(groups) > 1
-		part.batch, part.receiver, part.callerMemory = batch, part, callerMemory
+		part.joinBatch(batch, callerMemory)
 		part.initializeCall(client, &r.plan, batch.startedAt, batch.finished)
 		if part.entry = group.entry; !canQueue || !k.tryAdd(part, batch.startedAt) {
 			part.dispatchAttempt(batch.startedAt)

@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/rangecache"
+	"github.com/tidemark-db/tidemark/internal/kv/router/connection"
 	"github.com/tidemark-db/tidemark/internal/kv/router/directory"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 )
@@ -42,6 +43,9 @@ type multiRead struct {
 	ctx    context.Context //nolint:containedctx // A multiRead lives for one call.
 	plan   readPlan
 	memory memoryAccount
+	// startedAt, isLong and hasResults describe the read in the connection.Operation of each batch.
+	startedAt          hlc.Instant
+	isLong, hasResults bool
 	// isRetried is true if some range took more than one attempt to resolve the timestamp, or keys were regrouped.
 	isRetried bool
 	// resolved merges the timestamps that ranges have proposed so far, and is zero before the first.
@@ -67,7 +71,7 @@ func (c *Client) beginMultiRead(ctx context.Context, options *ReadOptions) (*mul
 	now := c.time.ReadMonotonic()
 	plan, err := c.planRead(options, now, c.getDeadline(ctx, now))
 	plan.hasProgressTimeout = c.gateway == nil && ctx.Value(progressTimeoutKey{}) != nil
-	return &multiRead{client: c, ctx: ctx, plan: plan, memory: c.getAccount(ctx)}, err
+	return &multiRead{client: c, ctx: ctx, plan: plan, memory: c.getAccount(ctx), startedAt: now}, err
 }
 
 func (m *multiRead) findRange(key []byte) (*rangecache.Entry, *Error) {
@@ -124,9 +128,11 @@ func (m *multiRead) splitSpans(spans []meta.Span, maxCount int) (taken, rest []m
 // After an error, parts must not be touched, because some may still be in flight.
 func (m *multiRead) runParts(parts []readPart) *Error {
 	callerMemory := m.client.findReservation(m.ctx)
+	// Of three adjacent spans, one is a whole range.
+	m.isLong = m.isLong || len(parts) > 0 && parts[0].request.RowLimit > meta.MaxRequestKeys+1 && (len(parts) > 2 || m.hasResults)
 	return m.runBatch(len(parts), 0, func(index int, batch *partBatch) {
 		part := &parts[index]
-		part.batch, part.receiver, part.callerMemory = batch, part, callerMemory
+		part.joinBatch(batch, callerMemory)
 		part.initializeCall(m.client, &m.plan, batch.startedAt, batch.finished)
 		part.isSpeculative = part.request.IsScan && part.isOptional && index > 0 && part.request.ByteLimit < meta.MaxValueBytes/2
 		part.dispatchAttempt(batch.startedAt)
@@ -148,6 +154,7 @@ func (m *multiRead) runBatch(callCount, requestBytes int, startCall func(index i
 	if current.startedAt >= m.plan.deadline {
 		return meta.NewError(meta.CodeUnavailable, "the read did not cover all its ranges before its timeout")
 	}
+	m.describeOperation(current)
 	current.remainingCount.Store(int32(callCount))
 	for index := 0; index < callCount && !current.isFinished(); index++ {
 		startCall(index, current)
@@ -158,10 +165,23 @@ func (m *multiRead) runBatch(callCount, requestBytes int, startCall func(index i
 	if !waitForResult(m.ctx, current.finished) {
 		current.finishBatch(errCanceled)
 	}
+	if current.err != nil {
+		current.operation.Cancel()
+	}
+	m.hasResults = current.operation.HasResults.Load()
 	if m.plan.hasProgressTimeout {
 		m.plan.deadline = m.client.nodes.ExtendDeadline(m.plan.deadline)
 	}
 	return current.err
+}
+
+func (m *multiRead) describeOperation(batch *partBatch) {
+	operation := &batch.operation
+	operation.StartedAt, operation.IsLong, operation.Canceled = m.startedAt, m.isLong, m.ctx.Done()
+	operation.HasResults.Store(m.hasResults)
+	if !m.plan.hasProgressTimeout {
+		operation.Deadline = m.plan.deadline
+	}
 }
 
 // addServedBy records who answered a part.
@@ -181,6 +201,7 @@ type partBatch struct {
 	startedAt      hlc.Instant
 	remainingCount atomic.Int32
 	finishOnce     sync.Once
+	operation      connection.Operation
 	// finished is closed after err is set.
 	finished chan struct{}
 	err      *Error
@@ -271,7 +292,14 @@ func newScanParts(spans []meta.Span, rowLimit, byteLimit int) []readPart {
 	return parts
 }
 
+func (p *readPart) joinBatch(batch *partBatch, callerMemory *budget.Reservation) {
+	p.batch, p.receiver, p.callerMemory, p.userCall = batch, p, callerMemory, &batch.operation
+}
+
 func (p *readPart) receiveRows() error {
+	if p.request.IsLarge() {
+		p.batch.operation.HasResults.Store(true)
+	}
 	// Small replies are covered by callOverheadBytes.
 	size := len(p.reply.Rows)
 	if size > callOverheadBytes {

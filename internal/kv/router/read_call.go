@@ -39,6 +39,8 @@ type readCall struct {
 	inlineBuffer []byte
 	// callerMemory is the reservation of a gateway's caller, or nil.
 	callerMemory *budget.Reservation
+	// userCall is the operation to which a part of a multiRead belongs, and otherwise nil.
+	userCall *connection.Operation
 	// mayBeOutdated asks for the range's current descriptor with the first attempt.
 	mayBeOutdated bool
 }
@@ -95,6 +97,9 @@ func (r *readCall) runInline(local LocalNode) ([]byte, bool) {
 	var isAnswered bool
 	defersLargeReply := r.request.DefersLargeReply
 	r.request.DefersLargeReply = false
+	if userCall := r.GetOperation(); userCall != nil {
+		r.request.Operation = new(userCall.DescribeAt(r.client.time.ReadMonotonic()))
+	}
 	r.inlineBuffer, isAnswered = local.ReadInline(&r.request, r.inlineBuffer[:0], r.callerMemory)
 	r.request.DefersLargeReply = defersLargeReply
 	r.isChargedToCaller = isAnswered && r.callerMemory != nil

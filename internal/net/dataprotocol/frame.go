@@ -49,6 +49,8 @@ const (
 	KindIncremented
 	// KindDegradedNodes replaces the list of nodes that are giving up their leases: the sender, and those that share a range with it.
 	KindDegradedNodes
+	// KindCancel says that the client has stopped waiting for the reads of an operation. Each still gets its reply, and this frame none.
+	KindCancel
 )
 
 // CallID pairs a reply with its request. The client may reuse it after the reply.

@@ -30,9 +30,10 @@ type connection struct {
 	client  *admission.Conn
 	memory  *budget.Share
 	// Reads that take long leave the goroutine. Those that the cache can answer never queue behind the others.
-	largeReads, uncachedReads largeReadQueue
-	misses, scanMisses        missQueue
-	burst                     replyBurst
+	misses, scanMisses missQueue
+	burst              replyBurst
+	// peakReplyBytes follows the largest recent reply of a large read, and sizes the next buffer.
+	peakReplyBytes atomic.Int64
 
 	// Used only by the connection's goroutine, or by the loop that takes its place.
 	reader      *dataprotocol.FrameReader
@@ -81,7 +82,6 @@ type connection struct {
 func newConnection(service *Service, stream net.Conn, authorize AuthorizeFunc) *connection {
 	client := admission.FindConn(stream)
 	c := &connection{service: service, stream: stream, client: client, memory: client.OpenShare(service.memory), authorize: authorize}
-	c.largeReads.bufferTokens, c.uncachedReads.bufferTokens = make(chan struct{}, maxLargeBuffers), make(chan struct{}, maxLargeBuffers)
 	c.points.replies = &c.inline
 	inlineMemory, completionMemory := c.memory.NewReservation(), c.memory.NewReservation()
 	c.inline = responder{service: service, store: service.config.Store, memory: &inlineMemory, burst: &c.burst}
@@ -162,6 +162,7 @@ func (c *connection) appendPong(buffer []byte) []byte {
 
 // serveRequests alternates between one read of the stream and one write, until either fails.
 func (c *connection) serveRequests() {
+	defer c.service.largeReads.CancelCaller(c.memory)
 	defer c.inline.resetBuffer()
 	defer c.service.diskQueue.Submit()
 	defer c.flushDeferred()
@@ -263,6 +264,8 @@ func (c *connection) handleFrame(frame dataprotocol.Frame) bool {
 		c.startWrite(frame)
 	case dataprotocol.KindStep:
 		c.startStep(frame)
+	case dataprotocol.KindCancel:
+		return c.cancelOperation(frame)
 	case dataprotocol.KindPing:
 		c.inline.buffer = c.appendPong(c.inline.buffer)
 		c.burst.sentBytes.Store(0)

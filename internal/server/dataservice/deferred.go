@@ -18,9 +18,6 @@ const (
 	largeReadOverheadBytes = 16 << 10
 )
 
-// Bounds on the buffer that a large read takes before it has rows. The upper one holds a page of a scan.
-const minShortenedBytes, maxPresizedBytes = 64 << 10, 4 << 20
-
 // deferredRequest is what the kinds of request that outlive their frame share.
 type deferredRequest struct {
 	conn   *connection
@@ -40,7 +37,7 @@ type deferredRead struct {
 	// isClosed is true once timestamp and requestErr are set. outcome is that of appendReply.
 	isClosed bool
 	outcome  readOutcome
-	// queuedAt is when the read entered a missQueue.
+	// queuedAt is when the read entered a missQueue, or when a large read arrived.
 	queuedAt hlc.Instant
 	// blocks is that of request from the read's first miss on. mustWait is true if the diskQueue cannot load what it lacks.
 	blocks   blockio.Set
@@ -56,10 +53,6 @@ func (c *connection) deferRead(frame dataprotocol.Frame, outcome readOutcome) {
 	if hasGoroutine {
 		size += largeReadOverheadBytes
 	}
-	if hasGoroutine && c.getLargeQueue(outcome).isCongested() {
-		c.inline.appendError(frame.CallID, &c.request, errLargeReadsCongested)
-		return
-	}
 	read := &deferredRead{deferredRequest: deferredRequest{conn: c, callID: frame.CallID, memory: c.memory.NewReservation()}}
 	if outcome == outcomeNotClosed {
 		read.memory = c.memory.NewWaitingReservation()
@@ -67,6 +60,9 @@ func (c *connection) deferRead(frame dataprotocol.Frame, outcome readOutcome) {
 	if !read.memory.Reserve(size) {
 		c.inline.appendError(frame.CallID, &c.request, budget.ErrExhausted)
 		return
+	}
+	if hasGoroutine {
+		read.queuedAt = c.service.config.Time.ReadMonotonic()
 	}
 	switch read.request = c.request.Clone(); {
 	case outcome == outcomeNotClosed:
@@ -107,11 +103,8 @@ func (r *deferredRead) continueRead(outcome readOutcome) {
 		r.conn.service.config.Store.CloseTimestamp(&r.request.Read, r.completeRequest)
 	case outcome == outcomeNotClosed:
 		r.completeRequest(0, budget.ErrExhausted)
-	case outcome == outcomeNotCached && r.request.IsLarge() && r.conn.uncachedReads.isCongested():
-		r.completeRequest(0, errLargeReadsCongested)
 	case r.request.IsLarge():
-		r.conn.getLargeQueue(outcome).length.Add(1)
-		go r.runLarge(outcome)
+		r.queueLarge(outcome == outcomeNotCached)
 	case r.request.Blocks == nil:
 		r.queueAttempt()
 	default:
@@ -138,7 +131,7 @@ func (r *deferredRead) queueWaitingAttempt() {
 
 func (r *deferredRead) completeRequest(timestamp hlc.Timestamp, requestErr *meta.Error) {
 	r.timestamp, r.requestErr, r.isClosed = timestamp, requestErr, true
-	if r.request.IsLarge() {
+	if r.request.IsLarge() && (requestErr == nil || requestErr.Code == meta.CodeNotLeaseholder) {
 		r.continueRead(outcomeLarge)
 	} else {
 		r.conn.queueCompletion(r)
@@ -157,44 +150,3 @@ func (r *deferredRead) appendReply(replies *responder) { r.outcome = r.tryAnswer
 
 // releaseMemory keeps the memory of a read that appendReply could not answer, and passes that read on.
 func (r *deferredRead) releaseMemory() { r.continueRead(r.outcome) }
-
-func (c *connection) getLargeQueue(outcome readOutcome) *largeReadQueue {
-	if outcome == outcomeNotCached {
-		return &c.uncachedReads
-	}
-	return &c.largeReads
-}
-
-// runLarge reads into a buffer of its own, so that the connection's other requests wait only for the write.
-func (r *deferredRead) runLarge(outcome readOutcome) {
-	service, queue, gate := r.conn.service, r.conn.getLargeQueue(outcome), r.conn.service.largeReadGate
-	replies := responder{service: service, store: &service.backgroundReader, memory: &r.memory, mayReadDisk: outcome == outcomeNotCached}
-	if replies.mayReadDisk {
-		gate = service.uncachedReadGate
-	}
-	queue.bufferTokens <- struct{}{}
-	startedAt := service.config.Time.ReadMonotonic()
-	gate.Enter()
-	isShortened := r.presizeBuffer(&replies, int(queue.peakReplyBytes.Load()))
-	outcome = r.tryAnswer(&replies)
-	gate.Leave()
-	if !isShortened {
-		queue.peakReplyBytes.Store(max(int64(min(len(replies.buffer), maxPresizedBytes)), queue.peakReplyBytes.Load()/64*63))
-	}
-	r.conn.flushReplies(&replies)
-	queue.releaseToken(service.config.Time.ReadMonotonic().Sub(startedAt))
-	r.continueRead(outcome)
-}
-
-// presizeBuffer reserves expectedBytes for the reply, or lowers a scan's byte limit to what it can reserve. A refusal
-// would come after the rows have been read, and would send the scan to another region. The buffer can still grow.
-func (r *deferredRead) presizeBuffer(replies *responder, expectedBytes int) (isShortened bool) {
-	if r.request.ByteLimit > 0 {
-		expectedBytes = min(expectedBytes, r.request.ByteLimit/3*4)
-	}
-	for !replies.growBuffer(expectedBytes) && r.request.ByteLimit > 0 && expectedBytes > minShortenedBytes {
-		expectedBytes /= 2
-		r.request.ByteLimit, isShortened = expectedBytes/4*3, true
-	}
-	return isShortened
-}

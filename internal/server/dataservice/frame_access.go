@@ -23,6 +23,7 @@ type frameAccess struct {
 // accessDecoders add the keys of each kind of request to access. A caller with limits is denied every other kind.
 var accessDecoders = [1 << 8]func(c *connection, body []byte, access *frameAccess) error{
 	dataprotocol.KindPing:    decodeNoAccess,
+	dataprotocol.KindCancel:  decodeNoAccess,
 	dataprotocol.KindResolve: decodeResolveAccess,
 	dataprotocol.KindRead:    decodeReadAccess,
 	dataprotocol.KindWrite:   decodeWriteAccess,

@@ -19,6 +19,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/processors"
+	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/net/security"
 	"github.com/tidemark-db/tidemark/internal/net/tickloop"
@@ -73,11 +75,10 @@ type Service struct {
 	metrics          *readMetrics
 	stepMetrics      *stepMetrics
 	backgroundReader closableReader
-	// largeReadGate leaves processor time for point reads while large reads queue. Those that need the disk have their own gate.
-	largeReadGate, uncachedReadGate *budget.Gate
-	diskReadTokens                  chan struct{}
-	diskQueue                       blockio.Queue
-	loops                           tickloop.Pool
+	largeReads       *flowcontrol.Scheduler
+	diskReadTokens   chan struct{}
+	diskQueue        blockio.Queue
+	loops            tickloop.Pool
 	// deferredGetTokens bounds the workers of InlineGetters, which may wait for their clients.
 	deferredGetTokens *semaphore.Weighted
 	missWorkers       workerPool
@@ -102,8 +103,7 @@ func New(config Config) *Service {
 		memory:            budget.NewPool(config.MaxPendingBytes),
 		metrics:           newReadMetrics(config.Registerer),
 		stepMetrics:       newStepMetrics(config.Registerer),
-		largeReadGate:     budget.NewGate(),
-		uncachedReadGate:  budget.NewGate(),
+		largeReads:        flowcontrol.NewScheduler(config.Time.ReadMonotonic, processors.GetHalfCount),
 		diskReadTokens:    make(chan struct{}, maxDiskReadCount),
 		deferredGetTokens: semaphore.NewWeighted(maxDiskReadCount),
 		connections:       map[*connection]struct{}{},
@@ -194,13 +194,9 @@ func (s *Service) Connect() net.Conn {
 // ReadInline implements client.LocalNode. It runs large reads too, because the caller has a goroutine to itself.
 // It leaves those that need the disk to a connection.
 func (s *Service) ReadInline(request *dataprotocol.ReadRequest, buffer []byte, memory *budget.Reservation) ([]byte, bool) {
-	if request.IsLarge() {
-		s.largeReadGate.Enter()
-		defer s.largeReadGate.Leave()
-	}
 	inline := s.acquireResponder(cmp.Or(memory, &s.inlineMemory))
 	defer s.releaseResponder(inline)
-	outcome := inline.tryRead(0, request)
+	outcome := inline.tryReadInTurn(request)
 	if memory != nil && buffer == nil {
 		buffer = dataprotocol.TakePageBuffer(request, len(inline.buffer))
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/net/security"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
@@ -147,12 +148,12 @@ func TestSlowLargeReadsAreRefusedBeforeMemoryRunsOut(t *testing.T) {
 	c := connectClient(t, dialTCP(t, service, authorizeWriter))
 	scan := (&dataprotocol.ReadRequest{Read: meta.Read{Mode: meta.ReadExact, IsScan: true, RowLimit: 1000}}).AppendTo(nil, 7)
 	c.sendFrames(scan)
-	testkit.SleepExcludingStalls(4 * maxLargeReadDelay)
+	testkit.SleepExcludingStalls(4 * flowcontrol.MaxPageDelay)
 	store.scanGate <- struct{}{}
 	c.expectFrame(dataprotocol.KindRows)
 	testkit.WaitUntil(t, testTimeout, "the slow read is finished", func() bool { return service.memory.GetUsedBytes() == 0 })
 
-	c.sendFrames(append(bytes.Repeat(scan, minLargeReadQueue), encodeGet(1)...))
+	c.sendFrames(append(bytes.Repeat(scan, flowcontrol.MinCallerQueue), encodeGet(1)...))
 	c.expectFrame(dataprotocol.KindRows)
 	c.sendFrames(scan)
 	c.expectError(meta.CodeOverloaded)
@@ -192,10 +193,10 @@ func TestLargeReadsOfAStuckClientWaitWithoutBuffers(t *testing.T) {
 	store := &countingStore{}
 	stuck := connectClient(t, newTestService(store, 0).Connect())
 	stuck.sendFrames(bytes.Repeat(encodeGet(200), 100))
-	testkit.WaitUntil(t, testTimeout, "the first reads have run", func() bool { return store.readCount.Load() >= maxLargeBuffers })
+	testkit.WaitUntil(t, testTimeout, "the first reads have run", func() bool { return store.readCount.Load() >= flowcontrol.MaxCallerBuffers })
 	time.Sleep(50 * time.Millisecond)
-	if count := store.readCount.Load(); count != maxLargeBuffers {
-		t.Fatalf("%d replies wait for the client, expected %d", count, maxLargeBuffers)
+	if count := store.readCount.Load(); count != flowcontrol.MaxCallerBuffers {
+		t.Fatalf("%d replies wait for the client, expected %d", count, flowcontrol.MaxCallerBuffers)
 	}
 	for range 100 {
 		stuck.expectFrame(dataprotocol.KindRows)

@@ -148,6 +148,8 @@ type Conn struct {
 	followerReadCount, pinnedReadCount atomic.Int32
 	// isEstablished is false until the node accepts the hello. Until then all requests are in backlog.
 	isEstablished atomic.Bool
+	// hasOperations is true if the node supports clusterversion.ReadOperations. It is set before isEstablished.
+	hasOperations bool
 
 	mutex      sync.Mutex
 	isDraining bool
@@ -269,6 +271,9 @@ func (c *Conn) queueRequestLocked(callID dataprotocol.CallID) {
 	}
 	c.queuedCount += request.call.GetWeight()
 	c.queue = request.call.AppendRequest(c.queue, callID)
+	if request.kind == KindLongRead || request.kind == KindPinnedRead {
+		c.appendOperationLocked(request.call, queuedBytes)
+	}
 	request.encodedBytes = int32(len(c.queue) - queuedBytes)
 	c.health.largestRequestBytes = max(c.health.largestRequestBytes, len(c.queue)-queuedBytes)
 	if request.encodedBytes >= minLargeFrameBytes {

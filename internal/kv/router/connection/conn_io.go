@@ -118,6 +118,7 @@ func (c *Conn) exchangeHello(stream net.Conn, reader *dataprotocol.FrameReader) 
 	}
 	pong, err := dataprotocol.DecodePong(frame.Body)
 	if err == nil {
+		c.hasOperations = pong.Version >= clusterversion.ReadOperations
 		c.node.recordPong(pong, sentAt, pool.config.Time.ReadMonotonic())
 	}
 	return err

@@ -53,7 +53,7 @@ var readPathMutations = []Mutation{
 	newMutation("The cache keeps memory that the heap needs", inPackage("server", "TestCacheBorrowsOnlyWhatTheHeapDoesNotNeed"),
 		newEdit("server/cache_loan.go", "min(spareBytes, usefulBytes,", "min(max(spareBytes, usefulBytes),")),
 	newMutation("The gate of large reads keeps the size that it had at the start", inPackage("base/budget", "TestGateAdmitsAtMostHalfOfTheCurrentProcessors"),
-		newEdit("base/budget/gate.go", "(runtime.GOMAXPROCS(0) + 1) / 2", "16")),
+		newEdit("base/processors/processors.go", "(runtime.GOMAXPROCS(0) + 1) / 2", "16")),
 }
 
 var engineModel = inPackage("storage/engine/pebbleengine", "TestIteratorsMatchTheModelThroughChangesCompactionsAndCrashes")
