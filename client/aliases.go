@@ -31,6 +31,31 @@ var (
 	ErrOutcomeUnknown   error = router.ErrOutcomeUnknown   // "the write may or may not take effect"
 )
 
+// AggregateRequest selects the keys with Prefix, or those in [Start, End), and divides them into groups.
+// An empty End is the end of the keyspace.
+//
+//	struct {
+//		Prefix     []byte
+//		Start, End []byte
+//		// GroupSegments is the number of a key's first segments that form its group. A shorter key is its own group.
+//		// With zero, all keys form one group.
+//		GroupSegments int
+//		// Separator divides a key into segments. The default is "/".
+//		Separator []byte
+//		// Values also reads each value as a decimal int64, for the Sum, Min and Max of its group.
+//		Values bool
+//	}
+type AggregateRequest = router.AggregateRequest
+
+// AggregateResult is the answer to Aggregate.
+//
+//	struct {
+//		ReadTimestamp Timestamp
+//		// Groups is in key order. Each has at least one key, so an empty interval has no group.
+//		Groups []Group
+//	}
+type AggregateResult = router.AggregateResult
+
 // Change is what happened at its Timestamp. Kind says whether it is a put of Value to Key, with ExpiresAt
 // if that has a TTL, a deletion or expiration of Key, or a deletion of the interval [Key, End).
 type Change = router.Change
@@ -143,6 +168,17 @@ type Error = router.Error
 //		ServedBy      ServedBy
 //	}
 type GetResult = router.GetResult
+
+// Group is the totals of the keys that start with the same segments.
+//
+//	struct {
+//		// Key is those segments, without a final separator.
+//		Key   []byte
+//		Count int64
+//		// These are zero without AggregateRequest.Values.
+//		Sum, Min, Max int64
+//	}
+type Group = router.Group
 
 // IncrementResult is the outcome of an increment.
 //

@@ -26,6 +26,7 @@ var publicNames = []string{
 	"Code", "Config", "Error", "GetResult", "Item", "NodeID", "Range", "RangeID", "ReadOptions", "ReadResult", "Region", "Role", "Route",
 	"ScanRequest", "ServedBy", "Timestamp", "Write", "WriteOptions", "WriteResult",
 	"Check", "CommitRequest", "CommitWrite", "CountResult", "DeleteRangeRequest", "IncrementResult", "Interval",
+	"AggregateRequest", "AggregateResult", "Group",
 	"Change", "ChangeKind", "ChangePut", "WatchBatch", "WatchRequest",
 	"DefaultTimeout", "DefaultScanLimit", "ErrInvalidArgument", "RoleFollower", "RouteNearest",
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/tools/localcluster/clustertest"
 )
 
-func TestCountReverseAndKeysOnly(t *testing.T) {
+func TestCountAggregateReverseAndKeysOnly(t *testing.T) {
 	t.Parallel()
 	testkit.SkipIfShort(t)
 	nodes := startSampleCluster(t).GetManifest().Nodes
@@ -20,7 +20,11 @@ func TestCountReverseAndKeysOnly(t *testing.T) {
 	for _, key := range []string{"query/1", "query/2", "query/3"} {
 		cli.requireSuccess("put", key, "value")
 	}
+	cli.requireSuccess("put", "weight/a:1", "3")
+	cli.requireSuccess("put", "weight/a:2", "4")
 	for command, expected := range map[string]string{
+		"aggregate query/ --group-segments 1":                         "GROUP  COUNT\nquery  3\n",
+		"aggregate weight/ --group-segments 1 --separator : --values": "GROUP     COUNT  SUM  MIN  MAX\nweight/a  2      7    3    4\n",
 		"count query/":                        "3\n",
 		"count --start query/2 --end query/3": "1\n",
 		"scan query/ --reverse --limit 1":     "query/3\tvalue\n",

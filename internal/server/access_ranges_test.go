@@ -60,6 +60,7 @@ func TestIntervalOfManyRangesStaysWithinTheRate(t *testing.T) {
 	})
 	loans := c.dialClient("loans")
 	requireValue(loans.Count(ctx, client.Interval{Prefix: prefix}, client.ReadOptions{}))
+	requireValue(loans.Aggregate(ctx, client.AggregateRequest{Prefix: prefix}, client.ReadOptions{}))
 	requireValue(loans.ScanPage(ctx, client.ScanRequest{Prefix: prefix}, client.ReadOptions{}))
 	requireValue(loans.DeleteRange(ctx, client.DeleteRangeRequest{Prefix: prefix}))
 }

@@ -186,11 +186,11 @@ func TestPrefixesApplyToHTTPAndItsRelay(t *testing.T) {
 		c.expectStatus("monitor", http.StatusForbidden, relay+"get?key=orders/1")
 	}
 	c.expectStatus("monitor", http.StatusOK, "/metrics", "/v1/status", "/v1/status/node", "/v1/status/settings")
-	c.expectStatus("monitor", http.StatusForbidden, "/v1/get?key=orders/1", "/v1/ranges", "/v1/status/key?key=a", "/v1/admin/top")
+	c.expectStatus("monitor", http.StatusForbidden, "/v1/get?key=orders/1", "/v1/aggregate", "/v1/ranges", "/v1/status/key?key=a", "/v1/admin/top")
 	c.expectStatus("billing", http.StatusOK, `/v1/put {"key":"billing/1","value":"1"}`, "/v1/get?key=billing/1", "/v1/scan?prefix=billing/",
-		"/v1/ranges", "/v1/ranges?key=orders/1", "/v1/ranges?key=zz", "/v1/status", "/v1/status/node")
+		"/v1/aggregate?prefix=billing/", "/v1/ranges", "/v1/ranges?key=orders/1", "/v1/ranges?key=zz", "/v1/status", "/v1/status/node")
 	c.expectStatus("billing", http.StatusForbidden, `/v1/delete {"key":"orders/1"}`, "/v1/get?key=orders/1", "/v1/scan?start=billing/",
-		`/v1/increment {"key":"orders/2","delta":1}`, `/v1/delete-range {"all":true}`,
+		`/v1/increment {"key":"orders/2","delta":1}`, `/v1/delete-range {"all":true}`, "/v1/aggregate?start=billing/",
 		`/v1/commit {"writes":[{"key":"billing/1","value":""}],"checks":[{"key":"orders/1","if_timestamp":"0"}]}`)
 	page := requireValue(c.dialClient("admin").ScanPage(newContext(t), client.ScanRequest{Limit: 1}, client.ReadOptions{}))
 	c.expectStatus("billing", http.StatusForbidden, "/v1/scan?prefix=billing/&cursor="+page.Cursor)

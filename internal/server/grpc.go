@@ -55,6 +55,7 @@ var grpcPolicy = security.Policy{
 	kvService:                                        security.RoleWriter,
 	tidemarkv1.KV_Get_FullMethodName:                 security.RoleReader,
 	tidemarkv1.KV_Count_FullMethodName:               security.RoleReader,
+	tidemarkv1.KV_Aggregate_FullMethodName:           security.RoleReader,
 	tidemarkv1.KV_Scan_FullMethodName:                security.RoleReader,
 	tidemarkv1.KV_Pipeline_FullMethodName:            security.RoleReader, // Each of its calls needs the role of the unary method.
 	directoryService:                                 security.RoleReader,

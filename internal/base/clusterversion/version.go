@@ -61,6 +61,8 @@ const (
 	ExpandedRanges Version = 9
 	// CatchUpStreams lets a leader stream the entries that a peer has missed from a queue on its disk.
 	CatchUpStreams Version = 9
+	// Aggregates lets a client ask any replica for meta.OutputGroups.
+	Aggregates Version = 9
 
 	// Oldest is the lowest version that this binary can write. It is at most the Latest of the previous release.
 	Oldest = First

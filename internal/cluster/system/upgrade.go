@@ -85,3 +85,6 @@ func (r *replica) activateVersion() {
 func (m *Member) IsVersionActive(version clusterversion.Version) bool {
 	return m.config.Versions.IsActive(version)
 }
+
+// GetActiveVersion returns the highest version for which IsVersionActive is true.
+func (m *Member) GetActiveVersion() clusterversion.Version { return m.config.Versions.GetRange().Min }

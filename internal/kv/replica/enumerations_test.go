@@ -25,7 +25,7 @@ func TestGoldenEnumerations(t *testing.T) {
 		[]meta.VoteKind{meta.VoteNone, meta.VotePrepared, meta.VoteCommitted, meta.VoteAborted, meta.VoteExpired, meta.VoteFinal},
 		[]meta.FailureKind{meta.FailureConflict, meta.FailureTimestampBound, meta.FailureHistoryCollected, meta.FailureRequestIDExpired},
 		[]meta.ReadMode{meta.ReadStrong, meta.ReadExact, meta.ReadBounded},
-		[]meta.ScanOutput{meta.OutputRows, meta.OutputKeys, meta.OutputCount},
+		[]meta.ScanOutput{meta.OutputRows, meta.OutputKeys, meta.OutputCount, meta.OutputGroups},
 		[]meta.ChangeKind{meta.ChangeExpire, meta.ChangeDeleteRange, meta.ChangeDelete, meta.ChangePut},
 		[]meta.Membership{meta.MembershipActive, meta.MembershipDraining, meta.MembershipDecommissioning, meta.MembershipRemoved},
 		[]meta.Redundancy{meta.RedundancyPending, meta.RedundancyWaived, meta.RedundancyOfSystemGroup, meta.RedundancyComplete},

@@ -4,10 +4,8 @@ import (
 	"strconv"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
-
-// maxCounterBytes is the length of the lowest int64 in decimal.
-const maxCounterBytes = 20
 
 // Counter is a row as an increment sees it. The zero value is an absent key.
 type Counter struct {
@@ -18,11 +16,8 @@ type Counter struct {
 
 // WriteRow implements meta.RowWriter.
 func (c *Counter) WriteRow(_, value []byte, timestamp, expiresAt hlc.Timestamp) {
-	*c = Counter{Timestamp: timestamp, ExpiresAt: expiresAt, IsInvalid: true}
-	if len(value) <= maxCounterBytes {
-		parsed, err := strconv.ParseInt(string(value), 10, 64)
-		c.Value, c.IsInvalid = parsed, err != nil
-	}
+	number, isValid := meta.ParseInteger(value)
+	*c = Counter{Timestamp: timestamp, ExpiresAt: expiresAt, Value: number, IsInvalid: !isValid}
 }
 
 func (m *Machine) evaluateIncrement(write *StampedWrite, data Data) (Result, error) {

@@ -6,8 +6,12 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
-// minCountBatchRanges ranges are counted at once if they are full. A batch has more of those with fewer rows.
-const minCountBatchRanges = 32
+const (
+	// minSummaryBatchRanges ranges are summarized at once if they are full. A batch has more of those with fewer rows.
+	minSummaryBatchRanges = 32
+	// summaryBatchBytes is divided among the replies of a batch. Each may take at least minPartBytes, and at most maxSummaryPartBytes.
+	summaryBatchBytes, maxSummaryPartBytes = 4 << 20, 512 << 10
+)
 
 // CountResult is the answer to Count.
 type CountResult struct {
@@ -17,20 +21,13 @@ type CountResult struct {
 
 // Count implements client.Client.Count.
 func (c *Client) Count(ctx context.Context, interval Interval, options ReadOptions) (CountResult, error) {
-	span, err := (&ScanRequest{Prefix: interval.Prefix, Start: interval.Start, End: interval.End}).getSpan()
-	if err != nil {
-		return CountResult{}, exportError(err)
-	}
 	var result CountResult
-	_, err = c.runMultiRead(ctx, &options, func(ctx context.Context) (ReadResult, *Error) {
-		multi, err := c.beginMultiRead(ctx, &options)
-		if err == nil {
-			result, err = multi.countRows(span)
-		}
-		return ReadResult{}, err
+	err := c.runSummary(ctx, interval, options, func(multi *multiRead, span meta.Span) (err *Error) {
+		result, err = multi.summarizeSpan(span, nil, func(*readPart) *Error { return nil })
+		return err
 	})
 	if err != nil {
-		return CountResult{}, addContextError(ctx, exportError(err))
+		return CountResult{}, err
 	}
 	return result, nil
 }
@@ -40,8 +37,26 @@ func (s *Session) Count(ctx context.Context, interval Interval, options ReadOpti
 	return s.client.Count(ctx, interval, s.raiseOptions(options))
 }
 
-func (m *multiRead) countRows(span meta.Span) (result CountResult, err *Error) {
-	for pending, width := []meta.Span{span}, minCountBatchRanges; len(pending) > 0; {
+// runSummary runs a count or an aggregate. It calls summarize again if the read has to start over at another timestamp.
+func (c *Client) runSummary(ctx context.Context, interval Interval, options ReadOptions, summarize func(*multiRead, meta.Span) *Error) error {
+	span, err := (&ScanRequest{Prefix: interval.Prefix, Start: interval.Start, End: interval.End}).getSpan()
+	if err != nil {
+		return exportError(err)
+	}
+	_, err = c.runMultiRead(ctx, &options, func(ctx context.Context) (ReadResult, *Error) {
+		multi, err := c.beginMultiRead(ctx, &options)
+		if err == nil {
+			err = summarize(multi, span)
+		}
+		return ReadResult{}, err
+	})
+	return addContextError(ctx, exportError(err))
+}
+
+// summarizeSpan has the replicas count the rows of span in parallel, and compute their subtotals unless grouping is nil.
+// It passes the replies to collect, in no particular order. They are all at one timestamp, and cover each key once.
+func (m *multiRead) summarizeSpan(span meta.Span, grouping *meta.Grouping, collect func(*readPart) *Error) (result CountResult, err *Error) {
+	for pending, width := []meta.Span{span}, minSummaryBatchRanges; len(pending) > 0; {
 		var spans []meta.Span
 		if spans, pending, err = m.splitSpans(pending, width); err != nil {
 			return result, err
@@ -52,10 +67,7 @@ func (m *multiRead) countRows(span meta.Span) (result CountResult, err *Error) {
 				return result, err
 			}
 		}
-		parts := newScanParts(spans, meta.MaxCountRows, 0)
-		for i := range parts {
-			parts[i].request.Output = meta.OutputCount
-		}
+		parts := newSummaryParts(spans, grouping)
 		if err := m.runParts(parts); err != nil {
 			return result, err
 		}
@@ -65,18 +77,36 @@ func (m *multiRead) countRows(span meta.Span) (result CountResult, err *Error) {
 			pending = spans
 			continue
 		}
-		rowCount := 0
+		rowCount, replyBytes := 0, 0
 		for i := range parts {
 			part := &parts[i]
 			if err := m.checkGeneration(part.reply.Generation); err != nil {
 				return result, err
 			}
-			if rowCount += part.reply.Count; part.resumeKey != nil {
+			rowCount, replyBytes = rowCount+part.reply.Count, replyBytes+len(part.reply.Rows)
+			if err := collect(part); err != nil {
+				return result, err
+			}
+			if part.resumeKey != nil {
 				pending = append(pending, meta.Span{Start: part.resumeKey, End: part.spanEnd})
 			}
 		}
 		result = CountResult{ReadTimestamp: parts[0].reply.Timestamp, Count: result.Count + int64(rowCount)}
-		width = min(minCountBatchRanges*meta.MaxCountRows/max(rowCount/len(parts), 1), 2*width, maxBatchRanges)
+		widthForRows := minSummaryBatchRanges * meta.MaxCountRows / max(rowCount/len(parts), 1)
+		widthForBytes := max(summaryBatchBytes/max(replyBytes/len(parts), 1), 1)
+		width = min(widthForRows, widthForBytes, 2*width, maxBatchRanges)
 	}
 	return result, nil
+}
+
+func newSummaryParts(spans []meta.Span, grouping *meta.Grouping) []readPart {
+	output, byteLimit := meta.OutputCount, 0
+	if grouping != nil {
+		output, byteLimit = meta.OutputGroups, min(max(summaryBatchBytes/len(spans), minPartBytes), maxSummaryPartBytes)
+	}
+	parts := newScanParts(spans, meta.MaxCountRows, byteLimit)
+	for i := range parts {
+		parts[i].request.Output, parts[i].request.Grouping = output, grouping
+	}
+	return parts
 }

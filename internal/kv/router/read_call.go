@@ -90,7 +90,7 @@ func (r *readCall) prepareAttempt() *Error {
 }
 
 func (r *readCall) runInline(local LocalNode) ([]byte, bool) {
-	if r.request.Output == meta.OutputCount {
+	if r.request.Output == meta.OutputCount || r.request.Output == meta.OutputGroups {
 		return nil, false // The caller's goroutine would count the ranges one after the other.
 	}
 	// An inline reply is charged as it is built, and shares no connection.

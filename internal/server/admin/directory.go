@@ -32,6 +32,7 @@ func (s *Service) GetTopology(_ context.Context, request *tidemarkv1.GetTopology
 		NodeId:              uint32(s.config.NodeID),
 		Clock:               int64(hlc.ReadTime(s.config.Node.Clock)),
 		SimulatedRoundTrips: apiconvert.EncodeRoundTrips(s.config.RoundTrips),
+		ClusterVersion:      uint32(s.config.Node.Member.GetActiveVersion()),
 	}
 	clock := s.config.Node.Clock
 	// The reading precedes the offset, so that the latter is not from before the first sample unless IsClockEstimated.

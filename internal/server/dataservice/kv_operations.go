@@ -24,6 +24,7 @@ const (
 	countField
 	getTopologyField
 	sendTimestampField
+	aggregateField
 )
 
 // kvOperation is a unary method, and the pipeline call with the same request.
@@ -58,6 +59,10 @@ var kvOperations = [...]*kvOperation{
 	countField: {
 		method: tidemarkv1.KV_Count_FullMethodName,
 		start:  newUnaryStarter(tidemarkv1.KVServer.Count),
+	},
+	aggregateField: {
+		method: tidemarkv1.KV_Aggregate_FullMethodName,
+		start:  newUnaryStarter(tidemarkv1.KVServer.Aggregate),
 	},
 	putField: {
 		method: tidemarkv1.KV_Put_FullMethodName, isWrite: true,

@@ -3,6 +3,7 @@ package dataservice
 import (
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/aggregation"
 	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/bufferpool"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -180,7 +181,7 @@ func (r *responder) appendRows(callID dataprotocol.CallID, request *dataprotocol
 	}
 	r.buffer = dataprotocol.BeginRows(r.buffer, callID)
 	request.SenderVersion = request.DescriptorVersion
-	result, requestErr := r.store.Read(&request.Read, r)
+	result, requestErr := r.readStore(&request.Read)
 	result.IsLeaseholder = result.IsLeaseholder || isClosedOnDemand
 	switch {
 	case requestErr != nil:
@@ -203,6 +204,13 @@ func (r *responder) appendRows(callID dataprotocol.CallID, request *dataprotocol
 	}
 	r.buffer = r.buffer[:r.replyStart]
 	return requestErr
+}
+
+func (r *responder) readStore(read *meta.Read) (meta.ReadResult, *meta.Error) {
+	if read.Output == meta.OutputGroups {
+		return aggregation.ReadGroups(r.store.Read, read, r)
+	}
+	return r.store.Read(read, r)
 }
 
 // findNewerRange also answers without request.ChecksRange if isFromOtherRange, because the named range may have merged.

@@ -25,6 +25,7 @@ var operations = []struct {
 	{http.MethodGet, "/v1/get", security.RoleReader, (*handler).serveGet},
 	{http.MethodGet, "/v1/scan", security.RoleReader, (*handler).serveScan},
 	{http.MethodGet, "/v1/count", security.RoleReader, (*handler).serveCount},
+	{http.MethodGet, "/v1/aggregate", security.RoleReader, (*handler).serveAggregate},
 	{http.MethodGet, WatchPath, security.RoleReader, (*handler).serveWatch},
 	{http.MethodPost, "/v1/put", security.RoleWriter, (*handler).servePut},
 	{http.MethodPost, "/v1/delete", security.RoleWriter, (*handler).serveDelete},

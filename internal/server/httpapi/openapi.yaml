@@ -84,6 +84,19 @@ paths:
       responses:
         "200": {description: The count., content: {application/json: {schema: {$ref: "#/components/schemas/CountResult"}}}}
         default: *failure
+  /v1/aggregate:
+    get:
+      operationId: aggregate
+      summary: Count and sum the keys of an interval, in up to 100,000 groups
+      parameters: [*prefix, *start, *end,
+        {name: group_segments, in: query, schema: {type: integer, minimum: 0, maximum: 4096},
+          description: "The number of a key's first segments that form its group. A shorter key is its own group. The default, 0, gives one group."},
+        {name: separator, in: query, schema: *text, description: Divides a key into segments. The default is a slash.},
+        {name: values, in: query, schema: *flag, description: "Also read each value as a decimal int64, for sum, min and max."},
+        *staleness, *atTimestamp, *maxStaleness, *minTimestamp, *route, *trustLease, *encodingParameter, *timeout]
+      responses:
+        "200": {description: "The groups that have a key, in key order.", content: {application/json: {schema: {$ref: "#/components/schemas/AggregateResult"}}}}
+        default: *failure
   /v1/watch:
     get:
       operationId: watch
@@ -265,6 +278,20 @@ components:
       type: object
       required: [read_timestamp, count]
       properties: {read_timestamp: *timestamp, count: {type: integer, format: int64}}
+    AggregateResult:
+      type: object
+      required: [read_timestamp, groups]
+      properties: {read_timestamp: *timestamp, groups: {type: array, items: {$ref: "#/components/schemas/Group"}}}
+    Group:
+      type: object
+      description: The key has no final separator. Only a request with values gets sum, min and max.
+      required: [key, count]
+      properties:
+        key: *text
+        count: {type: integer, format: int64}
+        sum: {type: integer, format: int64}
+        min: {type: integer, format: int64}
+        max: {type: integer, format: int64}
     WatchLine:
       type: object
       description: A change of a key, a deleted interval, a position, or as the last line an error.

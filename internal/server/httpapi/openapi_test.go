@@ -61,7 +61,9 @@ func expectSameNames(t *testing.T, subject string, described, handled []string) 
 
 func TestOpenAPIMatchesTheHandlers(t *testing.T) {
 	document := loadOpenAPI(startAPI(t))
-	parameters := map[string][]string{"/v1/get": getParameters, "/v1/scan": scanParameters, "/v1/count": countParameters, WatchPath: watchParameters}
+	parameters := map[string][]string{
+		"/v1/get": getParameters, "/v1/scan": scanParameters, "/v1/count": countParameters, "/v1/aggregate": aggregateParameters, WatchPath: watchParameters,
+	}
 	bodies := map[string]any{
 		"/v1/put": writeBody{}, "/v1/delete": writeBody{}, batchPath: batchBody{}, commitPath: commitBody{}, "/v1/increment": incrementBody{},
 		"/v1/delete-range": deleteRangeBody{}, "/v1/create-hold": createHoldBody{}, "/v1/renew-hold": renewHoldBody{}, "/v1/release-hold": releaseHoldBody{},
@@ -106,6 +108,7 @@ func TestRepliesMatchOpenAPI(t *testing.T) {
 		`/v1/put {"key": "a", "value": "1", "ttl": "1h"}`, `/v1/put {"key": "a", "value": "1", "if_timestamp": "0"}`, `/v1/increment {"key": "n", "delta": 2}`,
 		`/v1/write {"writes": [{"key": "b", "value": "2"}, {"key": "a", "is_deleted": true, "if_timestamp": "0"}]}`,
 		"/v1/get?key=a&key=n", "/v1/scan?limit=1", "/v1/scan?keys_only=true", "/v1/count", "/v1/get", `/v1/delete {"key": "a"}`,
+		"/v1/aggregate", "/v1/aggregate?group_segments=1&values=true",
 	} {
 		target, body, _ := strings.Cut(request, " ")
 		recorder := api.recordResponse(target, body)

@@ -11,8 +11,10 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
@@ -44,6 +46,8 @@ type Cluster struct {
 	config  Config
 	nodes   []*Node
 	network network
+	// activeVersion is a clusterversion.Version.
+	activeVersion atomic.Uint32
 
 	mutex sync.Mutex
 	// ranges partitions the keyspace. frozenDirectories is what the system members that it lists report instead.
@@ -66,6 +70,7 @@ func Start(config Config) *Cluster {
 		id: rand.Text(), config: config, lowerBounds: map[meta.RangeID]hlc.Timestamp{}, versions: map[string][]version{},
 		results: map[writeIdentity]writeResult{}, holds: map[uint64]hlc.Timestamp{}, startKeys: map[meta.RangeID][]byte{},
 	}
+	c.SetActiveVersion(clusterversion.Latest)
 	c.network.isInMemory = config.IsInMemory
 	first := &meta.Descriptor{RangeID: 1, Version: 1}
 	for i, region := range config.Regions {
@@ -142,13 +147,13 @@ func (c *Cluster) Split(key string) {
 	left, right := c.ranges[index], c.ranges[index]
 	left.Descriptor, right.Descriptor = left.Descriptor.CloneNextVersion(), left.Descriptor.CloneNextVersion()
 	left.Descriptor.Span.End, right.Descriptor.Span.Start = []byte(key), []byte(key)
-	right.Descriptor.RangeID = meta.RangeID(len(c.ranges) + 1)
+	right.Descriptor.RangeID = meta.RangeID(len(c.startKeys) + 2) // startKeys has every range but the first, merged or not.
 	c.startKeys[right.Descriptor.RangeID] = []byte(key)
 	c.lowerBounds[right.Descriptor.RangeID] = c.lowerBounds[left.Descriptor.RangeID]
 	c.ranges = slices.Replace(c.ranges, index, index+1, left, right)
 }
 
-// Merge joins the range that starts at key to the preceding one. No Split may follow.
+// Merge joins the range that starts at key to the preceding one.
 func (c *Cluster) Merge(key string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

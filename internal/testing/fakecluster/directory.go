@@ -6,11 +6,17 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
+
+// SetActiveVersion changes the cluster version in later topologies, which is clusterversion.Latest at first.
+func (c *Cluster) SetActiveVersion(version clusterversion.Version) {
+	c.activeVersion.Store(uint32(version))
+}
 
 // directory is one node's Directory service.
 type directory struct {
@@ -32,6 +38,7 @@ func (d directory) GetTopology(context.Context, *tidemarkv1.GetTopologyRequest) 
 	topology := &tidemarkv1.Topology{
 		ClusterId: d.node.cluster.id, NodeId: uint32(d.node.id), Clock: int64(d.node.time.ReadWall()),
 		SimulatedRoundTrips: apiconvert.EncodeRoundTrips(d.node.cluster.config.RoundTrips),
+		ClusterVersion:      d.node.cluster.activeVersion.Load(),
 	}
 	topology.AgeClock = topology.GetClock()
 	for _, node := range d.node.cluster.nodes {

@@ -27,6 +27,7 @@ var commandLineOnlyFlags = []string{
 var (
 	selectorNames     = strings.Fields("prefix start end cursor cursor-file")
 	readOnlySelectors = []string{
+		"aggregate --end", "aggregate --prefix", "aggregate --start",
 		"count --end", "count --prefix", "count --start", "export --end", "export --prefix", "export --start", "ranges --start",
 		"scan --end", "scan --prefix", "scan --start", "watch --end", "watch --prefix", "watch --start",
 	}

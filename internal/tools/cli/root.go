@@ -31,8 +31,8 @@ Only the command line says what delete-range, decommission and unsplit remove.`,
 		SilenceUsage:  true,
 	}
 	addCommandGroup(root, "Run a cluster", newDemoCommand(), newStartCommand(), newInitCommand(), newClusterIDCommand(), newCertsCommand(), newUpgradeCommand())
-	addCommandGroup(root, "Read and write", newGetCommand(), newScanCommand(), newCountCommand(), newPutCommand(), newDeleteCommand(),
-		newDeleteRangeCommand(), newCommitCommand(), newIncrementCommand(), newWatchCommand())
+	addCommandGroup(root, "Read and write", newGetCommand(), newScanCommand(), newCountCommand(), newAggregateCommand(),
+		newPutCommand(), newDeleteCommand(), newDeleteRangeCommand(), newCommitCommand(), newIncrementCommand(), newWatchCommand())
 	addCommandGroup(root, "Move data in and out", newImportCommand(), newExportCommand(), newBackupCommand(), newRestoreCommand(), newRevertCommand())
 	addCommandGroup(root, "Inspect and administer", newStatusCommand(), newTopCommand(), newRangesCommand(), newSplitCommand(), newUnsplitCommand(),
 		newTransferLeaseCommand(), newLeasePreferenceCommand(), newRegionCommand(), newHoldCommand(),

@@ -807,6 +807,234 @@ func (x *CountResponse) GetCount() int64 {
 	return 0
 }
 
+type AggregateRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in ScanRequest.
+	Prefix  []byte       `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Start   []byte       `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	End     []byte       `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	Options *ReadOptions `protobuf:"bytes,4,opt,name=options,proto3" json:"options,omitempty"`
+	// The number of a key's first segments that form its group. A shorter key is its own group. With zero, all keys form one group.
+	GroupSegments uint32 `protobuf:"varint,5,opt,name=group_segments,json=groupSegments,proto3" json:"group_segments,omitempty"`
+	// Divides a key into segments. The default is "/".
+	Separator []byte `protobuf:"bytes,6,opt,name=separator,proto3" json:"separator,omitempty"`
+	// Also read each value as a decimal int64.
+	Values        bool `protobuf:"varint,7,opt,name=values,proto3" json:"values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AggregateRequest) Reset() {
+	*x = AggregateRequest{}
+	mi := &file_tidemark_v1_kv_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AggregateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AggregateRequest) ProtoMessage() {}
+
+func (x *AggregateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tidemark_v1_kv_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AggregateRequest.ProtoReflect.Descriptor instead.
+func (*AggregateRequest) Descriptor() ([]byte, []int) {
+	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AggregateRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *AggregateRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *AggregateRequest) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *AggregateRequest) GetOptions() *ReadOptions {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
+func (x *AggregateRequest) GetGroupSegments() uint32 {
+	if x != nil {
+		return x.GroupSegments
+	}
+	return 0
+}
+
+func (x *AggregateRequest) GetSeparator() []byte {
+	if x != nil {
+		return x.Separator
+	}
+	return nil
+}
+
+func (x *AggregateRequest) GetValues() bool {
+	if x != nil {
+		return x.Values
+	}
+	return false
+}
+
+// Group is the totals of the keys that start with the same segments.
+type Group struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those segments, without a final separator.
+	Key   []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Count int64  `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	// Zero without AggregateRequest.values.
+	Sum           int64 `protobuf:"varint,3,opt,name=sum,proto3" json:"sum,omitempty"`
+	Min           int64 `protobuf:"varint,4,opt,name=min,proto3" json:"min,omitempty"`
+	Max           int64 `protobuf:"varint,5,opt,name=max,proto3" json:"max,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Group) Reset() {
+	*x = Group{}
+	mi := &file_tidemark_v1_kv_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Group) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Group) ProtoMessage() {}
+
+func (x *Group) ProtoReflect() protoreflect.Message {
+	mi := &file_tidemark_v1_kv_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Group.ProtoReflect.Descriptor instead.
+func (*Group) Descriptor() ([]byte, []int) {
+	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Group) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Group) GetCount() int64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Group) GetSum() int64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
+func (x *Group) GetMin() int64 {
+	if x != nil {
+		return x.Min
+	}
+	return 0
+}
+
+func (x *Group) GetMax() int64 {
+	if x != nil {
+		return x.Max
+	}
+	return 0
+}
+
+type AggregateResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReadTimestamp int64                  `protobuf:"varint,1,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
+	// In key order. Each has at least one key, so an empty interval has no group.
+	Groups        []*Group `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AggregateResponse) Reset() {
+	*x = AggregateResponse{}
+	mi := &file_tidemark_v1_kv_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AggregateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AggregateResponse) ProtoMessage() {}
+
+func (x *AggregateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tidemark_v1_kv_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AggregateResponse.ProtoReflect.Descriptor instead.
+func (*AggregateResponse) Descriptor() ([]byte, []int) {
+	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *AggregateResponse) GetReadTimestamp() int64 {
+	if x != nil {
+		return x.ReadTimestamp
+	}
+	return 0
+}
+
+func (x *AggregateResponse) GetGroups() []*Group {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 // WriteOptions holds a write's conditions.
 type WriteOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -825,7 +1053,7 @@ type WriteOptions struct {
 
 func (x *WriteOptions) Reset() {
 	*x = WriteOptions{}
-	mi := &file_tidemark_v1_kv_proto_msgTypes[9]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +1065,7 @@ func (x *WriteOptions) String() string {
 func (*WriteOptions) ProtoMessage() {}
 
 func (x *WriteOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_kv_proto_msgTypes[9]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +1078,7 @@ func (x *WriteOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteOptions.ProtoReflect.Descriptor instead.
 func (*WriteOptions) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{9}
+	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WriteOptions) GetIfTimestamp() int64 {
@@ -895,7 +1123,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_tidemark_v1_kv_proto_msgTypes[10]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +1135,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_kv_proto_msgTypes[10]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +1148,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{10}
+	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PutRequest) GetKey() []byte {
@@ -968,7 +1196,7 @@ type PutResponse struct {
 
 func (x *PutResponse) Reset() {
 	*x = PutResponse{}
-	mi := &file_tidemark_v1_kv_proto_msgTypes[11]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1208,7 @@ func (x *PutResponse) String() string {
 func (*PutResponse) ProtoMessage() {}
 
 func (x *PutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_kv_proto_msgTypes[11]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1221,7 @@ func (x *PutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutResponse.ProtoReflect.Descriptor instead.
 func (*PutResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{11}
+	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PutResponse) GetTimestamp() int64 {
@@ -1013,7 +1241,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_tidemark_v1_kv_proto_msgTypes[12]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1253,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_kv_proto_msgTypes[12]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1266,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{12}
+	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DeleteRequest) GetKey() []byte {
@@ -1065,7 +1293,7 @@ type DeleteResponse struct {
 
 func (x *DeleteResponse) Reset() {
 	*x = DeleteResponse{}
-	mi := &file_tidemark_v1_kv_proto_msgTypes[13]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1305,7 @@ func (x *DeleteResponse) String() string {
 func (*DeleteResponse) ProtoMessage() {}
 
 func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_kv_proto_msgTypes[13]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1318,7 @@ func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResponse.ProtoReflect.Descriptor instead.
 func (*DeleteResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{13}
+	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DeleteResponse) GetTimestamp() int64 {
@@ -1114,7 +1342,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_tidemark_v1_kv_proto_msgTypes[14]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1354,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_kv_proto_msgTypes[14]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1367,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{14}
+	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Mutation) GetOperation() isMutation_Operation {
@@ -1192,7 +1420,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_tidemark_v1_kv_proto_msgTypes[15]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1432,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_kv_proto_msgTypes[15]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1445,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{15}
+	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WriteRequest) GetMutations() []*Mutation {
@@ -1238,7 +1466,7 @@ type WriteResult struct {
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_tidemark_v1_kv_proto_msgTypes[16]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1478,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_kv_proto_msgTypes[16]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1491,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{16}
+	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WriteResult) GetTimestamp() int64 {
@@ -1290,7 +1518,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_tidemark_v1_kv_proto_msgTypes[17]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1530,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_kv_proto_msgTypes[17]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1543,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{17}
+	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WriteResponse) GetResults() []*WriteResult {
@@ -1337,7 +1565,7 @@ type Check struct {
 
 func (x *Check) Reset() {
 	*x = Check{}
-	mi := &file_tidemark_v1_kv_proto_msgTypes[18]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1577,7 @@ func (x *Check) String() string {
 func (*Check) ProtoMessage() {}
 
 func (x *Check) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_kv_proto_msgTypes[18]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1590,7 @@ func (x *Check) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Check.ProtoReflect.Descriptor instead.
 func (*Check) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{18}
+	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Check) GetKey() []byte {
@@ -1394,7 +1622,7 @@ type CommitWrite struct {
 
 func (x *CommitWrite) Reset() {
 	*x = CommitWrite{}
-	mi := &file_tidemark_v1_kv_proto_msgTypes[19]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1634,7 @@ func (x *CommitWrite) String() string {
 func (*CommitWrite) ProtoMessage() {}
 
 func (x *CommitWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_kv_proto_msgTypes[19]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1647,7 @@ func (x *CommitWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitWrite.ProtoReflect.Descriptor instead.
 func (*CommitWrite) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{19}
+	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CommitWrite) GetKey() []byte {
@@ -1469,7 +1697,7 @@ type Interval struct {
 
 func (x *Interval) Reset() {
 	*x = Interval{}
-	mi := &file_tidemark_v1_kv_proto_msgTypes[20]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1709,7 @@ func (x *Interval) String() string {
 func (*Interval) ProtoMessage() {}
 
 func (x *Interval) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_kv_proto_msgTypes[20]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1722,7 @@ func (x *Interval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interval.ProtoReflect.Descriptor instead.
 func (*Interval) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{20}
+	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Interval) GetPrefix() []byte {
@@ -1542,7 +1770,7 @@ type KVCommitRequest struct {
 
 func (x *KVCommitRequest) Reset() {
 	*x = KVCommitRequest{}
-	mi := &file_tidemark_v1_kv_proto_msgTypes[21]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1782,7 @@ func (x *KVCommitRequest) String() string {
 func (*KVCommitRequest) ProtoMessage() {}
 
 func (x *KVCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_kv_proto_msgTypes[21]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1795,7 @@ func (x *KVCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KVCommitRequest.ProtoReflect.Descriptor instead.
 func (*KVCommitRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{21}
+	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *KVCommitRequest) GetWrites() []*CommitWrite {
@@ -1650,7 +1878,7 @@ type KVCommitResponse struct {
 
 func (x *KVCommitResponse) Reset() {
 	*x = KVCommitResponse{}
-	mi := &file_tidemark_v1_kv_proto_msgTypes[22]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1890,7 @@ func (x *KVCommitResponse) String() string {
 func (*KVCommitResponse) ProtoMessage() {}
 
 func (x *KVCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_kv_proto_msgTypes[22]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +1903,7 @@ func (x *KVCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KVCommitResponse.ProtoReflect.Descriptor instead.
 func (*KVCommitResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{22}
+	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *KVCommitResponse) GetTimestamp() int64 {
@@ -1696,7 +1924,7 @@ type IncrementRequest struct {
 
 func (x *IncrementRequest) Reset() {
 	*x = IncrementRequest{}
-	mi := &file_tidemark_v1_kv_proto_msgTypes[23]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1708,7 +1936,7 @@ func (x *IncrementRequest) String() string {
 func (*IncrementRequest) ProtoMessage() {}
 
 func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_kv_proto_msgTypes[23]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1721,7 +1949,7 @@ func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncrementRequest.ProtoReflect.Descriptor instead.
 func (*IncrementRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{23}
+	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *IncrementRequest) GetKey() []byte {
@@ -1757,7 +1985,7 @@ type IncrementResponse struct {
 
 func (x *IncrementResponse) Reset() {
 	*x = IncrementResponse{}
-	mi := &file_tidemark_v1_kv_proto_msgTypes[24]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1997,7 @@ func (x *IncrementResponse) String() string {
 func (*IncrementResponse) ProtoMessage() {}
 
 func (x *IncrementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_kv_proto_msgTypes[24]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +2010,7 @@ func (x *IncrementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncrementResponse.ProtoReflect.Descriptor instead.
 func (*IncrementResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{24}
+	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *IncrementResponse) GetValue() int64 {
@@ -1816,7 +2044,7 @@ type DeleteRangeRequest struct {
 
 func (x *DeleteRangeRequest) Reset() {
 	*x = DeleteRangeRequest{}
-	mi := &file_tidemark_v1_kv_proto_msgTypes[25]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +2056,7 @@ func (x *DeleteRangeRequest) String() string {
 func (*DeleteRangeRequest) ProtoMessage() {}
 
 func (x *DeleteRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_kv_proto_msgTypes[25]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +2069,7 @@ func (x *DeleteRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRangeRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRangeRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{25}
+	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DeleteRangeRequest) GetPrefix() []byte {
@@ -1896,7 +2124,7 @@ type DeleteRangeResponse struct {
 
 func (x *DeleteRangeResponse) Reset() {
 	*x = DeleteRangeResponse{}
-	mi := &file_tidemark_v1_kv_proto_msgTypes[26]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +2136,7 @@ func (x *DeleteRangeResponse) String() string {
 func (*DeleteRangeResponse) ProtoMessage() {}
 
 func (x *DeleteRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_kv_proto_msgTypes[26]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2149,7 @@ func (x *DeleteRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRangeResponse.ProtoReflect.Descriptor instead.
 func (*DeleteRangeResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{26}
+	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DeleteRangeResponse) GetTimestamp() int64 {
@@ -1944,7 +2172,7 @@ type PipelineRequest struct {
 
 func (x *PipelineRequest) Reset() {
 	*x = PipelineRequest{}
-	mi := &file_tidemark_v1_kv_proto_msgTypes[27]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1956,7 +2184,7 @@ func (x *PipelineRequest) String() string {
 func (*PipelineRequest) ProtoMessage() {}
 
 func (x *PipelineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_kv_proto_msgTypes[27]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1969,7 +2197,7 @@ func (x *PipelineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineRequest.ProtoReflect.Descriptor instead.
 func (*PipelineRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{27}
+	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PipelineRequest) GetCalls() []*Call {
@@ -2006,6 +2234,7 @@ type Call struct {
 	//	*Call_DeleteRange
 	//	*Call_Count
 	//	*Call_GetTopology
+	//	*Call_Aggregate
 	Request isCall_Request `protobuf_oneof:"request"`
 	// The sender's estimate of the cluster time, from a Topology. If the call is a write that arrives over 500 ms later,
 	// its timeout counts from then. A unary write takes it as the header tidemark-send-timestamp.
@@ -2016,7 +2245,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_tidemark_v1_kv_proto_msgTypes[28]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2028,7 +2257,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_kv_proto_msgTypes[28]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2041,7 +2270,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{28}
+	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Call) GetId() uint64 {
@@ -2164,6 +2393,15 @@ func (x *Call) GetGetTopology() *GetTopologyRequest {
 	return nil
 }
 
+func (x *Call) GetAggregate() *AggregateRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Aggregate); ok {
+			return x.Aggregate
+		}
+	}
+	return nil
+}
+
 func (x *Call) GetSendTimestamp() int64 {
 	if x != nil {
 		return x.SendTimestamp
@@ -2223,6 +2461,10 @@ type Call_GetTopology struct {
 	GetTopology *GetTopologyRequest `protobuf:"bytes,13,opt,name=get_topology,json=getTopology,proto3,oneof"`
 }
 
+type Call_Aggregate struct {
+	Aggregate *AggregateRequest `protobuf:"bytes,15,opt,name=aggregate,proto3,oneof"`
+}
+
 func (*Call_Get) isCall_Request() {}
 
 func (*Call_GetEach) isCall_Request() {}
@@ -2245,6 +2487,8 @@ func (*Call_Count) isCall_Request() {}
 
 func (*Call_GetTopology) isCall_Request() {}
 
+func (*Call_Aggregate) isCall_Request() {}
+
 // From cluster version 8, a stream with the header tidemark-report-progress also gets fragments, and an empty response
 // every 100 ms while a large request arrives or runs. Its client can thus tell a slow link from a paused node.
 type PipelineResponse struct {
@@ -2262,7 +2506,7 @@ type PipelineResponse struct {
 
 func (x *PipelineResponse) Reset() {
 	*x = PipelineResponse{}
-	mi := &file_tidemark_v1_kv_proto_msgTypes[29]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2518,7 @@ func (x *PipelineResponse) String() string {
 func (*PipelineResponse) ProtoMessage() {}
 
 func (x *PipelineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_kv_proto_msgTypes[29]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2531,7 @@ func (x *PipelineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineResponse.ProtoReflect.Descriptor instead.
 func (*PipelineResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{29}
+	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PipelineResponse) GetReplies() []*Reply {
@@ -2335,6 +2579,7 @@ type Reply struct {
 	//	*Reply_DeleteRange
 	//	*Reply_Count
 	//	*Reply_GetTopology
+	//	*Reply_Aggregate
 	Result        isReply_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2342,7 +2587,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_tidemark_v1_kv_proto_msgTypes[30]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2354,7 +2599,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_kv_proto_msgTypes[30]
+	mi := &file_tidemark_v1_kv_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2367,7 +2612,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{30}
+	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -2483,6 +2728,15 @@ func (x *Reply) GetGetTopology() *GetTopologyResponse {
 	return nil
 }
 
+func (x *Reply) GetAggregate() *AggregateResponse {
+	if x != nil {
+		if x, ok := x.Result.(*Reply_Aggregate); ok {
+			return x.Aggregate
+		}
+	}
+	return nil
+}
+
 type isReply_Result interface {
 	isReply_Result()
 }
@@ -2531,6 +2785,10 @@ type Reply_GetTopology struct {
 	GetTopology *GetTopologyResponse `protobuf:"bytes,13,opt,name=get_topology,json=getTopology,proto3,oneof"`
 }
 
+type Reply_Aggregate struct {
+	Aggregate *AggregateResponse `protobuf:"bytes,15,opt,name=aggregate,proto3,oneof"`
+}
+
 func (*Reply_Error) isReply_Result() {}
 
 func (*Reply_Get) isReply_Result() {}
@@ -2552,6 +2810,8 @@ func (*Reply_DeleteRange) isReply_Result() {}
 func (*Reply_Count) isReply_Result() {}
 
 func (*Reply_GetTopology) isReply_Result() {}
+
+func (*Reply_Aggregate) isReply_Result() {}
 
 var File_tidemark_v1_kv_proto protoreflect.FileDescriptor
 
@@ -2617,7 +2877,24 @@ const file_tidemark_v1_kv_proto_rawDesc = "" +
 	"\aoptions\x18\x04 \x01(\v2\x18.tidemark.v1.ReadOptionsR\aoptions\"L\n" +
 	"\rCountResponse\x12%\n" +
 	"\x0eread_timestamp\x18\x01 \x01(\x03R\rreadTimestamp\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x03R\x05count\"\xb0\x01\n" +
+	"\x05count\x18\x02 \x01(\x03R\x05count\"\xe3\x01\n" +
+	"\x10AggregateRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\x122\n" +
+	"\aoptions\x18\x04 \x01(\v2\x18.tidemark.v1.ReadOptionsR\aoptions\x12%\n" +
+	"\x0egroup_segments\x18\x05 \x01(\rR\rgroupSegments\x12\x1c\n" +
+	"\tseparator\x18\x06 \x01(\fR\tseparator\x12\x16\n" +
+	"\x06values\x18\a \x01(\bR\x06values\"e\n" +
+	"\x05Group\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x03R\x05count\x12\x10\n" +
+	"\x03sum\x18\x03 \x01(\x03R\x03sum\x12\x10\n" +
+	"\x03min\x18\x04 \x01(\x03R\x03min\x12\x10\n" +
+	"\x03max\x18\x05 \x01(\x03R\x03max\"f\n" +
+	"\x11AggregateResponse\x12%\n" +
+	"\x0eread_timestamp\x18\x01 \x01(\x03R\rreadTimestamp\x12*\n" +
+	"\x06groups\x18\x02 \x03(\v2\x12.tidemark.v1.GroupR\x06groups\"\xb0\x01\n" +
 	"\fWriteOptions\x12&\n" +
 	"\fif_timestamp\x18\x01 \x01(\x03H\x00R\vifTimestamp\x88\x01\x01\x12#\n" +
 	"\rmin_timestamp\x18\x02 \x01(\x03R\fminTimestamp\x12#\n" +
@@ -2699,7 +2976,7 @@ const file_tidemark_v1_kv_proto_rawDesc = "" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\"]\n" +
 	"\x0fPipelineRequest\x12'\n" +
 	"\x05calls\x18\x01 \x03(\v2\x11.tidemark.v1.CallR\x05calls\x12!\n" +
-	"\fcanceled_ids\x18\x02 \x03(\x04R\vcanceledIds\"\xdc\x05\n" +
+	"\fcanceled_ids\x18\x02 \x03(\x04R\vcanceledIds\"\x9b\x06\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\atimeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12+\n" +
@@ -2714,7 +2991,8 @@ const file_tidemark_v1_kv_proto_rawDesc = "" +
 	" \x01(\v2\x1d.tidemark.v1.IncrementRequestH\x00R\tincrement\x12D\n" +
 	"\fdelete_range\x18\v \x01(\v2\x1f.tidemark.v1.DeleteRangeRequestH\x00R\vdeleteRange\x121\n" +
 	"\x05count\x18\f \x01(\v2\x19.tidemark.v1.CountRequestH\x00R\x05count\x12D\n" +
-	"\fget_topology\x18\r \x01(\v2\x1f.tidemark.v1.GetTopologyRequestH\x00R\vgetTopology\x12%\n" +
+	"\fget_topology\x18\r \x01(\v2\x1f.tidemark.v1.GetTopologyRequestH\x00R\vgetTopology\x12=\n" +
+	"\taggregate\x18\x0f \x01(\v2\x1d.tidemark.v1.AggregateRequestH\x00R\taggregate\x12%\n" +
 	"\x0esend_timestamp\x18\x0e \x01(\x03R\rsendTimestampB\t\n" +
 	"\arequest\"\xa7\x01\n" +
 	"\x10PipelineResponse\x12,\n" +
@@ -2722,7 +3000,7 @@ const file_tidemark_v1_kv_proto_rawDesc = "" +
 	"\vis_draining\x18\x02 \x01(\bR\n" +
 	"isDraining\x12\x1a\n" +
 	"\bfragment\x18\x03 \x01(\fR\bfragment\x12(\n" +
-	"\x10is_last_fragment\x18\x04 \x01(\bR\x0eisLastFragment\"\x80\x05\n" +
+	"\x10is_last_fragment\x18\x04 \x01(\bR\x0eisLastFragment\"\xc0\x05\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.tidemark.v1.ErrorH\x00R\x05error\x12,\n" +
@@ -2736,18 +3014,20 @@ const file_tidemark_v1_kv_proto_rawDesc = "" +
 	" \x01(\v2\x1e.tidemark.v1.IncrementResponseH\x00R\tincrement\x12E\n" +
 	"\fdelete_range\x18\v \x01(\v2 .tidemark.v1.DeleteRangeResponseH\x00R\vdeleteRange\x122\n" +
 	"\x05count\x18\f \x01(\v2\x1a.tidemark.v1.CountResponseH\x00R\x05count\x12E\n" +
-	"\fget_topology\x18\r \x01(\v2 .tidemark.v1.GetTopologyResponseH\x00R\vgetTopologyB\b\n" +
+	"\fget_topology\x18\r \x01(\v2 .tidemark.v1.GetTopologyResponseH\x00R\vgetTopology\x12>\n" +
+	"\taggregate\x18\x0f \x01(\v2\x1e.tidemark.v1.AggregateResponseH\x00R\taggregateB\b\n" +
 	"\x06result*q\n" +
 	"\x05Route\x12\x15\n" +
 	"\x11ROUTE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rROUTE_NEAREST\x10\x01\x12\x16\n" +
 	"\x12ROUTE_NEAREST_ONLY\x10\x02\x12\x15\n" +
 	"\x11ROUTE_LEASEHOLDER\x10\x03\x12\x0f\n" +
-	"\vROUTE_LOCAL\x10\x042\xaa\x05\n" +
+	"\vROUTE_LOCAL\x10\x042\xf6\x05\n" +
 	"\x02KV\x128\n" +
 	"\x03Get\x12\x17.tidemark.v1.GetRequest\x1a\x18.tidemark.v1.GetResponse\x12;\n" +
 	"\x04Scan\x12\x18.tidemark.v1.ScanRequest\x1a\x19.tidemark.v1.ScanResponse\x12>\n" +
-	"\x05Count\x12\x19.tidemark.v1.CountRequest\x1a\x1a.tidemark.v1.CountResponse\x128\n" +
+	"\x05Count\x12\x19.tidemark.v1.CountRequest\x1a\x1a.tidemark.v1.CountResponse\x12J\n" +
+	"\tAggregate\x12\x1d.tidemark.v1.AggregateRequest\x1a\x1e.tidemark.v1.AggregateResponse\x128\n" +
 	"\x03Put\x12\x17.tidemark.v1.PutRequest\x1a\x18.tidemark.v1.PutResponse\x12A\n" +
 	"\x06Delete\x12\x1a.tidemark.v1.DeleteRequest\x1a\x1b.tidemark.v1.DeleteResponse\x12>\n" +
 	"\x05Write\x12\x19.tidemark.v1.WriteRequest\x1a\x1a.tidemark.v1.WriteResponse\x12E\n" +
@@ -2769,7 +3049,7 @@ func file_tidemark_v1_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_tidemark_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tidemark_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_tidemark_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_tidemark_v1_kv_proto_goTypes = []any{
 	(Route)(0),                  // 0: tidemark.v1.Route
 	(*ReadOptions)(nil),         // 1: tidemark.v1.ReadOptions
@@ -2781,36 +3061,39 @@ var file_tidemark_v1_kv_proto_goTypes = []any{
 	(*ScanResponse)(nil),        // 7: tidemark.v1.ScanResponse
 	(*CountRequest)(nil),        // 8: tidemark.v1.CountRequest
 	(*CountResponse)(nil),       // 9: tidemark.v1.CountResponse
-	(*WriteOptions)(nil),        // 10: tidemark.v1.WriteOptions
-	(*PutRequest)(nil),          // 11: tidemark.v1.PutRequest
-	(*PutResponse)(nil),         // 12: tidemark.v1.PutResponse
-	(*DeleteRequest)(nil),       // 13: tidemark.v1.DeleteRequest
-	(*DeleteResponse)(nil),      // 14: tidemark.v1.DeleteResponse
-	(*Mutation)(nil),            // 15: tidemark.v1.Mutation
-	(*WriteRequest)(nil),        // 16: tidemark.v1.WriteRequest
-	(*WriteResult)(nil),         // 17: tidemark.v1.WriteResult
-	(*WriteResponse)(nil),       // 18: tidemark.v1.WriteResponse
-	(*Check)(nil),               // 19: tidemark.v1.Check
-	(*CommitWrite)(nil),         // 20: tidemark.v1.CommitWrite
-	(*Interval)(nil),            // 21: tidemark.v1.Interval
-	(*KVCommitRequest)(nil),     // 22: tidemark.v1.KVCommitRequest
-	(*KVCommitResponse)(nil),    // 23: tidemark.v1.KVCommitResponse
-	(*IncrementRequest)(nil),    // 24: tidemark.v1.IncrementRequest
-	(*IncrementResponse)(nil),   // 25: tidemark.v1.IncrementResponse
-	(*DeleteRangeRequest)(nil),  // 26: tidemark.v1.DeleteRangeRequest
-	(*DeleteRangeResponse)(nil), // 27: tidemark.v1.DeleteRangeResponse
-	(*PipelineRequest)(nil),     // 28: tidemark.v1.PipelineRequest
-	(*Call)(nil),                // 29: tidemark.v1.Call
-	(*PipelineResponse)(nil),    // 30: tidemark.v1.PipelineResponse
-	(*Reply)(nil),               // 31: tidemark.v1.Reply
-	(*durationpb.Duration)(nil), // 32: google.protobuf.Duration
-	(*Error)(nil),               // 33: tidemark.v1.Error
-	(*GetTopologyRequest)(nil),  // 34: tidemark.v1.GetTopologyRequest
-	(*GetTopologyResponse)(nil), // 35: tidemark.v1.GetTopologyResponse
+	(*AggregateRequest)(nil),    // 10: tidemark.v1.AggregateRequest
+	(*Group)(nil),               // 11: tidemark.v1.Group
+	(*AggregateResponse)(nil),   // 12: tidemark.v1.AggregateResponse
+	(*WriteOptions)(nil),        // 13: tidemark.v1.WriteOptions
+	(*PutRequest)(nil),          // 14: tidemark.v1.PutRequest
+	(*PutResponse)(nil),         // 15: tidemark.v1.PutResponse
+	(*DeleteRequest)(nil),       // 16: tidemark.v1.DeleteRequest
+	(*DeleteResponse)(nil),      // 17: tidemark.v1.DeleteResponse
+	(*Mutation)(nil),            // 18: tidemark.v1.Mutation
+	(*WriteRequest)(nil),        // 19: tidemark.v1.WriteRequest
+	(*WriteResult)(nil),         // 20: tidemark.v1.WriteResult
+	(*WriteResponse)(nil),       // 21: tidemark.v1.WriteResponse
+	(*Check)(nil),               // 22: tidemark.v1.Check
+	(*CommitWrite)(nil),         // 23: tidemark.v1.CommitWrite
+	(*Interval)(nil),            // 24: tidemark.v1.Interval
+	(*KVCommitRequest)(nil),     // 25: tidemark.v1.KVCommitRequest
+	(*KVCommitResponse)(nil),    // 26: tidemark.v1.KVCommitResponse
+	(*IncrementRequest)(nil),    // 27: tidemark.v1.IncrementRequest
+	(*IncrementResponse)(nil),   // 28: tidemark.v1.IncrementResponse
+	(*DeleteRangeRequest)(nil),  // 29: tidemark.v1.DeleteRangeRequest
+	(*DeleteRangeResponse)(nil), // 30: tidemark.v1.DeleteRangeResponse
+	(*PipelineRequest)(nil),     // 31: tidemark.v1.PipelineRequest
+	(*Call)(nil),                // 32: tidemark.v1.Call
+	(*PipelineResponse)(nil),    // 33: tidemark.v1.PipelineResponse
+	(*Reply)(nil),               // 34: tidemark.v1.Reply
+	(*durationpb.Duration)(nil), // 35: google.protobuf.Duration
+	(*Error)(nil),               // 36: tidemark.v1.Error
+	(*GetTopologyRequest)(nil),  // 37: tidemark.v1.GetTopologyRequest
+	(*GetTopologyResponse)(nil), // 38: tidemark.v1.GetTopologyResponse
 }
 var file_tidemark_v1_kv_proto_depIdxs = []int32{
-	32, // 0: tidemark.v1.ReadOptions.staleness:type_name -> google.protobuf.Duration
-	32, // 1: tidemark.v1.ReadOptions.max_staleness:type_name -> google.protobuf.Duration
+	35, // 0: tidemark.v1.ReadOptions.staleness:type_name -> google.protobuf.Duration
+	35, // 1: tidemark.v1.ReadOptions.max_staleness:type_name -> google.protobuf.Duration
 	0,  // 2: tidemark.v1.ReadOptions.route:type_name -> tidemark.v1.Route
 	1,  // 3: tidemark.v1.GetRequest.options:type_name -> tidemark.v1.ReadOptions
 	2,  // 4: tidemark.v1.GetResponse.items:type_name -> tidemark.v1.Item
@@ -2819,69 +3102,75 @@ var file_tidemark_v1_kv_proto_depIdxs = []int32{
 	2,  // 7: tidemark.v1.ScanResponse.items:type_name -> tidemark.v1.Item
 	3,  // 8: tidemark.v1.ScanResponse.served_by:type_name -> tidemark.v1.ServedBy
 	1,  // 9: tidemark.v1.CountRequest.options:type_name -> tidemark.v1.ReadOptions
-	10, // 10: tidemark.v1.PutRequest.options:type_name -> tidemark.v1.WriteOptions
-	32, // 11: tidemark.v1.PutRequest.ttl:type_name -> google.protobuf.Duration
-	10, // 12: tidemark.v1.DeleteRequest.options:type_name -> tidemark.v1.WriteOptions
-	11, // 13: tidemark.v1.Mutation.put:type_name -> tidemark.v1.PutRequest
-	13, // 14: tidemark.v1.Mutation.delete:type_name -> tidemark.v1.DeleteRequest
-	15, // 15: tidemark.v1.WriteRequest.mutations:type_name -> tidemark.v1.Mutation
-	33, // 16: tidemark.v1.WriteResult.error:type_name -> tidemark.v1.Error
-	17, // 17: tidemark.v1.WriteResponse.results:type_name -> tidemark.v1.WriteResult
-	32, // 18: tidemark.v1.CommitWrite.ttl:type_name -> google.protobuf.Duration
-	20, // 19: tidemark.v1.KVCommitRequest.writes:type_name -> tidemark.v1.CommitWrite
-	19, // 20: tidemark.v1.KVCommitRequest.checks:type_name -> tidemark.v1.Check
-	21, // 21: tidemark.v1.KVCommitRequest.read_intervals:type_name -> tidemark.v1.Interval
-	10, // 22: tidemark.v1.IncrementRequest.options:type_name -> tidemark.v1.WriteOptions
-	29, // 23: tidemark.v1.PipelineRequest.calls:type_name -> tidemark.v1.Call
-	32, // 24: tidemark.v1.Call.timeout:type_name -> google.protobuf.Duration
-	4,  // 25: tidemark.v1.Call.get:type_name -> tidemark.v1.GetRequest
-	4,  // 26: tidemark.v1.Call.get_each:type_name -> tidemark.v1.GetRequest
-	6,  // 27: tidemark.v1.Call.scan:type_name -> tidemark.v1.ScanRequest
-	11, // 28: tidemark.v1.Call.put:type_name -> tidemark.v1.PutRequest
-	13, // 29: tidemark.v1.Call.delete:type_name -> tidemark.v1.DeleteRequest
-	16, // 30: tidemark.v1.Call.write:type_name -> tidemark.v1.WriteRequest
-	22, // 31: tidemark.v1.Call.commit:type_name -> tidemark.v1.KVCommitRequest
-	24, // 32: tidemark.v1.Call.increment:type_name -> tidemark.v1.IncrementRequest
-	26, // 33: tidemark.v1.Call.delete_range:type_name -> tidemark.v1.DeleteRangeRequest
-	8,  // 34: tidemark.v1.Call.count:type_name -> tidemark.v1.CountRequest
-	34, // 35: tidemark.v1.Call.get_topology:type_name -> tidemark.v1.GetTopologyRequest
-	31, // 36: tidemark.v1.PipelineResponse.replies:type_name -> tidemark.v1.Reply
-	33, // 37: tidemark.v1.Reply.error:type_name -> tidemark.v1.Error
-	5,  // 38: tidemark.v1.Reply.get:type_name -> tidemark.v1.GetResponse
-	7,  // 39: tidemark.v1.Reply.scan:type_name -> tidemark.v1.ScanResponse
-	12, // 40: tidemark.v1.Reply.put:type_name -> tidemark.v1.PutResponse
-	14, // 41: tidemark.v1.Reply.delete:type_name -> tidemark.v1.DeleteResponse
-	18, // 42: tidemark.v1.Reply.write:type_name -> tidemark.v1.WriteResponse
-	23, // 43: tidemark.v1.Reply.commit:type_name -> tidemark.v1.KVCommitResponse
-	25, // 44: tidemark.v1.Reply.increment:type_name -> tidemark.v1.IncrementResponse
-	27, // 45: tidemark.v1.Reply.delete_range:type_name -> tidemark.v1.DeleteRangeResponse
-	9,  // 46: tidemark.v1.Reply.count:type_name -> tidemark.v1.CountResponse
-	35, // 47: tidemark.v1.Reply.get_topology:type_name -> tidemark.v1.GetTopologyResponse
-	4,  // 48: tidemark.v1.KV.Get:input_type -> tidemark.v1.GetRequest
-	6,  // 49: tidemark.v1.KV.Scan:input_type -> tidemark.v1.ScanRequest
-	8,  // 50: tidemark.v1.KV.Count:input_type -> tidemark.v1.CountRequest
-	11, // 51: tidemark.v1.KV.Put:input_type -> tidemark.v1.PutRequest
-	13, // 52: tidemark.v1.KV.Delete:input_type -> tidemark.v1.DeleteRequest
-	16, // 53: tidemark.v1.KV.Write:input_type -> tidemark.v1.WriteRequest
-	22, // 54: tidemark.v1.KV.Commit:input_type -> tidemark.v1.KVCommitRequest
-	24, // 55: tidemark.v1.KV.Increment:input_type -> tidemark.v1.IncrementRequest
-	26, // 56: tidemark.v1.KV.DeleteRange:input_type -> tidemark.v1.DeleteRangeRequest
-	28, // 57: tidemark.v1.KV.Pipeline:input_type -> tidemark.v1.PipelineRequest
-	5,  // 58: tidemark.v1.KV.Get:output_type -> tidemark.v1.GetResponse
-	7,  // 59: tidemark.v1.KV.Scan:output_type -> tidemark.v1.ScanResponse
-	9,  // 60: tidemark.v1.KV.Count:output_type -> tidemark.v1.CountResponse
-	12, // 61: tidemark.v1.KV.Put:output_type -> tidemark.v1.PutResponse
-	14, // 62: tidemark.v1.KV.Delete:output_type -> tidemark.v1.DeleteResponse
-	18, // 63: tidemark.v1.KV.Write:output_type -> tidemark.v1.WriteResponse
-	23, // 64: tidemark.v1.KV.Commit:output_type -> tidemark.v1.KVCommitResponse
-	25, // 65: tidemark.v1.KV.Increment:output_type -> tidemark.v1.IncrementResponse
-	27, // 66: tidemark.v1.KV.DeleteRange:output_type -> tidemark.v1.DeleteRangeResponse
-	30, // 67: tidemark.v1.KV.Pipeline:output_type -> tidemark.v1.PipelineResponse
-	58, // [58:68] is the sub-list for method output_type
-	48, // [48:58] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	1,  // 10: tidemark.v1.AggregateRequest.options:type_name -> tidemark.v1.ReadOptions
+	11, // 11: tidemark.v1.AggregateResponse.groups:type_name -> tidemark.v1.Group
+	13, // 12: tidemark.v1.PutRequest.options:type_name -> tidemark.v1.WriteOptions
+	35, // 13: tidemark.v1.PutRequest.ttl:type_name -> google.protobuf.Duration
+	13, // 14: tidemark.v1.DeleteRequest.options:type_name -> tidemark.v1.WriteOptions
+	14, // 15: tidemark.v1.Mutation.put:type_name -> tidemark.v1.PutRequest
+	16, // 16: tidemark.v1.Mutation.delete:type_name -> tidemark.v1.DeleteRequest
+	18, // 17: tidemark.v1.WriteRequest.mutations:type_name -> tidemark.v1.Mutation
+	36, // 18: tidemark.v1.WriteResult.error:type_name -> tidemark.v1.Error
+	20, // 19: tidemark.v1.WriteResponse.results:type_name -> tidemark.v1.WriteResult
+	35, // 20: tidemark.v1.CommitWrite.ttl:type_name -> google.protobuf.Duration
+	23, // 21: tidemark.v1.KVCommitRequest.writes:type_name -> tidemark.v1.CommitWrite
+	22, // 22: tidemark.v1.KVCommitRequest.checks:type_name -> tidemark.v1.Check
+	24, // 23: tidemark.v1.KVCommitRequest.read_intervals:type_name -> tidemark.v1.Interval
+	13, // 24: tidemark.v1.IncrementRequest.options:type_name -> tidemark.v1.WriteOptions
+	32, // 25: tidemark.v1.PipelineRequest.calls:type_name -> tidemark.v1.Call
+	35, // 26: tidemark.v1.Call.timeout:type_name -> google.protobuf.Duration
+	4,  // 27: tidemark.v1.Call.get:type_name -> tidemark.v1.GetRequest
+	4,  // 28: tidemark.v1.Call.get_each:type_name -> tidemark.v1.GetRequest
+	6,  // 29: tidemark.v1.Call.scan:type_name -> tidemark.v1.ScanRequest
+	14, // 30: tidemark.v1.Call.put:type_name -> tidemark.v1.PutRequest
+	16, // 31: tidemark.v1.Call.delete:type_name -> tidemark.v1.DeleteRequest
+	19, // 32: tidemark.v1.Call.write:type_name -> tidemark.v1.WriteRequest
+	25, // 33: tidemark.v1.Call.commit:type_name -> tidemark.v1.KVCommitRequest
+	27, // 34: tidemark.v1.Call.increment:type_name -> tidemark.v1.IncrementRequest
+	29, // 35: tidemark.v1.Call.delete_range:type_name -> tidemark.v1.DeleteRangeRequest
+	8,  // 36: tidemark.v1.Call.count:type_name -> tidemark.v1.CountRequest
+	37, // 37: tidemark.v1.Call.get_topology:type_name -> tidemark.v1.GetTopologyRequest
+	10, // 38: tidemark.v1.Call.aggregate:type_name -> tidemark.v1.AggregateRequest
+	34, // 39: tidemark.v1.PipelineResponse.replies:type_name -> tidemark.v1.Reply
+	36, // 40: tidemark.v1.Reply.error:type_name -> tidemark.v1.Error
+	5,  // 41: tidemark.v1.Reply.get:type_name -> tidemark.v1.GetResponse
+	7,  // 42: tidemark.v1.Reply.scan:type_name -> tidemark.v1.ScanResponse
+	15, // 43: tidemark.v1.Reply.put:type_name -> tidemark.v1.PutResponse
+	17, // 44: tidemark.v1.Reply.delete:type_name -> tidemark.v1.DeleteResponse
+	21, // 45: tidemark.v1.Reply.write:type_name -> tidemark.v1.WriteResponse
+	26, // 46: tidemark.v1.Reply.commit:type_name -> tidemark.v1.KVCommitResponse
+	28, // 47: tidemark.v1.Reply.increment:type_name -> tidemark.v1.IncrementResponse
+	30, // 48: tidemark.v1.Reply.delete_range:type_name -> tidemark.v1.DeleteRangeResponse
+	9,  // 49: tidemark.v1.Reply.count:type_name -> tidemark.v1.CountResponse
+	38, // 50: tidemark.v1.Reply.get_topology:type_name -> tidemark.v1.GetTopologyResponse
+	12, // 51: tidemark.v1.Reply.aggregate:type_name -> tidemark.v1.AggregateResponse
+	4,  // 52: tidemark.v1.KV.Get:input_type -> tidemark.v1.GetRequest
+	6,  // 53: tidemark.v1.KV.Scan:input_type -> tidemark.v1.ScanRequest
+	8,  // 54: tidemark.v1.KV.Count:input_type -> tidemark.v1.CountRequest
+	10, // 55: tidemark.v1.KV.Aggregate:input_type -> tidemark.v1.AggregateRequest
+	14, // 56: tidemark.v1.KV.Put:input_type -> tidemark.v1.PutRequest
+	16, // 57: tidemark.v1.KV.Delete:input_type -> tidemark.v1.DeleteRequest
+	19, // 58: tidemark.v1.KV.Write:input_type -> tidemark.v1.WriteRequest
+	25, // 59: tidemark.v1.KV.Commit:input_type -> tidemark.v1.KVCommitRequest
+	27, // 60: tidemark.v1.KV.Increment:input_type -> tidemark.v1.IncrementRequest
+	29, // 61: tidemark.v1.KV.DeleteRange:input_type -> tidemark.v1.DeleteRangeRequest
+	31, // 62: tidemark.v1.KV.Pipeline:input_type -> tidemark.v1.PipelineRequest
+	5,  // 63: tidemark.v1.KV.Get:output_type -> tidemark.v1.GetResponse
+	7,  // 64: tidemark.v1.KV.Scan:output_type -> tidemark.v1.ScanResponse
+	9,  // 65: tidemark.v1.KV.Count:output_type -> tidemark.v1.CountResponse
+	12, // 66: tidemark.v1.KV.Aggregate:output_type -> tidemark.v1.AggregateResponse
+	15, // 67: tidemark.v1.KV.Put:output_type -> tidemark.v1.PutResponse
+	17, // 68: tidemark.v1.KV.Delete:output_type -> tidemark.v1.DeleteResponse
+	21, // 69: tidemark.v1.KV.Write:output_type -> tidemark.v1.WriteResponse
+	26, // 70: tidemark.v1.KV.Commit:output_type -> tidemark.v1.KVCommitResponse
+	28, // 71: tidemark.v1.KV.Increment:output_type -> tidemark.v1.IncrementResponse
+	30, // 72: tidemark.v1.KV.DeleteRange:output_type -> tidemark.v1.DeleteRangeResponse
+	33, // 73: tidemark.v1.KV.Pipeline:output_type -> tidemark.v1.PipelineResponse
+	63, // [63:74] is the sub-list for method output_type
+	52, // [52:63] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_tidemark_v1_kv_proto_init() }
@@ -2899,12 +3188,12 @@ func file_tidemark_v1_kv_proto_init() {
 	}
 	file_tidemark_v1_kv_proto_msgTypes[4].OneofWrappers = []any{}
 	file_tidemark_v1_kv_proto_msgTypes[6].OneofWrappers = []any{}
-	file_tidemark_v1_kv_proto_msgTypes[9].OneofWrappers = []any{}
-	file_tidemark_v1_kv_proto_msgTypes[14].OneofWrappers = []any{
+	file_tidemark_v1_kv_proto_msgTypes[12].OneofWrappers = []any{}
+	file_tidemark_v1_kv_proto_msgTypes[17].OneofWrappers = []any{
 		(*Mutation_Put)(nil),
 		(*Mutation_Delete)(nil),
 	}
-	file_tidemark_v1_kv_proto_msgTypes[28].OneofWrappers = []any{
+	file_tidemark_v1_kv_proto_msgTypes[31].OneofWrappers = []any{
 		(*Call_Get)(nil),
 		(*Call_GetEach)(nil),
 		(*Call_Scan)(nil),
@@ -2916,8 +3205,9 @@ func file_tidemark_v1_kv_proto_init() {
 		(*Call_DeleteRange)(nil),
 		(*Call_Count)(nil),
 		(*Call_GetTopology)(nil),
+		(*Call_Aggregate)(nil),
 	}
-	file_tidemark_v1_kv_proto_msgTypes[30].OneofWrappers = []any{
+	file_tidemark_v1_kv_proto_msgTypes[33].OneofWrappers = []any{
 		(*Reply_Error)(nil),
 		(*Reply_Get)(nil),
 		(*Reply_Scan)(nil),
@@ -2929,6 +3219,7 @@ func file_tidemark_v1_kv_proto_init() {
 		(*Reply_DeleteRange)(nil),
 		(*Reply_Count)(nil),
 		(*Reply_GetTopology)(nil),
+		(*Reply_Aggregate)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2936,7 +3227,7 @@ func file_tidemark_v1_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidemark_v1_kv_proto_rawDesc), len(file_tidemark_v1_kv_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

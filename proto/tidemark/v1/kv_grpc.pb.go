@@ -22,6 +22,7 @@ const (
 	KV_Get_FullMethodName         = "/tidemark.v1.KV/Get"
 	KV_Scan_FullMethodName        = "/tidemark.v1.KV/Scan"
 	KV_Count_FullMethodName       = "/tidemark.v1.KV/Count"
+	KV_Aggregate_FullMethodName   = "/tidemark.v1.KV/Aggregate"
 	KV_Put_FullMethodName         = "/tidemark.v1.KV/Put"
 	KV_Delete_FullMethodName      = "/tidemark.v1.KV/Delete"
 	KV_Write_FullMethodName       = "/tidemark.v1.KV/Write"
@@ -45,6 +46,9 @@ type KVClient interface {
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
 	// Count returns the number of keys in an interval, which the replicas count in parallel.
 	Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*CountResponse, error)
+	// Aggregate returns the totals of groups of keys, which the replicas compute in parallel. They equal those of a scan, and are never partial.
+	// A value that is no integer, a sum outside int64, over 100,000 groups, or a cluster version below 9 is invalid_argument.
+	Aggregate(ctx context.Context, in *AggregateRequest, opts ...grpc.CallOption) (*AggregateResponse, error)
 	// Put sets a key. It returns once the write is durable and applied on a majority.
 	Put(ctx context.Context, in *PutRequest, opts ...grpc.CallOption) (*PutResponse, error)
 	// Delete removes a key. Deleting an absent key succeeds.
@@ -96,6 +100,16 @@ func (c *kVClient) Count(ctx context.Context, in *CountRequest, opts ...grpc.Cal
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CountResponse)
 	err := c.cc.Invoke(ctx, KV_Count_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *kVClient) Aggregate(ctx context.Context, in *AggregateRequest, opts ...grpc.CallOption) (*AggregateResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AggregateResponse)
+	err := c.cc.Invoke(ctx, KV_Aggregate_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -189,6 +203,9 @@ type KVServer interface {
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
 	// Count returns the number of keys in an interval, which the replicas count in parallel.
 	Count(context.Context, *CountRequest) (*CountResponse, error)
+	// Aggregate returns the totals of groups of keys, which the replicas compute in parallel. They equal those of a scan, and are never partial.
+	// A value that is no integer, a sum outside int64, over 100,000 groups, or a cluster version below 9 is invalid_argument.
+	Aggregate(context.Context, *AggregateRequest) (*AggregateResponse, error)
 	// Put sets a key. It returns once the write is durable and applied on a majority.
 	Put(context.Context, *PutRequest) (*PutResponse, error)
 	// Delete removes a key. Deleting an absent key succeeds.
@@ -224,6 +241,9 @@ func (UnimplementedKVServer) Scan(context.Context, *ScanRequest) (*ScanResponse,
 }
 func (UnimplementedKVServer) Count(context.Context, *CountRequest) (*CountResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Count not implemented")
+}
+func (UnimplementedKVServer) Aggregate(context.Context, *AggregateRequest) (*AggregateResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Aggregate not implemented")
 }
 func (UnimplementedKVServer) Put(context.Context, *PutRequest) (*PutResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Put not implemented")
@@ -317,6 +337,24 @@ func _KV_Count_Handler(srv interface{}, ctx context.Context, dec func(interface{
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(KVServer).Count(ctx, req.(*CountRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _KV_Aggregate_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AggregateRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KVServer).Aggregate(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KV_Aggregate_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KVServer).Aggregate(ctx, req.(*AggregateRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -454,6 +492,10 @@ var KV_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Count",
 			Handler:    _KV_Count_Handler,
+		},
+		{
+			MethodName: "Aggregate",
+			Handler:    _KV_Aggregate_Handler,
 		},
 		{
 			MethodName: "Put",

@@ -548,8 +548,10 @@ type Topology struct {
 	Restarts []*TimeRestart `protobuf:"bytes,15,rep,name=restarts,proto3" json:"restarts,omitempty"`
 	// The earlier restarts that this node has seen, such as those before "tidemark upgrade finalize". It may have missed some.
 	UnrecordedRestarts []*TimeRestart `protobuf:"bytes,16,rep,name=unrecorded_restarts,json=unrecordedRestarts,proto3" json:"unrecorded_restarts,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The active cluster version, as far as that node knows. Releases without version 9 omit it.
+	ClusterVersion uint32 `protobuf:"varint,17,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -678,6 +680,13 @@ func (x *Topology) GetUnrecordedRestarts() []*TimeRestart {
 		return x.UnrecordedRestarts
 	}
 	return nil
+}
+
+func (x *Topology) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // TimeRestart follows a reboot, pause or forward clock jump of all system voters.
@@ -917,7 +926,7 @@ const file_tidemark_v1_types_proto_rawDesc = "" +
 	"\tRoundTrip\x12!\n" +
 	"\ffirst_region\x18\x01 \x01(\tR\vfirstRegion\x12#\n" +
 	"\rsecond_region\x18\x02 \x01(\tR\fsecondRegion\x125\n" +
-	"\bduration\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bduration\"\x9c\x05\n" +
+	"\bduration\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bduration\"\xc5\x05\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -936,7 +945,8 @@ const file_tidemark_v1_types_proto_rawDesc = "" +
 	"\x12is_clock_estimated\x18\r \x01(\bR\x10isClockEstimated\x12%\n" +
 	"\x0eage_expiration\x18\x0e \x01(\x03R\rageExpiration\x124\n" +
 	"\brestarts\x18\x0f \x03(\v2\x18.tidemark.v1.TimeRestartR\brestarts\x12I\n" +
-	"\x13unrecorded_restarts\x18\x10 \x03(\v2\x18.tidemark.v1.TimeRestartR\x12unrecordedRestartsJ\x04\b\v\x10\fJ\x04\b\f\x10\rR\vpause_floorR\x0epause_duration\"I\n" +
+	"\x13unrecorded_restarts\x18\x10 \x03(\v2\x18.tidemark.v1.TimeRestartR\x12unrecordedRestarts\x12'\n" +
+	"\x0fcluster_version\x18\x11 \x01(\rR\x0eclusterVersionJ\x04\b\v\x10\fJ\x04\b\f\x10\rR\vpause_floorR\x0epause_duration\"I\n" +
 	"\vTimeRestart\x12\x1b\n" +
 	"\tage_floor\x18\x01 \x01(\x03R\bageFloor\x12\x1d\n" +
 	"\n" +

@@ -140,6 +140,46 @@ class CountResponse(_message.Message):
     count: int
     def __init__(self, read_timestamp: _Optional[int] = ..., count: _Optional[int] = ...) -> None: ...
 
+class AggregateRequest(_message.Message):
+    __slots__ = ("prefix", "start", "end", "options", "group_segments", "separator", "values")
+    PREFIX_FIELD_NUMBER: _ClassVar[int]
+    START_FIELD_NUMBER: _ClassVar[int]
+    END_FIELD_NUMBER: _ClassVar[int]
+    OPTIONS_FIELD_NUMBER: _ClassVar[int]
+    GROUP_SEGMENTS_FIELD_NUMBER: _ClassVar[int]
+    SEPARATOR_FIELD_NUMBER: _ClassVar[int]
+    VALUES_FIELD_NUMBER: _ClassVar[int]
+    prefix: bytes
+    start: bytes
+    end: bytes
+    options: ReadOptions
+    group_segments: int
+    separator: bytes
+    values: bool
+    def __init__(self, prefix: _Optional[bytes] = ..., start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., options: _Optional[_Union[ReadOptions, _Mapping]] = ..., group_segments: _Optional[int] = ..., separator: _Optional[bytes] = ..., values: bool = ...) -> None: ...
+
+class Group(_message.Message):
+    __slots__ = ("key", "count", "sum", "min", "max")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    COUNT_FIELD_NUMBER: _ClassVar[int]
+    SUM_FIELD_NUMBER: _ClassVar[int]
+    MIN_FIELD_NUMBER: _ClassVar[int]
+    MAX_FIELD_NUMBER: _ClassVar[int]
+    key: bytes
+    count: int
+    sum: int
+    min: int
+    max: int
+    def __init__(self, key: _Optional[bytes] = ..., count: _Optional[int] = ..., sum: _Optional[int] = ..., min: _Optional[int] = ..., max: _Optional[int] = ...) -> None: ...
+
+class AggregateResponse(_message.Message):
+    __slots__ = ("read_timestamp", "groups")
+    READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    GROUPS_FIELD_NUMBER: _ClassVar[int]
+    read_timestamp: int
+    groups: _containers.RepeatedCompositeFieldContainer[Group]
+    def __init__(self, read_timestamp: _Optional[int] = ..., groups: _Optional[_Iterable[_Union[Group, _Mapping]]] = ...) -> None: ...
+
 class WriteOptions(_message.Message):
     __slots__ = ("if_timestamp", "min_timestamp", "max_timestamp", "request_id")
     IF_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
@@ -325,7 +365,7 @@ class PipelineRequest(_message.Message):
     def __init__(self, calls: _Optional[_Iterable[_Union[Call, _Mapping]]] = ..., canceled_ids: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Call(_message.Message):
-    __slots__ = ("id", "timeout", "get", "get_each", "scan", "put", "delete", "write", "commit", "increment", "delete_range", "count", "get_topology", "send_timestamp")
+    __slots__ = ("id", "timeout", "get", "get_each", "scan", "put", "delete", "write", "commit", "increment", "delete_range", "count", "get_topology", "aggregate", "send_timestamp")
     ID_FIELD_NUMBER: _ClassVar[int]
     TIMEOUT_FIELD_NUMBER: _ClassVar[int]
     GET_FIELD_NUMBER: _ClassVar[int]
@@ -339,6 +379,7 @@ class Call(_message.Message):
     DELETE_RANGE_FIELD_NUMBER: _ClassVar[int]
     COUNT_FIELD_NUMBER: _ClassVar[int]
     GET_TOPOLOGY_FIELD_NUMBER: _ClassVar[int]
+    AGGREGATE_FIELD_NUMBER: _ClassVar[int]
     SEND_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     id: int
     timeout: _duration_pb2.Duration
@@ -353,8 +394,9 @@ class Call(_message.Message):
     delete_range: DeleteRangeRequest
     count: CountRequest
     get_topology: _directory_pb2.GetTopologyRequest
+    aggregate: AggregateRequest
     send_timestamp: int
-    def __init__(self, id: _Optional[int] = ..., timeout: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., get: _Optional[_Union[GetRequest, _Mapping]] = ..., get_each: _Optional[_Union[GetRequest, _Mapping]] = ..., scan: _Optional[_Union[ScanRequest, _Mapping]] = ..., put: _Optional[_Union[PutRequest, _Mapping]] = ..., delete: _Optional[_Union[DeleteRequest, _Mapping]] = ..., write: _Optional[_Union[WriteRequest, _Mapping]] = ..., commit: _Optional[_Union[KVCommitRequest, _Mapping]] = ..., increment: _Optional[_Union[IncrementRequest, _Mapping]] = ..., delete_range: _Optional[_Union[DeleteRangeRequest, _Mapping]] = ..., count: _Optional[_Union[CountRequest, _Mapping]] = ..., get_topology: _Optional[_Union[_directory_pb2.GetTopologyRequest, _Mapping]] = ..., send_timestamp: _Optional[int] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., timeout: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., get: _Optional[_Union[GetRequest, _Mapping]] = ..., get_each: _Optional[_Union[GetRequest, _Mapping]] = ..., scan: _Optional[_Union[ScanRequest, _Mapping]] = ..., put: _Optional[_Union[PutRequest, _Mapping]] = ..., delete: _Optional[_Union[DeleteRequest, _Mapping]] = ..., write: _Optional[_Union[WriteRequest, _Mapping]] = ..., commit: _Optional[_Union[KVCommitRequest, _Mapping]] = ..., increment: _Optional[_Union[IncrementRequest, _Mapping]] = ..., delete_range: _Optional[_Union[DeleteRangeRequest, _Mapping]] = ..., count: _Optional[_Union[CountRequest, _Mapping]] = ..., get_topology: _Optional[_Union[_directory_pb2.GetTopologyRequest, _Mapping]] = ..., aggregate: _Optional[_Union[AggregateRequest, _Mapping]] = ..., send_timestamp: _Optional[int] = ...) -> None: ...
 
 class PipelineResponse(_message.Message):
     __slots__ = ("replies", "is_draining", "fragment", "is_last_fragment")
@@ -369,7 +411,7 @@ class PipelineResponse(_message.Message):
     def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., is_draining: bool = ..., fragment: _Optional[bytes] = ..., is_last_fragment: bool = ...) -> None: ...
 
 class Reply(_message.Message):
-    __slots__ = ("id", "error", "get", "scan", "put", "delete", "write", "commit", "increment", "delete_range", "count", "get_topology")
+    __slots__ = ("id", "error", "get", "scan", "put", "delete", "write", "commit", "increment", "delete_range", "count", "get_topology", "aggregate")
     ID_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
     GET_FIELD_NUMBER: _ClassVar[int]
@@ -382,6 +424,7 @@ class Reply(_message.Message):
     DELETE_RANGE_FIELD_NUMBER: _ClassVar[int]
     COUNT_FIELD_NUMBER: _ClassVar[int]
     GET_TOPOLOGY_FIELD_NUMBER: _ClassVar[int]
+    AGGREGATE_FIELD_NUMBER: _ClassVar[int]
     id: int
     error: _types_pb2.Error
     get: GetResponse
@@ -394,4 +437,5 @@ class Reply(_message.Message):
     delete_range: DeleteRangeResponse
     count: CountResponse
     get_topology: _directory_pb2.GetTopologyResponse
-    def __init__(self, id: _Optional[int] = ..., error: _Optional[_Union[_types_pb2.Error, _Mapping]] = ..., get: _Optional[_Union[GetResponse, _Mapping]] = ..., scan: _Optional[_Union[ScanResponse, _Mapping]] = ..., put: _Optional[_Union[PutResponse, _Mapping]] = ..., delete: _Optional[_Union[DeleteResponse, _Mapping]] = ..., write: _Optional[_Union[WriteResponse, _Mapping]] = ..., commit: _Optional[_Union[KVCommitResponse, _Mapping]] = ..., increment: _Optional[_Union[IncrementResponse, _Mapping]] = ..., delete_range: _Optional[_Union[DeleteRangeResponse, _Mapping]] = ..., count: _Optional[_Union[CountResponse, _Mapping]] = ..., get_topology: _Optional[_Union[_directory_pb2.GetTopologyResponse, _Mapping]] = ...) -> None: ...
+    aggregate: AggregateResponse
+    def __init__(self, id: _Optional[int] = ..., error: _Optional[_Union[_types_pb2.Error, _Mapping]] = ..., get: _Optional[_Union[GetResponse, _Mapping]] = ..., scan: _Optional[_Union[ScanResponse, _Mapping]] = ..., put: _Optional[_Union[PutResponse, _Mapping]] = ..., delete: _Optional[_Union[DeleteResponse, _Mapping]] = ..., write: _Optional[_Union[WriteResponse, _Mapping]] = ..., commit: _Optional[_Union[KVCommitResponse, _Mapping]] = ..., increment: _Optional[_Union[IncrementResponse, _Mapping]] = ..., delete_range: _Optional[_Union[DeleteRangeResponse, _Mapping]] = ..., count: _Optional[_Union[CountResponse, _Mapping]] = ..., get_topology: _Optional[_Union[_directory_pb2.GetTopologyResponse, _Mapping]] = ..., aggregate: _Optional[_Union[AggregateResponse, _Mapping]] = ...) -> None: ...

@@ -88,6 +88,29 @@ export interface CountResponse {
   count: bigint;
 }
 
+export interface AggregateRequest {
+  prefix: Buffer;
+  start: Buffer;
+  end: Buffer;
+  options?: ReadOptions | undefined;
+  groupSegments: number;
+  separator: Buffer;
+  values: boolean;
+}
+
+export interface Group {
+  key: Buffer;
+  count: bigint;
+  sum: bigint;
+  min: bigint;
+  max: bigint;
+}
+
+export interface AggregateResponse {
+  readTimestamp: bigint;
+  groups: Group[];
+}
+
 export interface WriteOptions {
   ifTimestamp?: bigint | undefined;
   minTimestamp: bigint;
@@ -213,6 +236,7 @@ export interface Call {
   deleteRange?: DeleteRangeRequest | undefined;
   count?: CountRequest | undefined;
   getTopology?: GetTopologyRequest | undefined;
+  aggregate?: AggregateRequest | undefined;
   sendTimestamp: bigint;
 }
 
@@ -236,6 +260,7 @@ export interface Reply {
   deleteRange?: DeleteRangeResponse | undefined;
   count?: CountResponse | undefined;
   getTopology?: GetTopologyResponse | undefined;
+  aggregate?: AggregateResponse | undefined;
 }
 
 function createBaseReadOptions(): ReadOptions {
@@ -1036,6 +1061,288 @@ export const CountResponse: MessageFns<CountResponse> = {
             }
 
             message.count = reader.int64() as bigint;
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseAggregateRequest(): AggregateRequest {
+  return {
+    prefix: Buffer.alloc(0),
+    start: Buffer.alloc(0),
+    end: Buffer.alloc(0),
+    options: undefined,
+    groupSegments: 0,
+    separator: Buffer.alloc(0),
+    values: false,
+  };
+}
+
+export const AggregateRequest: MessageFns<AggregateRequest> = {
+  encode(message: AggregateRequest, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.prefix.length !== 0) {
+      writer.uint32(10).bytes(message.prefix);
+    }
+    if (message.start.length !== 0) {
+      writer.uint32(18).bytes(message.start);
+    }
+    if (message.end.length !== 0) {
+      writer.uint32(26).bytes(message.end);
+    }
+    if (message.options !== undefined) {
+      ReadOptions.encode(message.options, writer.uint32(34).fork()).join();
+    }
+    if (message.groupSegments !== 0) {
+      writer.uint32(40).uint32(message.groupSegments);
+    }
+    if (message.separator.length !== 0) {
+      writer.uint32(50).bytes(message.separator);
+    }
+    if (message.values !== false) {
+      writer.uint32(56).bool(message.values);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): AggregateRequest {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseAggregateRequest();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.prefix = Buffer.from(reader.bytes());
+            continue;
+          }
+          case 2: {
+            if (tag !== 18) {
+              break;
+            }
+
+            message.start = Buffer.from(reader.bytes());
+            continue;
+          }
+          case 3: {
+            if (tag !== 26) {
+              break;
+            }
+
+            message.end = Buffer.from(reader.bytes());
+            continue;
+          }
+          case 4: {
+            if (tag !== 34) {
+              break;
+            }
+
+            message.options = ReadOptions.decode(reader, reader.uint32());
+            continue;
+          }
+          case 5: {
+            if (tag !== 40) {
+              break;
+            }
+
+            message.groupSegments = reader.uint32();
+            continue;
+          }
+          case 6: {
+            if (tag !== 50) {
+              break;
+            }
+
+            message.separator = Buffer.from(reader.bytes());
+            continue;
+          }
+          case 7: {
+            if (tag !== 56) {
+              break;
+            }
+
+            message.values = reader.bool();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseGroup(): Group {
+  return { key: Buffer.alloc(0), count: 0n, sum: 0n, min: 0n, max: 0n };
+}
+
+export const Group: MessageFns<Group> = {
+  encode(message: Group, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.key.length !== 0) {
+      writer.uint32(10).bytes(message.key);
+    }
+    if (message.count !== 0n) {
+      if (BigInt.asIntN(64, message.count) !== message.count) {
+        throw new globalThis.Error("value provided for field message.count of type int64 too large");
+      }
+      writer.uint32(16).int64(message.count);
+    }
+    if (message.sum !== 0n) {
+      if (BigInt.asIntN(64, message.sum) !== message.sum) {
+        throw new globalThis.Error("value provided for field message.sum of type int64 too large");
+      }
+      writer.uint32(24).int64(message.sum);
+    }
+    if (message.min !== 0n) {
+      if (BigInt.asIntN(64, message.min) !== message.min) {
+        throw new globalThis.Error("value provided for field message.min of type int64 too large");
+      }
+      writer.uint32(32).int64(message.min);
+    }
+    if (message.max !== 0n) {
+      if (BigInt.asIntN(64, message.max) !== message.max) {
+        throw new globalThis.Error("value provided for field message.max of type int64 too large");
+      }
+      writer.uint32(40).int64(message.max);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Group {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseGroup();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.key = Buffer.from(reader.bytes());
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.count = reader.int64() as bigint;
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.sum = reader.int64() as bigint;
+            continue;
+          }
+          case 4: {
+            if (tag !== 32) {
+              break;
+            }
+
+            message.min = reader.int64() as bigint;
+            continue;
+          }
+          case 5: {
+            if (tag !== 40) {
+              break;
+            }
+
+            message.max = reader.int64() as bigint;
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseAggregateResponse(): AggregateResponse {
+  return { readTimestamp: 0n, groups: [] };
+}
+
+export const AggregateResponse: MessageFns<AggregateResponse> = {
+  encode(message: AggregateResponse, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.readTimestamp !== 0n) {
+      if (BigInt.asIntN(64, message.readTimestamp) !== message.readTimestamp) {
+        throw new globalThis.Error("value provided for field message.readTimestamp of type int64 too large");
+      }
+      writer.uint32(8).int64(message.readTimestamp);
+    }
+    for (const v of message.groups) {
+      Group.encode(v!, writer.uint32(18).fork()).join();
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): AggregateResponse {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseAggregateResponse();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.readTimestamp = reader.int64() as bigint;
+            continue;
+          }
+          case 2: {
+            if (tag !== 18) {
+              break;
+            }
+
+            message.groups.push(Group.decode(reader, reader.uint32()));
             continue;
           }
         }
@@ -2420,6 +2727,7 @@ function createBaseCall(): Call {
     deleteRange: undefined,
     count: undefined,
     getTopology: undefined,
+    aggregate: undefined,
     sendTimestamp: 0n,
   };
 }
@@ -2467,6 +2775,9 @@ export const Call: MessageFns<Call> = {
     }
     if (message.getTopology !== undefined) {
       GetTopologyRequest.encode(message.getTopology, writer.uint32(106).fork()).join();
+    }
+    if (message.aggregate !== undefined) {
+      AggregateRequest.encode(message.aggregate, writer.uint32(122).fork()).join();
     }
     if (message.sendTimestamp !== 0n) {
       if (BigInt.asIntN(64, message.sendTimestamp) !== message.sendTimestamp) {
@@ -2594,6 +2905,14 @@ export const Call: MessageFns<Call> = {
             message.getTopology = GetTopologyRequest.decode(reader, reader.uint32());
             continue;
           }
+          case 15: {
+            if (tag !== 122) {
+              break;
+            }
+
+            message.aggregate = AggregateRequest.decode(reader, reader.uint32());
+            continue;
+          }
           case 14: {
             if (tag !== 112) {
               break;
@@ -2708,6 +3027,7 @@ function createBaseReply(): Reply {
     deleteRange: undefined,
     count: undefined,
     getTopology: undefined,
+    aggregate: undefined,
   };
 }
 
@@ -2751,6 +3071,9 @@ export const Reply: MessageFns<Reply> = {
     }
     if (message.getTopology !== undefined) {
       GetTopologyResponse.encode(message.getTopology, writer.uint32(106).fork()).join();
+    }
+    if (message.aggregate !== undefined) {
+      AggregateResponse.encode(message.aggregate, writer.uint32(122).fork()).join();
     }
     return writer;
   },
@@ -2862,6 +3185,14 @@ export const Reply: MessageFns<Reply> = {
             }
 
             message.getTopology = GetTopologyResponse.decode(reader, reader.uint32());
+            continue;
+          }
+          case 15: {
+            if (tag !== 122) {
+              break;
+            }
+
+            message.aggregate = AggregateResponse.decode(reader, reader.uint32());
             continue;
           }
         }

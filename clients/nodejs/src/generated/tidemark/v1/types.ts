@@ -78,6 +78,7 @@ export interface Topology {
   ageExpiration: bigint;
   restarts: TimeRestart[];
   unrecordedRestarts: TimeRestart[];
+  clusterVersion: number;
 }
 
 export interface TimeRestart {
@@ -656,6 +657,7 @@ function createBaseTopology(): Topology {
     ageExpiration: 0n,
     restarts: [],
     unrecordedRestarts: [],
+    clusterVersion: 0,
   };
 }
 
@@ -717,6 +719,9 @@ export const Topology: MessageFns<Topology> = {
     }
     for (const v of message.unrecordedRestarts) {
       TimeRestart.encode(v!, writer.uint32(130).fork()).join();
+    }
+    if (message.clusterVersion !== 0) {
+      writer.uint32(136).uint32(message.clusterVersion);
     }
     return writer;
   },
@@ -844,6 +849,14 @@ export const Topology: MessageFns<Topology> = {
             }
 
             message.unrecordedRestarts.push(TimeRestart.decode(reader, reader.uint32()));
+            continue;
+          }
+          case 17: {
+            if (tag !== 136) {
+              break;
+            }
+
+            message.clusterVersion = reader.uint32();
             continue;
           }
         }

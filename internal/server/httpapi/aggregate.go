@@ -1,0 +1,80 @@
+package httpapi
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"github.com/tidemark-db/tidemark/internal/base/budget"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/router"
+)
+
+var aggregateParameters = slices.Concat([]string{"group_segments", "separator", "values"}, countParameters)
+
+func (h *handler) serveAggregate(w http.ResponseWriter, r *http.Request) error {
+	q := parseQuery(r, aggregateParameters)
+	request, options := q.getAggregateRequest(), h.getReadOptions(q, r)
+	if q.err != nil {
+		return q.err
+	}
+	result, err := h.gateway.Aggregate(q.newContext(r), request, options)
+	if err = cmp.Or(err, h.recheckTimeOfDay(q, options, result.ReadTimestamp)); err != nil {
+		return err
+	}
+	// typicalGroupBytes holds the JSON of most groups.
+	const typicalGroupBytes = 96
+	size := typicalGroupBytes * (1 + len(result.Groups))
+	isLarge := size > maxUngatedBytes
+	if isLarge {
+		h.encodingGate.Enter()
+	}
+	body, err := appendAggregateResult(make([]byte, 0, size), &result, q.encoding, request.Values)
+	if isLarge {
+		h.encodingGate.Leave()
+	}
+	if err != nil {
+		return err
+	}
+	if !reserveResponse(w, cap(body)) {
+		return budget.ErrExhausted
+	}
+	h.sendBody(w, r, body)
+	return nil
+}
+
+func (q *query) getAggregateRequest() router.AggregateRequest {
+	interval := q.getScanRequest()
+	request := router.AggregateRequest{
+		Prefix: interval.Prefix, Start: interval.Start, End: interval.End,
+		Separator: q.decodeData("separator", q.getText("separator")), Values: q.getBool("values"),
+	}
+	var err error
+	if request.GroupSegments, err = strconv.Atoi(cmp.Or(q.getText("group_segments"), "0")); err != nil {
+		q.recordError(newArgumentError("group_segments is %.64q, expected 0 to %d", q.getText("group_segments"), meta.MaxKeyBytes))
+	}
+	return request
+}
+
+// appendAggregateResult writes the JSON by hand, for the reasons of appendReadResult.
+func appendAggregateResult(buffer []byte, result *router.AggregateResult, encoding Encoding, hasValues bool) ([]byte, error) {
+	buffer = strconv.AppendInt(append(buffer, `{"read_timestamp":"`...), int64(result.ReadTimestamp), 10)
+	buffer = append(buffer, `","groups":[`...)
+	for i, group := range result.Groups {
+		if i > 0 {
+			buffer = append(buffer, ',')
+		}
+		var isValid bool
+		if buffer, isValid = encoding.appendString(append(buffer, `{"key":`...), group.Key); !isValid {
+			return nil, newArgumentError("group key %.64q is not valid UTF-8; use encoding=base64", group.Key)
+		}
+		if buffer = strconv.AppendInt(append(buffer, `,"count":`...), group.Count, 10); hasValues {
+			buffer = strconv.AppendInt(append(buffer, `,"sum":`...), group.Sum, 10)
+			buffer = strconv.AppendInt(append(buffer, `,"min":`...), group.Min, 10)
+			buffer = strconv.AppendInt(append(buffer, `,"max":`...), group.Max, 10)
+		}
+		buffer = append(buffer, '}')
+	}
+	return append(buffer, "]}\n"...), nil
+}
