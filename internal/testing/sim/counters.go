@@ -14,6 +14,7 @@ const (
 	CounterAmbiguousWrite        Counter = "write acknowledged after an ambiguous attempt"
 	CounterFollowerRead          Counter = "read served by a follower"
 	CounterScan                  Counter = "scan or count started"
+	CounterAggregate             Counter = "aggregate started"
 	CounterStrongRead            Counter = "read served as strong"
 	CounterOnDemandRead          Counter = "read closed on demand"
 	CounterReadAcrossDeletion    Counter = "read overlapping a deletion"

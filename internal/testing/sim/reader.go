@@ -48,6 +48,7 @@ func (s *simulation) drawRead(key oracle.KeyIndex) meta.Read {
 		// The kinds of scan alternate.
 		s.counts[CounterScan]++
 		read.IsReverse, read.Output = s.counts[CounterScan]%2 == 0, meta.ScanOutput(s.counts[CounterScan]%3)
+		s.convertToAggregate(&read)
 		return read
 	}
 	for ; key < end; key++ {
@@ -141,6 +142,9 @@ func (p *process) suspendRead() {
 
 // readStore reads as the data service does: a single key first in a batch, then only from the cache, and then from storage.
 func (p *process) readStore(read *meta.Read, rows meta.RowWriter) (meta.ReadResult, *meta.Error) {
+	if read.Output == meta.OutputGroups {
+		return p.readGroups(read, rows)
+	}
 	var answer readAnswer
 	if !read.IsScan && len(read.Keys) == 1 && read.Mode != meta.ReadStrong {
 		reads := []meta.PointRead{{RangeID: read.RangeID, Mode: read.Mode, Timestamp: read.Timestamp, Key: read.Keys[0]}}

@@ -65,6 +65,7 @@ func ListGroups() []Group {
 		{"Expiry and range tombstones", deletionMutations},
 		{"Watches", watchMutations},
 		{"Reads and the row cache", readPathMutations},
+		{"Aggregates", aggregateMutations},
 		{"Limits on clients", clientMutations},
 		{"Routing and hedging", routingMutations},
 		{"Upgrades", upgradeMutations},

@@ -107,6 +107,10 @@ func (c *ReadCall) CheckResult(result meta.ReadResult, rangeKeys KeySet) {
 		Require(result.Count == len(expected), "P2: a count of keys %v at %d returns %d, expected %d", c.keys, result.Timestamp, result.Count, len(expected))
 		expected = nil
 	}
+	if c.read.Output == meta.OutputGroups {
+		c.checkGroups(expected, result.Timestamp)
+		expected = c.rows
+	}
 	if !slices.Equal(c.rows, expected) || !bytes.Equal(result.ResumeKey, expectedResumeKey) {
 		Fail("P2: a read of keys %v at %d returns %v and resume key %q, expected %v and %q",
 			c.keys, result.Timestamp, c.rows, result.ResumeKey, expected, expectedResumeKey)
