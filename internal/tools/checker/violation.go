@@ -16,6 +16,8 @@ const (
 	// WrongCount and WrongKeys are a count, and a scan with keys_only, that differ from a scan at the same timestamp.
 	WrongCount ViolationKind = "wrong_count"
 	WrongKeys  ViolationKind = "wrong_keys"
+	// WrongGroups is the same for an aggregate.
+	WrongGroups ViolationKind = "wrong_groups"
 	// TooNewValue is a version that was committed above the read timestamp.
 	TooNewValue ViolationKind = "too_new_value"
 )

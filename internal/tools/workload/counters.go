@@ -23,10 +23,12 @@ func (r *run) newCounters() []checker.Counter {
 	}
 	counters := make([]checker.Counter, count)
 	for i := range counters {
-		counters[i].Key = fmt.Appendf(nil, "bench-counter/%08x/%d", r.writer, i)
+		counters[i].Key = fmt.Append(r.getCounterPrefix(), i)
 	}
 	return counters
 }
+
+func (r *run) getCounterPrefix() []byte { return fmt.Appendf(nil, "bench-counter/%08x/", r.writer) }
 
 func (l *lane) startIncrement(component int, times requestTimes) {
 	spec := &l.run.spec.Writes[component]

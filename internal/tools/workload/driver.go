@@ -32,7 +32,9 @@ type ReadRequest struct {
 	// IsReverse and Output are zero unless the driver is an intervalDriver.
 	IsReverse bool
 	Output    meta.ScanOutput
-	Mode      meta.ReadMode
+	// Grouping is nil without meta.OutputGroups.
+	Grouping *meta.Grouping
+	Mode     meta.ReadMode
 	// Bound is the timestamp for meta.ReadExact, and the minimum timestamp for meta.ReadBounded.
 	Bound       hlc.Timestamp
 	Route       client.Route
@@ -77,8 +79,9 @@ type ReadAnswer struct {
 	timestamp hlc.Timestamp
 	rows      []checker.Row
 	servedBy  []client.ServedBy
-	// count is the answer to meta.OutputCount.
-	count int64
+	// count is the answer to meta.OutputCount, and groups that to meta.OutputGroups. The receiver may keep groups.
+	count  int64
+	groups []checker.Group
 }
 
 var answerPool = sync.Pool{New: func() any { return &ReadAnswer{} }}
@@ -89,7 +92,7 @@ func acquireAnswer() *ReadAnswer { return answerPool.Get().(*ReadAnswer) }
 func (a *ReadAnswer) deliverTo(receiver ReadReceiver, err error) {
 	receiver.FinishRead(a, err)
 	clear(a.rows)
-	a.count, a.timestamp, a.rows, a.servedBy = 0, 0, a.rows[:0], a.servedBy[:0]
+	a.count, a.groups, a.timestamp, a.rows, a.servedBy = 0, nil, 0, a.rows[:0], a.servedBy[:0]
 	answerPool.Put(a)
 }
 

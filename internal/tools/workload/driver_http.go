@@ -39,7 +39,8 @@ type httpReply struct {
 		Timestamp hlc.Timestamp `json:"timestamp,string"`
 		ExpiresAt hlc.Timestamp `json:"expires_at,string"`
 	} `json:"items"`
-	Count    int64 `json:"count"`
+	Count    int64           `json:"count"`
+	Groups   []checker.Group `json:"groups"`
 	ServedBy []struct {
 		Region         meta.Region `json:"region"`
 		Role           client.Role `json:"role"`

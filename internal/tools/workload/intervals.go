@@ -21,9 +21,10 @@ import (
 // deletionBoundAge puts the min_timestamp of a deletion so far in the past that it does not wait. Reads below it must not change.
 const deletionBoundAge = 250 * time.Millisecond
 
-// intervalDriver is a Driver that has counts, deletions of intervals, TTLs and all fields of ReadRequest. Its methods block.
+// intervalDriver is a Driver that has counts, aggregates, deletions of intervals, TTLs and all fields of ReadRequest. Its methods block.
 type intervalDriver interface {
 	readCount(request *ReadRequest, answer *ReadAnswer) error
+	readGroups(request *ReadRequest, answer *ReadAnswer) error
 	// sendDeleteRange treats errors as a transactionDriver does.
 	sendDeleteRange(span meta.Span, minTimestamp hlc.Timestamp) (hlc.Timestamp, error)
 }
@@ -34,7 +35,7 @@ func (s Spec) checkDriver(driver Driver) error {
 	}
 	if slices.ContainsFunc(s.Reads, func(read ReadSpec) bool { return read.IsReverse || read.getOutput() != meta.OutputRows }) ||
 		slices.ContainsFunc(s.Writes, func(write WriteSpec) bool { return write.TTL != 0 || write.Operation == OperationDeleteRange }) {
-		return errors.New("the target does not support count, reverse, keys_only, ttl or delete_range")
+		return errors.New("the target does not support count, aggregate, reverse, keys_only, ttl or delete_range")
 	}
 	return nil
 }
@@ -43,6 +44,8 @@ func (s *ReadSpec) getOutput() meta.ScanOutput {
 	switch {
 	case s.Operation == OperationCount:
 		return meta.OutputCount
+	case s.Operation == OperationAggregate:
+		return meta.OutputGroups
 	case s.IsKeysOnly:
 		return meta.OutputKeys
 	}

@@ -19,6 +19,17 @@ func (s *memoryStore) readCount(request *ReadRequest, answer *ReadAnswer) (err e
 	return err
 }
 
+func (s *memoryStore) readGroups(request *ReadRequest, answer *ReadAnswer) (err error) {
+	s.StartRead(request, readReceiverFunc(func(scanned *ReadAnswer, readErr error) {
+		rows := scanned.rows
+		if s.intervalDefect == "aggregate" {
+			rows = rows[min(1, len(rows)):]
+		}
+		answer.timestamp, answer.groups, err = scanned.timestamp, checker.ComputeGroups(request.Grouping, rows), readErr
+	}))
+	return err
+}
+
 // sendDeleteRange gives each key its own timestamp, as if it were a range.
 func (s *memoryStore) sendDeleteRange(span meta.Span, _ hlc.Timestamp) (hlc.Timestamp, error) {
 	s.mutex.Lock()
@@ -37,7 +48,7 @@ func TestRunChecksIntervalOperationsAndExpiry(t *testing.T) {
 	}
 	for defect, expectedKind := range map[string]checker.ViolationKind{
 		"none": "", "count": checker.WrongCount, "keys_only": checker.WrongKeys, "reverse": checker.ExtraRow,
-		"ttl": checker.LostWrite, "delete_range": checker.LostWrite,
+		"aggregate": checker.WrongGroups, "ttl": checker.LostWrite, "delete_range": checker.LostWrite,
 	} {
 		t.Run(defect, func(t *testing.T) {
 			t.Parallel()
@@ -48,6 +59,7 @@ func TestRunChecksIntervalOperationsAndExpiry(t *testing.T) {
 				WrittenRangeFraction: 1,
 				Reads: []ReadSpec{
 					{RequestSpec: interval(OperationCount)},
+					{RequestSpec: interval(OperationAggregate), AggregateSpec: AggregateSpec{GroupSegments: 1, Separator: "5"}},
 					{RequestSpec: interval(OperationScan), IsReverse: true},
 					{RequestSpec: interval(OperationScan), IsKeysOnly: true, Mode: ModeStrong},
 				},

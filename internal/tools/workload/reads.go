@@ -49,9 +49,12 @@ func (l *lane) startRead(times requestTimes) {
 	l.drawAbsentKeys(spec, l.keys)
 	request := l.buildReadRequest(component, l.keys)
 	pending := &pendingRead{lane: l, readDraw: draw, bound: request.Bound, keys: slices.Clone(l.keys), component: component}
-	if request.Output == meta.OutputCount {
+	switch request.Output {
+	case meta.OutputCount:
 		StartBlockingRead(request, pending, l.region.Driver.(intervalDriver).readCount)
-	} else {
+	case meta.OutputGroups:
+		pending.startAggregate(request)
+	default:
 		l.region.Driver.StartRead(request, pending)
 	}
 }
@@ -90,11 +93,18 @@ func (l *lane) getSampleFraction(elapsed time.Duration) float64 {
 	return max(maxUnsampledRate/(laneRate*float64(l.laneCount*l.run.config.Generator.Count)), minSampleFraction)
 }
 
+func (p *pendingRead) newOutcome(err error) requestOutcome {
+	r := p.lane.run
+	return requestOutcome{
+		name: r.spec.Reads[p.component].Name, times: p.times, returned: r.getElapsed(), code: getErrorCode(err, meta.CodeUnavailable), isIdle: p.isIdle,
+	}
+}
+
 // FinishRead implements ReadReceiver.
 func (p *pendingRead) FinishRead(answer *ReadAnswer, err error) {
 	r := p.lane.run
 	spec, mode := &r.spec.Reads[p.component], r.readModes[p.component]
-	outcome := requestOutcome{name: spec.Name, times: p.times, returned: r.getElapsed(), code: getErrorCode(err, meta.CodeUnavailable), isIdle: p.isIdle}
+	outcome := p.newOutcome(err)
 	if mode != meta.ReadStrong && spec.Route != client.RouteLeaseholder && spec.Operation != OperationCount {
 		outcome.routing = routingMiss
 		if err == nil {

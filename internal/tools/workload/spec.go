@@ -37,11 +37,12 @@ type Operation string
 
 // The operations.
 const (
-	OperationGet    Operation = "get"
-	OperationScan   Operation = "scan"
-	OperationCount  Operation = "count"
-	OperationPut    Operation = "put"
-	OperationDelete Operation = "delete"
+	OperationGet       Operation = "get"
+	OperationScan      Operation = "scan"
+	OperationCount     Operation = "count"
+	OperationAggregate Operation = "aggregate"
+	OperationPut       Operation = "put"
+	OperationDelete    Operation = "delete"
 	// OperationConditionalPut is a strong get, and then a put that requires the version that it found.
 	OperationConditionalPut Operation = "conditional_put"
 	// OperationCommit and OperationConditionalCommit are OperationPut and OperationConditionalPut, with all keys in one commit.
@@ -55,7 +56,7 @@ func (o Operation) isCommit() bool { return o == OperationCommit || o == Operati
 
 // hasInterval reports whether the request names an interval instead of its keys.
 func (o Operation) hasInterval() bool {
-	return o == OperationScan || o == OperationCount || o == OperationDeleteRange
+	return o == OperationScan || o == OperationCount || o == OperationAggregate || o == OperationDeleteRange
 }
 
 func (o Operation) isConditional() bool {
@@ -100,6 +101,7 @@ type ReadSpec struct {
 	IsKeysOnly bool `yaml:"keys_only"`
 	// AbsentFraction is the probability that a get asks for a key that never exists.
 	AbsentFraction float64 `yaml:"absent_fraction"`
+	AggregateSpec  `yaml:",inline"`
 }
 
 // WriteSpec is one component of the write mix.
@@ -265,7 +267,8 @@ func (s Spec) validateFields() error {
 			errs = append(errs, fmt.Errorf("%sreverse and keys_only apply to the operation scan, not %s", path, read.Operation))
 		}
 		errs = append(errs,
-			read.validateFields(path, OperationGet, OperationScan, OperationCount),
+			read.validateFields(path, OperationGet, OperationScan, OperationCount, OperationAggregate),
+			s.validateAggregate(path, &read),
 			checkChoice(path+"mode", read.Mode, ModeExact, ModeBounded, ModeStrong),
 			checkBounds(path+"staleness", read.Staleness, 0, maxDuration),
 			checkChoice(path+"route", read.Route, client.RouteNearest, client.RouteNearestOnly, client.RouteLeaseholder, client.RouteLocal),
