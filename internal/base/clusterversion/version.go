@@ -63,6 +63,8 @@ const (
 	CatchUpStreams Version = 9
 	// Aggregates lets a client ask any replica for meta.OutputGroups.
 	Aggregates Version = 9
+	// BlockFiles lets a store write its sorted runs to block files instead of the engine's tables.
+	BlockFiles Version = 9
 
 	// Oldest is the lowest version that this binary can write. It is at most the Latest of the previous release.
 	Oldest = First

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 
 	"github.com/tidemark-db/tidemark/internal/base/prefetch"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
 )
 
 const (
@@ -102,6 +103,20 @@ func (t *Tree) FindKey(key []byte, values []uint32) int {
 		}
 	}
 	return int(t.keyCount)
+}
+
+// AppendTo appends the encoding that Decode reads. Block files store it, so the layout of a tree is a disk format.
+func (t *Tree) AppendTo(buffer []byte) []byte {
+	buffer = wire.AppendInt(wire.AppendInt(buffer, t.innerOffset), t.rootOffset)
+	return wire.AppendBytes(wire.AppendInt(wire.AppendInt(buffer, t.keyCount), t.innerDepth), t.encoded)
+}
+
+// Decode returns a tree that aliases the decoder's input. It does not check the entries.
+func Decode(d *wire.Decoder) Tree {
+	return Tree{
+		innerOffset: wire.ReadInt[uint32](d), rootOffset: wire.ReadInt[uint32](d),
+		keyCount: wire.ReadInt[int32](d), innerDepth: wire.ReadInt[int32](d), encoded: d.ReadBytes(),
+	}
 }
 
 // GetSizeBytes returns the memory of the keys.

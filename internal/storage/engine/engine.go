@@ -1,6 +1,6 @@
 // Package engine defines the ordered, durable key-value storage under a node's replicas.
 //
-// An engine has no log and no write buffer. It changes only by ingestions of sorted tables, which are atomic and durable.
+// An engine has no log and no write buffer. It changes only by ingestions of sorted tables and plain files, which are atomic and durable.
 package engine
 
 import (
@@ -83,6 +83,10 @@ type Engine interface {
 	EstimateTableBytes(first, last []byte) (int64, error)
 	// Excise durably removes the keys in [lower, upper). Tables that lie within are deleted without being read.
 	Excise(lower, upper []byte) error
+	// ListFiles returns the files of all commits that are not removed, and those that a crash has left.
+	ListFiles() []FileID
+	// RemoveFiles frees their space once no iterator sees them. After a crash they may exist again.
+	RemoveFiles(ids []FileID) error
 	// IsOverloaded reports whether compactions are so far behind that writes should wait.
 	// It is cheap enough to call for every write.
 	IsOverloaded() bool
@@ -100,6 +104,8 @@ type Ingestion interface {
 	UseFullCompression()
 	// NewTableWriter returns a writer whose keys must all be below, or all above, those of each other writer.
 	NewTableWriter() TableWriter
+	// CreateFile returns the writer of a file that Commit makes durable before any table.
+	CreateFile() FileWriter
 	// Err returns the first error of any writer so far.
 	Err() error
 	// MakeRequired makes the tables so far complete. After it, an optional ingestion no longer fails with ErrNoSpace.
@@ -143,6 +149,8 @@ type Iterator interface {
 	Value() []byte
 	// Clone returns an iterator over [lower, upper) that sees the same state of the engine.
 	Clone(lower, upper []byte) (Iterator, error)
+	// NewFileReader follows SetBlocks.
+	NewFileReader() FileReader
 	// Err returns the first error that the iterator met. After one, every move returns false.
 	Err() error
 	// Close returns the first error that the iterator met. After one, its results must be discarded.

@@ -87,6 +87,8 @@ func (s *runSource) seek(key []byte, at hlc.Timestamp) *item {
 
 func (s *runSource) next() *item { return s.moveTo(s.index + 1) }
 
+func (s *runSource) skipTo(key []byte, at hlc.Timestamp) *item { return stepOrSeek(s, key, at) }
+
 func (s *runSource) prefetchRecords(positions []position) {
 	var batch prefetch.Batch
 	for _, at := range positions {

@@ -37,6 +37,10 @@ func (e *recordingEngine) Excise(lower, upper []byte) error {
 	return e.recordState(e.Engine.Excise(lower, upper))
 }
 
+func (e *recordingEngine) RemoveFiles(ids []engine.FileID) error {
+	return e.recordState(e.Engine.RemoveFiles(ids))
+}
+
 // listVersionsFrom returns the versions that reads at or above threshold can find.
 func listVersionsFrom(t *testing.T, s *Store, threshold hlc.Timestamp) string {
 	t.Helper()
@@ -76,7 +80,7 @@ func TestCrashAtEveryStepOfAMergeKeepsAllVersions(t *testing.T) {
 			s, err := Open(state, config)
 			testkit.RequireNoError(t, err)
 			requireEqual(t, listVersionsFrom(t, s, threshold), expected)
-			requireEqual(t, countEntries(t, state, engine.PrefixHistory), countSortedRunVersions(t, s))
+			requireNoOrphans(t, s)
 			if merge := newExpiry(s); merge != nil {
 				runMerge(t, merge)
 			}

@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/blockio"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/storage/blockfile"
 	"github.com/tidemark-db/tidemark/internal/storage/engine"
 )
 
@@ -46,6 +47,9 @@ type view struct {
 	// lookup has an iterator over the whole engine, and clones holds the copies of it that sources use.
 	lookup tableSource
 	clones []engine.Iterator
+	// fileLookup, which is nil until it is needed, and fileCursors are the same for block files.
+	fileLookup  *blockfile.Cursor
+	fileCursors []*blockfile.Cursor
 	// buffers holds the write buffers to release.
 	buffers []*bufferPair
 	err     error
@@ -97,7 +101,10 @@ func (v *view) closeClones() {
 	for _, clone := range v.clones {
 		v.err = cmp.Or(v.err, clone.Close())
 	}
-	v.clones = nil
+	for _, cursor := range v.fileCursors {
+		cursor.Close()
+	}
+	v.clones, v.fileCursors = nil, nil
 }
 
 // Cursor reads the versions in a span as of its creation: keys ascending, each key's newest version first.
@@ -128,9 +135,11 @@ func (c *Cursor) Err() error { return c.err }
 
 // Close returns the first error that the cursor met. After one, its results must be discarded.
 func (c *Cursor) Close() error {
-	c.closeClones()
+	if c.closeClones(); c.fileLookup != nil {
+		c.fileLookup.Close()
+	}
 	releaseBuffers(c.buffers)
-	c.IsValid, c.buffers = false, nil
+	c.IsValid, c.buffers, c.fileLookup = false, nil, nil
 	return cmp.Or(c.err, c.lookup.iterator.Close())
 }
 
@@ -206,17 +215,7 @@ func (c *Cursor) MoveToNextKey() bool {
 // SkipNewerVersions moves to the current key's newest version at or below at.
 // If there is none, it moves to the next key and returns false. It must not follow SeekVersion.
 func (c *Cursor) SkipNewerVersions(at hlc.Timestamp) bool {
-	for stepCount := 0; c.Timestamp > at; stepCount++ {
-		if stepCount == 0 { // Most keys have one version.
-			c.MoveToNextVersion()
-		} else {
-			c.finishMove(skipSourceTo(c.source, c.Key, at))
-		}
-		if !c.IsValid || c.IsNewKey {
-			return false
-		}
-	}
-	return true
+	return c.Timestamp <= at || c.finishMove(c.source.skipTo(c.Key, at)) && !c.IsNewKey
 }
 
 func (c *Cursor) finishMove(found *item) bool {

@@ -9,6 +9,7 @@ import (
 
 // descendingSource lists the stored items of a layer from the last to the first, whether or not a fence hides them.
 // Its moves return nil at the end, or after an error that its view keeps. An item is valid until the next move.
+// It may list only one item per key, with the oldest timestamp and the newest value.
 type descendingSource interface {
 	// seekBefore moves to the last item whose key is below end. An empty end is the end of the key space.
 	seekBefore(end []byte) *item

@@ -4,8 +4,8 @@
 // from the newest to the oldest, and only the last is ever compacted:
 //
 //   - The write buffer is in memory. A write appends to it, and sorts nothing.
-//   - A Flush turns a buffer into a sorted run: sorted tables under a key prefix of their own, which the engine
-//     never rewrites. A summary in memory says which keys a sorted run may hold.
+//   - A Flush turns a buffer into a sorted run: files of package blockfile, which the engine never rewrites.
+//     A summary in memory says which keys a sorted run may hold.
 //   - Once sorted runs have expired, a Merge moves the newest version of each key into the base, which has one
 //     entry per key, and removes them, one slice of the key space at a time.
 //

@@ -15,6 +15,7 @@ type Flush struct {
 	store   *Store
 	sealed  *bufferPair
 	id      sortedRunID
+	output  *sortedRunWriter
 	written *sortedRun // nil if the buffer held no version for it, range tombstone or fence
 	base    baseFlush
 }
@@ -27,7 +28,7 @@ func (s *Store) Seal() *Flush {
 		panic("history: Seal is called while a flush is in progress")
 	}
 	s.lastID++
-	flush := &Flush{store: s, sealed: s.active, id: s.lastID}
+	flush := &Flush{store: s, sealed: s.active, id: s.lastID, output: s.newSortedRunWriter(s.lastID)}
 	flush.planBaseFlush()
 	s.active = s.newBufferPair()
 	s.publishLayers([]*bufferPair{s.active, flush.sealed}, layers.sortedRuns)
@@ -74,9 +75,9 @@ func (f *Flush) Write() (err error) {
 	if err != nil {
 		return err
 	}
-	output := f.store.newSortedRunWriter(f.id)
+	output := f.output
 	output.fences, output.tombstones = fences, versions.cut.tombstones
-	output.startTables(ingestion)
+	output.startOutput(ingestion, len(remaining))
 	for c := versions.openRun(remaining); c.IsValid; c.MoveToNextVersion() {
 		output.addVersion(c.Key, c.Version)
 	}

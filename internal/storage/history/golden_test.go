@@ -3,6 +3,8 @@ package history
 import (
 	"testing"
 
+	"github.com/tidemark-db/tidemark/internal/storage/blockfile"
+	"github.com/tidemark-db/tidemark/internal/storage/engine"
 	"github.com/tidemark-db/tidemark/internal/testing/golden"
 )
 
@@ -27,4 +29,6 @@ func TestGoldenFormats(t *testing.T) {
 		}
 		return run.encodeSummary()
 	})
+	run := sortedRun{rank: sortedRunID(7).makeRank(), files: []blockfile.File{{Index: engine.Extent{File: 1, Start: 2, End: 3}, LastKey: key}}}
+	f.AddLine("summary with block files: %x", run.encodeSummary())
 }

@@ -189,7 +189,7 @@ func (m *Merge) startSlice(inputs []layer) error {
 	ingestion.SetPurpose(m.getPurpose())
 	ingestion.SetDeferrable(func() bool { return m.isUrgent || m.store.hasMergeBacklog() })
 	m.mergeSlice = mergeSlice{cursor: c, ingestion: ingestion, base: newTableWriter(ingestion, baseFormat{}, baseFences)}
-	m.output.startTables(ingestion)
+	m.output.startOutput(ingestion, unknownKeyCount)
 	m.orphanBytes, err = m.store.estimateOrphanBytes(baseFences)
 	return err
 }
@@ -328,10 +328,17 @@ func (m *Merge) Publish() {
 
 // RemoveInputs frees the space of what the slice has merged. It blocks, and may run on any goroutine.
 func (m *Merge) RemoveInputs() error {
+	var removed []engine.FileID
 	for _, input := range m.merged {
+		for _, file := range input.files[:input.countFilesBefore(m.end)] {
+			removed = append(removed, file.Index.File)
+		}
+		if len(input.files) > 0 {
+			continue
+		}
 		if err := m.store.storage.Excise(input.format.encodeSpan(meta.Span{End: m.end})); err != nil {
 			return err
 		}
 	}
-	return nil
+	return m.store.removeFiles(removed)
 }

@@ -85,6 +85,8 @@ func (s *savedSource) seek(key []byte, at hlc.Timestamp) *item {
 
 func (s *savedSource) next() *item { return s.skipUnsaved(s.source.next()) }
 
+func (s *savedSource) skipTo(key []byte, at hlc.Timestamp) *item { return stepOrSeek(s, key, at) }
+
 func (s *savedSource) skipUnsaved(current *item) *item {
 	for ; current != nil; current = s.source.next() {
 		var state *Limit

@@ -32,7 +32,7 @@ func TestMigrationNeedsLittleScratchSpaceAndResumesAfterACrash(t *testing.T) {
 			return []Limit{{Threshold: threshold}}, []Limit{{Threshold: versionCount}}
 		}))
 		requireEqual(t, listVersionsFrom(t, s, 0), string(expected))
-		requireEqual(t, countEntries(t, storage, engine.PrefixHistory), keyCount)
+		requireEqual(t, countStoredVersions(t, s), keyCount)
 		requireEqual(t, countEntries(t, storage, engine.PrefixFirstFormat), 0)
 	}
 	checkMigration(storage)

@@ -213,7 +213,7 @@ func (m *storeMachine) Crash(t *rapid.T) {
 	m.store, err = Open(m.storage, m.config)
 	testkit.RequireNoError(t, err)
 	m.pending, m.committed, m.flushStep, m.mergeStep = m.durable.cloneModel(), m.durable, nil, nil
-	requireEqual(t, countEntries(t, m.storage, engine.PrefixHistory), countSortedRunVersions(t, m.store))
+	requireNoOrphans(t, m.store)
 }
 
 func (m *storeMachine) closeViews(t *rapid.T) {
@@ -346,10 +346,11 @@ func runStoreMachine(t *rapid.T, storage engine.Engine) {
 	}
 	empty := model{map[string][]Version{}, map[string]string{}}
 	m := &storeMachine{storage: storage, pending: empty.cloneModel(), committed: empty, durable: empty, isRangeTimestamp: map[hlc.Timestamp]bool{}, config: Config{
-		MinGapKeyCount: 1,
-		CanFlushToBase: func() bool { return rapid.IntRange(0, 2).Draw(t, "flushesToBase") < 2 },
-		// The smallest buffer leaves sorted runs without a filter, and joins their intervals.
-		BufferBytes: rapid.SampledFrom([]int64{256, 64 << 10}).Draw(t, "bufferBytes"), MaxSortedRunCount: rapid.IntRange(2, 4).Draw(t, "maxSortedRunCount"),
+		MinGapKeyCount:  1,
+		CanFlushToBase:  func() bool { return rapid.IntRange(0, 2).Draw(t, "flushesToBase") < 2 },
+		MustWriteTables: func() bool { return rapid.IntRange(0, 3).Draw(t, "writesTables") == 3 },
+		// The smallest buffer leaves sorted runs without a filter, joins their intervals, and has tiny blocks and files.
+		BufferBytes: rapid.SampledFrom([]int64{256, 8 << 10, 64 << 10}).Draw(t, "bufferBytes"), MaxSortedRunCount: rapid.IntRange(2, 4).Draw(t, "maxSortedRunCount"),
 		FindRangeEnd: func(key []byte) []byte { return meta.NewPrefixSpan(key[:min(len(key), 2)]).End },
 	}}
 	var err error

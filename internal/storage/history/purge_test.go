@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/storage/engine"
 	"github.com/tidemark-db/tidemark/internal/storage/engine/memengine"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
@@ -27,6 +26,6 @@ func TestPurgeRemovesOnlyTheVersionsBeforeAClear(t *testing.T) {
 			}
 		}
 		requireEqual(t, s.newPurge() == nil, true)
-		requireEqual(t, countEntries(t, storage, engine.PrefixHistory), rowCount-99*(index+1))
+		requireEqual(t, countStoredVersions(t, s), rowCount-99*(index+1))
 	}
 }

@@ -30,7 +30,7 @@ func (s *expandedSource) seek(key []byte, at hlc.Timestamp) *item {
 // skipTo is seek for an older version of the current key.
 func (s *expandedSource) skipTo(key []byte, at hlc.Timestamp) *item {
 	if s.stored != nil && s.stored.isBefore(key, at) {
-		s.stored = skipSourceTo(s.source, key, at)
+		s.stored = s.source.skipTo(key, at)
 	}
 	return s.selectVersion(at)
 }
@@ -115,6 +115,10 @@ func (s *prunedSource) seek(key []byte, at hlc.Timestamp) *item {
 }
 
 func (s *prunedSource) next() *item { return s.skipDeleted(s.source.next()) }
+
+func (s *prunedSource) skipTo(key []byte, at hlc.Timestamp) *item {
+	return s.skipDeleted(s.source.skipTo(key, at))
+}
 
 func (s *prunedSource) skipDeleted(current *item) *item {
 	for current != nil {

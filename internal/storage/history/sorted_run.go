@@ -6,24 +6,21 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sort"
 
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/keytree"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/storage/blockfile"
 	"github.com/tidemark-db/tidemark/internal/storage/engine"
 )
 
-const (
-	// A lookup passes the filters of about 30 sorted runs, and reads a block for each false match.
-	filterBitsPerKey = 14
-	filterPolicy     = bloom.FilterPolicy(filterBitsPerKey)
-)
+const filterPolicy = blockfile.FilterPolicy
 
-// sortedRunID names the tables of a sorted run.
+// sortedRunID names the summary of a sorted run, and its tables.
 type sortedRunID uint64
 
 // getFormat spells the ID in hexadecimal, because a zero byte could be taken for engine.KeyTerminator.
@@ -54,6 +51,8 @@ func sortByRank(sortedRuns []*sortedRun) {
 // sortedRun is the immutable summary of the versions of one or more consecutive flushes.
 // A sorted run exists if, and only if, the engine has its summary.
 type sortedRun struct {
+	// files has the versions. Without any, tableLayer has them, as before clusterversion.BlockFiles.
+	files []blockfile.File
 	tableLayer
 	id   sortedRunID
 	rank rank
@@ -69,9 +68,7 @@ type sortedRun struct {
 	filter     []byte
 	fences     fenceSet
 	tombstones *tombstoneTree
-	// timestampBlocks is empty if the sorted run was loaded by Open, or is incomplete.
-	timestampBlocks timestampBlocks
-	// samples is nil in the same cases.
+	// samples is nil if the sorted run was loaded by Open, or is incomplete.
 	samples *versionSamples
 }
 
@@ -105,6 +102,9 @@ func (g *sortedRun) findVersion(v *view, key []byte, at hlc.Timestamp) Version {
 	if interval := g.findInterval(key); interval == nil || bytes.Compare(interval.first, key) > 0 {
 		return Version{}
 	}
+	if len(g.files) > 0 {
+		return v.findInFiles(g.files, key, at, len(g.filter) == 0)
+	}
 	return v.lookup.findVersion(g.format, key, at, len(g.filter) == 0)
 }
 
@@ -125,11 +125,19 @@ func (g *sortedRun) openSource(v *view, span meta.Span) source {
 	if first := g.intervals[0].first; bytes.Compare(span.Start, first) < 0 {
 		span.Start = first
 	}
-	return v.skipNewerTableBlocks(g.tableLayer.openSource(v, span), g.newest, g.timestampBlocks)
+	if len(g.files) > 0 {
+		return v.openFileSource(g.files, span)
+	}
+	return g.tableLayer.openSource(v, span)
 }
 
 func (g *sortedRun) isEmpty() bool {
 	return len(g.intervals) == 0 && g.fences.tree == nil && g.tombstones == nil
+}
+
+// countFilesBefore returns the number of files whose keys are all below key. A nil key is the end of the key space.
+func (g *sortedRun) countFilesBefore(key []byte) int {
+	return sort.Search(len(g.files), func(index int) bool { return key != nil && bytes.Compare(g.files[index].LastKey, key) >= 0 })
 }
 
 // cutBefore returns the part of g from key on, which has remainingShare of its size. It returns nil if that is empty, or key is nil.
@@ -140,6 +148,7 @@ func (g *sortedRun) cutBefore(key []byte, remainingShare float64) *sortedRun {
 	rest := *g
 	rest.sizeBytes, rest.fences = int64(remainingShare*float64(g.sizeBytes)), g.fences.clipTo(meta.Span{Start: key})
 	rest.tombstones = g.tombstones.clipTo(meta.Span{Start: key})
+	rest.files = g.files[g.countFilesBefore(key):]
 	rest.intervals = slices.DeleteFunc(slices.Clone(g.intervals), func(interval keyInterval) bool { return bytes.Compare(interval.last, key) < 0 })
 	if len(rest.intervals) > 0 && bytes.Compare(rest.intervals[0].first, key) < 0 {
 		rest.intervals[0].first = key
@@ -150,15 +159,39 @@ func (g *sortedRun) cutBefore(key []byte, remainingShare float64) *sortedRun {
 	return &rest
 }
 
-// extensionMarker starts a summary that has expiry bounds and range tombstones. Any other starts with the length of its rank.
-const extensionMarker = 0
+// A summary starts with optional parts, each after its marker, and then with the length of its rank, which is no marker.
+const (
+	// filesMarker precedes the block files.
+	filesMarker = "\x01"
+	// extensionMarker precedes the expiry bounds and the range tombstones.
+	extensionMarker = "\x00"
+)
 
-func (g *sortedRun) encodeExtension() []byte {
-	if g.tombstones == nil && g.expiries == (expiryBounds{}) {
+func (g *sortedRun) encodeFiles() []byte {
+	if len(g.files) == 0 {
 		return nil
 	}
+	buffer := wire.AppendInt([]byte(filesMarker), len(g.files))
+	for _, file := range g.files {
+		buffer = file.AppendTo(buffer)
+	}
+	return buffer
+}
+
+func decodeFiles(decoder *wire.Decoder) []blockfile.File {
+	files := make([]blockfile.File, decoder.ReadCount())
+	for index := range files {
+		files[index] = blockfile.DecodeFile(decoder)
+	}
+	return files
+}
+
+func (g *sortedRun) appendExtension(buffer []byte) []byte {
+	if g.tombstones == nil && g.expiries == (expiryBounds{}) {
+		return buffer
+	}
 	tombstones := slices.Collect(g.tombstones.listClipped(meta.Span{}))
-	buffer := wire.AppendInt(wire.AppendInt([]byte{extensionMarker}, g.expiries.first), g.expiries.last)
+	buffer = wire.AppendInt(wire.AppendInt(append(buffer, extensionMarker...), g.expiries.first), g.expiries.last)
 	buffer = wire.AppendInt(buffer, len(tombstones))
 	for _, t := range tombstones {
 		buffer = t.appendTo(buffer)
@@ -167,7 +200,6 @@ func (g *sortedRun) encodeExtension() []byte {
 }
 
 func decodeExtension(decoder *wire.Decoder) (expiries expiryBounds, tombstones *tombstoneTree) {
-	decoder.ReadFixed(1)
 	expiries = expiryBounds{first: wire.ReadInt[hlc.Timestamp](decoder), last: wire.ReadInt[hlc.Timestamp](decoder)}
 	for count := decoder.ReadCount(); count > 0 && decoder.Err() == nil; count-- {
 		tombstones = tombstones.withTombstone(decodeRangeTombstone(decoder))
@@ -176,7 +208,7 @@ func decodeExtension(decoder *wire.Decoder) (expiries expiryBounds, tombstones *
 }
 
 func (g *sortedRun) encodeSummary() []byte {
-	buffer := wire.AppendInt(wire.AppendInt(wire.AppendBytes(g.encodeExtension(), []byte(g.rank)), g.oldest), g.newest)
+	buffer := wire.AppendInt(wire.AppendInt(wire.AppendBytes(g.appendExtension(g.encodeFiles()), []byte(g.rank)), g.oldest), g.newest)
 	buffer = wire.AppendInt(wire.AppendBytes(wire.AppendInt(buffer, g.sizeBytes), g.filter), len(g.intervals))
 	for _, interval := range g.intervals {
 		buffer = wire.AppendBytes(wire.AppendBytes(buffer, interval.first), interval.last)
@@ -192,11 +224,15 @@ func decodeSummary(id sortedRunID, encoded []byte) (*sortedRun, error) {
 	decoder := wire.NewDecoder(encoded)
 	var expiries expiryBounds
 	var tombstones *tombstoneTree
-	if len(encoded) > 0 && encoded[0] == extensionMarker {
+	var files []blockfile.File
+	if decoder.SkipPrefix(filesMarker) {
+		files = decodeFiles(decoder)
+	}
+	if decoder.SkipPrefix(extensionMarker) {
 		expiries, tombstones = decodeExtension(decoder)
 	}
 	g := &sortedRun{
-		expiries: expiries, tombstones: tombstones,
+		files: files, expiries: expiries, tombstones: tombstones,
 		tableLayer: tableLayer{id.getFormat()}, id: id, rank: rank(decoder.ReadBytes()),
 		oldest: wire.ReadInt[hlc.Timestamp](decoder), newest: wire.ReadInt[hlc.Timestamp](decoder),
 		sizeBytes: wire.ReadInt[int64](decoder), filter: decoder.ReadBytes(),

@@ -33,6 +33,8 @@ type source interface {
 	// seek moves to key's newest version at or below at, or else to the next key. key must not alias an item.
 	seek(key []byte, at hlc.Timestamp) *item
 	next() *item
+	// skipTo is seek for an older version of the current key, or a later key.
+	skipTo(key []byte, at hlc.Timestamp) *item
 }
 
 // findInSource returns the zero Version if s, which may be nil, has no version of key at or below at.
@@ -80,33 +82,28 @@ func (m *mergedSource) seek(key []byte, at hlc.Timestamp) *item {
 	return m.restoreTop()
 }
 
-func (m *mergedSource) next() *item {
-	if m.heap[0].item = m.heap[0].source.next(); m.heap[0].item == nil {
+func (m *mergedSource) next() *item { return m.replaceTop(m.heap[0].source.next()) }
+
+// replaceTop takes the result of a move of the top source.
+func (m *mergedSource) replaceTop(moved *item) *item {
+	if m.heap[0].item = moved; moved == nil {
 		last := len(m.heap) - 1
 		m.heap[0], m.heap = m.heap[last], m.heap[:last]
 	}
 	return m.restoreTop()
 }
 
-// skipTo is seek for a target beyond the current item. It moves only the sources that are before the target.
+// skipTo moves only the sources that are before the target.
 func (m *mergedSource) skipTo(key []byte, at hlc.Timestamp) *item {
-	for ; len(m.heap) > 0 && m.heap[0].isBefore(key, at); m.restoreTop() {
-		if m.heap[0].item = skipSourceTo(m.heap[0].source, key, at); m.heap[0].item == nil {
-			last := len(m.heap) - 1
-			m.heap[0], m.heap = m.heap[last], m.heap[:last]
+	for {
+		if top := m.replaceTop(m.heap[0].source.skipTo(key, at)); top == nil || !top.isBefore(key, at) {
+			return top
 		}
 	}
-	return m.restoreTop()
 }
 
-// skipSourceTo is seek for a target beyond the current item of s.
-func skipSourceTo(s source, key []byte, at hlc.Timestamp) *item {
-	switch s := s.(type) {
-	case *mergedSource:
-		return s.skipTo(key, at)
-	case *expandedSource:
-		return s.skipTo(key, at)
-	}
+// stepOrSeek is skipTo for a source whose steps are cheaper than its seeks.
+func stepOrSeek(s source, key []byte, at hlc.Timestamp) *item {
 	for range maxStepCount {
 		if next := s.next(); next == nil || !next.isBefore(key, at) {
 			return next
@@ -146,6 +143,10 @@ func (s *fencedSource) seek(key []byte, at hlc.Timestamp) *item {
 }
 
 func (s *fencedSource) next() *item { return s.skipFences(s.source.next()) }
+
+func (s *fencedSource) skipTo(key []byte, at hlc.Timestamp) *item {
+	return s.skipFences(s.source.skipTo(key, at))
+}
 
 func (s *fencedSource) skipFences(current *item) *item {
 	for index := 0; current != nil && index < len(s.fenceSets); {

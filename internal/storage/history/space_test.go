@@ -56,7 +56,7 @@ func TestExpiryNeedsLittleScratchSpace(t *testing.T) {
 			if baseCount == countBefore || baseCount > countBefore+test.maxRowCount {
 				t.Fatalf("a slice wrote %d rows, expected 1 to %d", baseCount-countBefore, test.maxRowCount)
 			}
-			if requireEqual(t, baseCount+countEntries(t, storage, engine.PrefixHistory), keyCount); merge.IsComplete() {
+			if requireEqual(t, baseCount+countStoredVersions(t, s), keyCount); merge.IsComplete() {
 				requireEqual(t, merge.IsPartial(), baseCount < keyCount)
 				merge = s.newExpiry(last, nil)
 			}
@@ -118,6 +118,11 @@ func (i *exhaustedIngestion) NewTableWriter() engine.TableWriter {
 	return exhaustedWriter{i.Ingestion.NewTableWriter(), i}
 }
 
+func (i *exhaustedIngestion) CreateFile() engine.FileWriter {
+	i.hasRow = true
+	return i.Ingestion.CreateFile()
+}
+
 func (i *exhaustedIngestion) Commit() error {
 	if i.hasRow {
 		return engine.ErrNoSpace
@@ -144,7 +149,7 @@ func TestDeletedVersionsExpireWithoutAnyScratchSpace(t *testing.T) {
 	_, err = s.newExpiry(2, nil).WriteNext(math.MaxInt64)
 	requireEqual(t, errors.Is(err, engine.ErrNoSpace), true)
 	runMerge(t, s.newExpiry(2, nil))
-	requireEqual(t, countEntries(t, storage, engine.PrefixHistory), 0)
+	requireEqual(t, countStoredVersions(t, s), 0)
 }
 
 // A fence before the cut would hide the rows that the expiry has just moved to the base.

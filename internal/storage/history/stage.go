@@ -46,7 +46,7 @@ func (s *Store) NewStage() *Stage {
 	s.lastID++
 	stage := &Stage{store: s, ingestion: s.storage.NewOptionalIngestion(), output: s.newSortedRunWriter(s.lastID)}
 	stage.ingestion.SetPurpose(engine.PurposeSnapshot)
-	stage.output.startTables(stage.ingestion)
+	stage.output.startOutput(stage.ingestion, unknownKeyCount)
 	return stage
 }
 
@@ -121,7 +121,7 @@ func (s *Stage) Finish() error {
 		s.commitIndex()
 		s.base.last, s.base.tables = item{}, nil
 	}
-	s.output.tables = nil // Its buffers hold the largest value, and many stages can wait for one checkpoint.
+	s.output.finishOutput()
 	return cmp.Or(s.err, s.ingestion.MakeRequired())
 }
 

@@ -81,7 +81,7 @@ func (b *StageBatch) writeSharedRun(shared *sortedRunWriter) {
 	}
 	stages = slices.DeleteFunc(stages, func(stage *Stage) bool { return len(stage.buffered) == 0 })
 	slices.SortFunc(stages, func(a, b *Stage) int { return bytes.Compare(a.buffered[0].key, b.buffered[0].key) })
-	shared.startTables(b.ingestion)
+	shared.startOutput(b.ingestion, unknownKeyCount)
 	for _, stage := range stages {
 		stage.moveBufferedTo(shared)
 	}

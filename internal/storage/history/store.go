@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -33,6 +34,8 @@ type Config struct {
 	MinGapKeyCount int
 	// CanFlushToBase, unless it is nil, reports whether a flush may write series of new keys to the base.
 	CanFlushToBase func() bool
+	// MustWriteTables, unless it is nil, reports whether new sorted runs need the format from before block files.
+	MustWriteTables func() bool
 	// MinBaseTTL is the remaining TTL up to which such a key stays in a sorted run, where its expiry costs nothing.
 	MinBaseTTL time.Duration
 	// Observer is nil, except in the simulation.
@@ -131,7 +134,7 @@ func releaseBuffers(pairs []*bufferPair) {
 	}
 }
 
-// Open loads the sorted runs in storage, and removes the tables that a crash has left outside them.
+// Open loads the sorted runs in storage, and removes the files and tables that a crash has left outside them.
 func Open(storage engine.Engine, config Config) (*Store, error) {
 	s := &Store{config: config, storage: storage, lastChange: storedTimestamp}
 	if s.config.FindRangeEnd == nil {
@@ -150,7 +153,7 @@ func Open(storage engine.Engine, config Config) (*Store, error) {
 	}
 	s.active = s.newBufferPair()
 	s.layers.Store(&layerSet{buffers: []*bufferPair{s.active}, sortedRuns: sortedRuns})
-	err = cmp.Or(s.removeOrphans(sortedRuns), s.loadNextExpiry(), s.loadLastExpiry(), s.loadBaseBound(), s.loadSeriesBounds())
+	err = cmp.Or(s.removeOrphanedFiles(sortedRuns), s.removeOrphanedTables(sortedRuns), s.loadNextExpiry(), s.loadLastExpiry(), s.loadBaseBound(), s.loadSeriesBounds())
 	if s.getNextExpiry() != hlc.MaxTimestamp {
 		s.pruner.addOrphanBytes(unknownOrphanBytes)
 	}
@@ -180,7 +183,31 @@ func (s *Store) loadSortedRuns() (sortedRuns []*sortedRun, err error) {
 	return sortedRuns, nil
 }
 
-func (s *Store) removeOrphans(sortedRuns []*sortedRun) error {
+// removeOrphanedFiles removes none if a file of sortedRuns is missing.
+func (s *Store) removeOrphanedFiles(sortedRuns []*sortedRun) error {
+	orphans := map[engine.FileID]struct{}{}
+	for _, id := range s.storage.ListFiles() {
+		orphans[id] = struct{}{}
+	}
+	for _, g := range sortedRuns {
+		for _, file := range g.files {
+			if _, exists := orphans[file.Index.File]; !exists {
+				return fmt.Errorf("%w: the file %06d.run of sorted run %d is missing", ErrCorrupt, file.Index.File, g.id)
+			}
+			delete(orphans, file.Index.File)
+		}
+	}
+	return s.removeFiles(slices.Sorted(maps.Keys(orphans)))
+}
+
+func (s *Store) removeFiles(ids []engine.FileID) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	return s.storage.RemoveFiles(ids)
+}
+
+func (s *Store) removeOrphanedTables(sortedRuns []*sortedRun) error {
 	lower := []byte{engine.PrefixHistory}
 	iterator, err := s.storage.NewIterator(lower, []byte{engine.PrefixHistory + 1})
 	if err != nil {

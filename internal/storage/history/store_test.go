@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
@@ -36,8 +37,31 @@ func countEntries(t reporter, storage engine.Engine, prefix byte) (count int) {
 	return count
 }
 
-func countSortedRunVersions(t reporter, s *Store) (count int) {
+// requireNoOrphans checks that the engine has no file or table beyond those of the sorted runs.
+func requireNoOrphans(t reporter, s *Store) {
+	var files []engine.FileID
+	var tableRuns []*sortedRun
 	for _, g := range s.layers.Load().sortedRuns {
+		for _, file := range g.files {
+			files = append(files, file.Index.File)
+		}
+		if len(g.files) == 0 {
+			tableRuns = append(tableRuns, g)
+		}
+	}
+	slices.Sort(files)
+	requireEqual(t, fmt.Sprint(s.storage.ListFiles()), fmt.Sprint(files))
+	requireEqual(t, countEntries(t, s.storage, engine.PrefixHistory), countVersions(t, s, tableRuns))
+}
+
+// countStoredVersions counts those above the base, once no merge has inputs to remove.
+func countStoredVersions(t reporter, s *Store) int {
+	requireNoOrphans(t, s)
+	return countVersions(t, s, s.layers.Load().sortedRuns)
+}
+
+func countVersions(t reporter, s *Store, sortedRuns []*sortedRun) (count int) {
+	for _, g := range sortedRuns {
 		c, _, err := s.openEngineView(meta.Span{})
 		testkit.RequireNoError(t, err)
 		c.layers = []layer{g}
@@ -49,10 +73,24 @@ func countSortedRunVersions(t reporter, s *Store) (count int) {
 	return count
 }
 
-// countingEngine counts the moves of its iterators.
+// countingEngine counts the moves of its iterators, and the reads of blocks from its files as moves too.
 type countingEngine struct {
 	engine.Engine
 	moveCount int
+}
+
+type countingFileReader struct {
+	engine.FileReader
+	moveCount *int
+}
+
+func (i countingIterator) NewFileReader() engine.FileReader {
+	return countingFileReader{i.Iterator.NewFileReader(), i.moveCount}
+}
+
+func (r countingFileReader) ReadBytes(extent engine.Extent, readAheadEnd uint64) ([]byte, error) {
+	*r.moveCount++
+	return r.FileReader.ReadBytes(extent, readAheadEnd)
 }
 
 type countingIterator struct {
@@ -131,7 +169,16 @@ func TestReadsProbeOnlyTheGenerationsThatMayHoldTheirKeys(t *testing.T) {
 }
 
 func TestScanSeeksPastManyVersions(t *testing.T) {
+	// In tables, each of the two skips costs each sorted run that it moves some steps and one seek.
+	checkScanPastManyVersions(t, true, 5*(maxStepCount+1))
+	// In files, they read the one block of keys of each sorted run, one block of overwritten versions, and the empty base.
+	checkScanPastManyVersions(t, false, 5)
+}
+
+func checkScanPastManyVersions(t *testing.T, mustWriteTables bool, maxMoveCount int) {
+	t.Helper()
 	s, storage := openCountedStore(t)
+	s.config.MustWriteTables = func() bool { return mustWriteTables }
 	for at := hlc.Timestamp(1); at <= 30_000; at++ {
 		if s.AddVersion([]byte("a"), Version{Timestamp: at}); at%10_000 == 0 {
 			s.AddVersion([]byte("b"), Version{Timestamp: at})
@@ -141,8 +188,7 @@ func TestScanSeeksPastManyVersions(t *testing.T) {
 	moveCount := countMoves(t, s, storage, meta.Span{}, func(c *Cursor) bool {
 		return c.SeekKey(nil) && c.SkipNewerVersions(15_000) && c.Timestamp == 15_000 && c.MoveToNextKey() && string(c.Key) == "b"
 	})
-	// Each of the two skips costs each sorted run that it moves some steps and one seek.
-	if maxMoveCount := 5 * (maxStepCount + 1); moveCount > maxMoveCount {
+	if moveCount > maxMoveCount {
 		t.Errorf("the iterators moved %d times, expected at most %d", moveCount, maxMoveCount)
 	}
 }
@@ -161,7 +207,7 @@ func TestExpiryLeavesOneEntryPerLiveKey(t *testing.T) {
 		}
 	}
 	requireEqual(t, countEntries(t, storage, engine.PrefixBase), 1)
-	requireEqual(t, countEntries(t, storage, engine.PrefixHistory)+countEntries(t, storage, engine.PrefixSummary), 0)
+	requireEqual(t, countStoredVersions(t, s)+countEntries(t, storage, engine.PrefixSummary), 0)
 }
 
 func TestExpiryTakesAPartlyExpiredGenerationOnlyIfItIsLarge(t *testing.T) {

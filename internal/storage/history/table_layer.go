@@ -64,6 +64,8 @@ func (s *tableSource) seek(key []byte, at hlc.Timestamp) *item {
 
 func (s *tableSource) next() *item { return s.finishMove(s.iterator.Next()) }
 
+func (s *tableSource) skipTo(key []byte, at hlc.Timestamp) *item { return stepOrSeek(s, key, at) }
+
 func (s *tableSource) finishMove(isValid bool) *item {
 	var err error
 	if isValid {

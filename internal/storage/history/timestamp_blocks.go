@@ -12,8 +12,6 @@ import (
 const (
 	// versionsPerTimestampBlock is the smallest length of a timestampBlock.
 	versionsPerTimestampBlock = 64
-	// timestampBlockOverheadBytes is the memory of a timestampBlock without its key.
-	timestampBlockOverheadBytes = 32
 	// newerItemsPerSkip consecutive items must be newer than the read before a source looks for blocks to skip.
 	// A skip ends the cursor's search for gaps, so it must not follow from a few scattered writes.
 	newerItemsPerSkip = 16
@@ -41,16 +39,14 @@ func (b timestampBlocks) findNewerBlock(key []byte, at hlc.Timestamp) int {
 // timestampBlockWriter builds timestampBlocks from versions in order.
 type timestampBlockWriter struct {
 	blocks timestampBlocks
-	// versionCount is that of the last block. Each join doubles the length of the blocks.
-	versionCount, joinCount int
-	sizeBytes               int64
+	// versionCount is that of the last block.
+	versionCount int
 }
 
 // addVersion starts a block only at a new key.
 func (w *timestampBlockWriter) addVersion(key []byte, timestamp hlc.Timestamp, isNewKey bool) {
-	if len(w.blocks) == 0 || isNewKey && w.versionCount >= versionsPerTimestampBlock<<w.joinCount {
+	if len(w.blocks) == 0 || isNewKey && w.versionCount >= versionsPerTimestampBlock {
 		w.blocks, w.versionCount = append(w.blocks, timestampBlock{bytes.Clone(key), timestamp}), 0
-		w.sizeBytes += int64(timestampBlockOverheadBytes + len(key))
 	}
 	last := &w.blocks[len(w.blocks)-1]
 	last.oldest = min(last.oldest, timestamp)
@@ -60,17 +56,6 @@ func (w *timestampBlockWriter) addVersion(key []byte, timestamp hlc.Timestamp, i
 // endSeries adds a block from end up to the next version, which is never skipped because the layer may have other keys there.
 func (w *timestampBlockWriter) endSeries(end []byte) {
 	w.blocks, w.versionCount = append(w.blocks, timestampBlock{firstKey: end}), math.MaxInt
-}
-
-// joinBlocks halves their number.
-func (w *timestampBlockWriter) joinBlocks() {
-	count := len(w.blocks)
-	for index := 0; index < count; index += 2 {
-		oldest := min(w.blocks[index].oldest, w.blocks[min(index+1, count-1)].oldest)
-		w.blocks[index/2] = timestampBlock{w.blocks[index].firstKey, oldest}
-	}
-	clear(w.blocks[(count+1)/2:])
-	w.blocks, w.sizeBytes, w.joinCount = w.blocks[:(count+1)/2], w.sizeBytes/2, w.joinCount+1
 }
 
 // bidirectionalSource is a stored sequence of items. One caller uses only one of its directions.
@@ -110,19 +95,15 @@ type skippingBaseLayer struct {
 }
 
 func (l skippingBaseLayer) openSource(v *view, span meta.Span) source {
-	return v.skipNewerTableBlocks(l.layer.openSource(v, span), hlc.MaxTimestamp, l.blocks)
+	stored := l.layer.openSource(v, span)
+	if stored == nil || len(l.blocks) == 0 {
+		return stored
+	}
+	return v.skipNewerBlocks(stored.(bidirectionalSource), hlc.MaxTimestamp, func() timestampBlocks { return l.blocks })
 }
 
 func (l skippingBaseLayer) openDescendingSources(v *view, span meta.Span) []descendingSource {
 	return listDescendingTableSource(l.openSource(v, span))
-}
-
-// skipNewerTableBlocks is skipNewerBlocks for a source of a tableLayer, which may be nil.
-func (v *view) skipNewerTableBlocks(stored source, newest hlc.Timestamp, blocks timestampBlocks) source {
-	if stored == nil || len(blocks) == 0 || !v.isAboveReads(newest) {
-		return stored
-	}
-	return v.skipNewerBlocks(stored.(bidirectionalSource), newest, func() timestampBlocks { return blocks })
 }
 
 // findSkippedBlock returns the index of the block of current if the source should skip it, and otherwise -1.
@@ -151,6 +132,10 @@ func (s *blockSkippingSource) next() *item {
 		}
 	}
 	return nil
+}
+
+func (s *blockSkippingSource) skipTo(key []byte, at hlc.Timestamp) *item {
+	return stepOrSeek(s, key, at)
 }
 
 func (s *blockSkippingSource) moveToPrevious() *item {

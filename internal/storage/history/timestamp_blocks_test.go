@@ -37,14 +37,12 @@ func TestScanReadsNoSortedRunAboveItsTimestamp(t *testing.T) {
 	}
 	storage.moveCount = 0
 	requireEqual(t, countRowsAt(t, s, 1), keyCount)
-	if storage.moveCount > keyCount+2 {
-		t.Errorf("the scan of %d rows took %d moves", keyCount, storage.moveCount)
-	}
+	requireEqual(t, storage.moveCount, 2) // One block, and the empty base.
 }
 
 func TestScansSkipBlocksOfNewerKeys(t *testing.T) {
 	// Two logs get appends, so a series of newer keys lies between older ones, and another at the end.
-	const eventCount, secondLogStart, maxMoveCount = 5000, 100_000, 600
+	const eventCount, secondLogStart, maxMoveCount, eventsPerBlock = 5000, 100_000, 600, 40
 	for _, destination := range []string{"write buffer", "sorted run", "base"} {
 		storage := &countingEngine{Engine: memengine.New()}
 		s, err := Open(storage, Config{BufferBytes: 1 << 18, MaxSortedRunCount: 32, CanFlushToBase: func() bool { return destination == "base" }})
@@ -63,7 +61,11 @@ func TestScansSkipBlocksOfNewerKeys(t *testing.T) {
 			start, hasNewerBlocks, err := s.FindLastKeys(meta.Span{}, hlc.Timestamp(at), 1, 1)
 			testkit.RequireNoError(t, err)
 			requireEqual(t, string(start), string(formatEventKey(secondLogStart+at)))
-			if at < eventCount/2 && !hasNewerBlocks || storage.moveCount > 2*at+2*maxMoveCount {
+			maxCount := 2*at + 2*maxMoveCount
+			if destination == "sorted run" {
+				maxCount /= eventsPerBlock
+			}
+			if at < eventCount/2 && !hasNewerBlocks || storage.moveCount > maxCount {
 				t.Fatalf("%s at timestamp %d: %d moves, hasNewerBlocks is %t", destination, at, storage.moveCount, hasNewerBlocks)
 			}
 		}

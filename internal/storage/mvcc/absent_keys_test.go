@@ -81,7 +81,9 @@ func TestScanReadsAnAbsentKeyAtMostOnce(t *testing.T) {
 	const absentCount = 5000
 	for _, kind := range absenceKinds {
 		storage := &stepCountingEngine{Engine: memengine.New()}
-		store := NewStore(openVersions(t, storage))
+		versions, err := history.Open(storage, history.Config{BufferBytes: 1 << 20, MaxSortedRunCount: 4, MustWriteTables: mustWriteTables})
+		testkit.RequireNoError(t, err)
+		store := NewStore(versions)
 		if storeAbsentKeys(t, store, kind, absentCount); kind != "range" {
 			scanFirstRows(t, store, absentCount)
 		}

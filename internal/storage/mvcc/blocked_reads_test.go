@@ -46,6 +46,22 @@ func (i *blockingIterator) Next() bool                    { return i.tryMove() &
 func (i *blockingIterator) Err() error                    { return i.err }
 func (i *blockingIterator) Close() error                  { return errors.Join(i.err, i.Iterator.Close()) }
 
+type blockingFileReader struct {
+	engine.FileReader
+	iterator *blockingIterator
+}
+
+func (i *blockingIterator) NewFileReader() engine.FileReader {
+	return blockingFileReader{i.Iterator.NewFileReader(), &blockingIterator{engine: i.engine, blocks: i.blocks}}
+}
+
+func (r blockingFileReader) ReadBytes(extent engine.Extent, readAheadEnd uint64) ([]byte, error) {
+	if !r.iterator.tryMove() {
+		return nil, r.iterator.err
+	}
+	return r.FileReader.ReadBytes(extent, readAheadEnd)
+}
+
 func (i *blockingIterator) SeekPrefixGE(key []byte) bool {
 	return i.tryMove() && i.Iterator.SeekPrefixGE(key)
 }

@@ -52,7 +52,7 @@ type hookedIterator struct {
 
 func newHookedStore(t reporter, cacheBytes int64) (*Store, *hookedEngine) {
 	hooks := &hookedEngine{Engine: memengine.New(), afterCommit: func() {}}
-	versions, err := history.Open(hooks, history.Config{BufferBytes: 1 << 20, Observer: hooks})
+	versions, err := history.Open(hooks, history.Config{BufferBytes: 1 << 20, Observer: hooks, MustWriteTables: mustWriteTables})
 	testkit.RequireNoError(t, err)
 	return newCachedStore(t, versions, cacheBytes), hooks
 }

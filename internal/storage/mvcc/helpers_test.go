@@ -72,6 +72,9 @@ func openVersions(t reporter, storage engine.Engine) *history.Store {
 	return versions
 }
 
+// mustWriteTables is the history.Config.MustWriteTables of tests that count the versions that are read, as moves of iterators.
+func mustWriteTables() bool { return true }
+
 // collectGarbage removes every version that no read at or above threshold needs. The batch must be committed.
 func collectGarbage(t reporter, store *Store, threshold hlc.Timestamp) {
 	testkit.RequireNoError(t, historytest.CollectVersions(store.versions, hlc.MaxTimestamp, []history.Limit{{Threshold: threshold}}))

@@ -100,7 +100,7 @@ func TestLowDiskFreesARemovedReplicaWithinTheRetention(t *testing.T) {
 			oracle.Require(err == nil, "the iterator has error %v", err)
 			isFound := iterator.SeekGE([]byte{engine.PrefixHistory})
 			oracle.Require(iterator.Close() == nil, "the iterator does not close")
-			return isFound
+			return isFound || len(s.otherFollower.disk.engine.ListFiles()) > 0
 		}
 		for !hasVersions() {
 			s.requirePut(s.holder)

@@ -104,6 +104,11 @@ func (o *observedStorage) Excise(lower, upper []byte) error {
 	return o.changeEngine(func() error { return o.Engine.Excise(lower, upper) })
 }
 
+func (o *observedStorage) RemoveFiles(ids []engine.FileID) error {
+	o.owner.machine.simulation.counts[CounterExcision]++
+	return o.changeEngine(func() error { return o.Engine.RemoveFiles(ids) })
+}
+
 // changeEngine aims a fault at the states between the steps of a checkpoint or a merge.
 func (o *observedStorage) changeEngine(change func() error) (err error) {
 	o.ObserveRemoval()

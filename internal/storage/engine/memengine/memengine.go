@@ -23,7 +23,8 @@ type tree = btree.BTreeG[*entry]
 
 // Engine implements engine.Engine on a copy-on-write B-tree.
 type Engine struct {
-	usedBytes atomic.Int64
+	usedBytes  atomic.Int64
+	lastFileID atomic.Uint64
 	// current is immutable. mutex orders its replacements, and the calls of its Clone.
 	current      atomic.Pointer[tree]
 	mutex        sync.Mutex
@@ -100,5 +101,6 @@ func (e *Engine) Close() error { return nil }
 func (e *Engine) Clone() *Engine {
 	clone := &Engine{}
 	e.changeTree(func(next *tree) { clone.current.Store(next.Clone()) })
+	clone.lastFileID.Store(e.lastFileID.Load())
 	return clone
 }

@@ -33,16 +33,23 @@ func (b *blockBuffer) prepareRead(start, end, alignment uint64) []byte {
 	return b.stored
 }
 
-// readBlock returns the verified content of a block, which is valid until the next call.
-func (b *blockBuffer) readBlock(source blockSource, handle block.Handle, checksumType block.ChecksumType) ([]byte, error) {
-	end := handle.Offset + handle.Length + block.TrailerLen
-	if handle.Offset < b.storedOffset || end > b.storedOffset+uint64(len(b.stored)) {
-		if err := source.fillBuffer(b, handle.Offset, end); err != nil {
+// readBytes returns the bytes in [start, end), which are valid until the next call.
+func (b *blockBuffer) readBytes(source blockSource, start, end uint64) ([]byte, error) {
+	if start < b.storedOffset || end > b.storedOffset+uint64(len(b.stored)) {
+		if err := source.fillBuffer(b, start, end); err != nil {
 			b.stored = nil
 			return nil, err
 		}
 	}
-	stored := b.stored[handle.Offset-b.storedOffset : end-b.storedOffset]
+	return b.stored[start-b.storedOffset : end-b.storedOffset], nil
+}
+
+// readBlock returns the verified content of a block, which is valid until the next call.
+func (b *blockBuffer) readBlock(source blockSource, handle block.Handle, checksumType block.ChecksumType) ([]byte, error) {
+	stored, err := b.readBytes(source, handle.Offset, handle.Offset+handle.Length+block.TrailerLen)
+	if err != nil {
+		return nil, err
+	}
 	content, compression := stored[:handle.Length], block.CompressionIndicator(stored[handle.Length])
 	if err := block.ValidateChecksum(checksumType, stored, handle); err != nil || compression == block.NoCompressionIndicator {
 		return content, err

@@ -39,7 +39,8 @@ type ingestion struct {
 
 // tableSet is the form of engine.Tables.
 type tableSet struct {
-	paths []string
+	paths       []string
+	fileWriters []*plainFileWriter
 	// entryCount counts the entries that start in rewritableSpan.
 	entryCount uint64
 }
@@ -79,6 +80,9 @@ func (i *ingestion) closeTables() error {
 	for _, w := range i.writers {
 		w.closeTable()
 	}
+	for _, w := range i.fileWriters {
+		w.Close()
+	}
 	return i.Err()
 }
 
@@ -98,20 +102,36 @@ func (i *ingestion) TakeTables() engine.Tables {
 
 func (i *ingestion) AddTables(tables engine.Tables) {
 	added := tables.(tableSet)
-	i.paths = append(i.paths, added.paths...)
+	i.paths, i.fileWriters = append(i.paths, added.paths...), append(i.fileWriters, added.fileWriters...)
 	i.entryCount += added.entryCount
 }
 
 func (i *ingestion) Commit() error {
-	if err := i.closeTables(); err != nil || len(i.paths) == 0 {
+	if err := i.closeTables(); err != nil || len(i.paths)+len(i.fileWriters) == 0 {
 		return err
 	}
 	e := i.engine
+	files := map[engine.FileID]*plainFile{}
+	for _, w := range i.fileWriters {
+		files[w.id] = w.file
+	}
+	// A failed ingestion may be durable, so Discard must keep the files.
+	if i.fileWriters = nil; len(files) > 0 {
+		if err := e.checkError(e.syncDirectory()); err != nil {
+			return err
+		}
+	}
 	defer e.handleTableChange()
 	e.commitMutex.RLock()
 	defer e.commitMutex.RUnlock()
-	// Pebble links the files into its directory, and removes these paths.
-	if err := e.applyChange(func() error { return e.db.Ingest(context.Background(), i.paths) }); err != nil {
+	err := e.applyChange(func() error {
+		if len(files) > 0 {
+			e.changePlainFiles(files, nil)
+		}
+		// Pebble links the tables into its directory, and removes these paths.
+		return e.db.Ingest(context.Background(), i.paths)
+	})
+	if err != nil {
 		return err
 	}
 	e.ingestedEntryCount.Add(i.entryCount)
@@ -123,6 +143,9 @@ func (i *ingestion) Discard() {
 	_ = i.closeTables() // The engine keeps an error that matters.
 	for _, path := range i.paths {
 		_ = i.engine.options.FS.Remove(path) // The next Open removes what is left.
+	}
+	for _, w := range i.fileWriters {
+		_ = i.engine.options.FS.Remove(w.file.path) // ListFiles has what is left, after the next Open.
 	}
 	i.tableSet = tableSet{}
 }
@@ -201,12 +224,25 @@ func (w *tableWriter) prepareTable(key []byte, valueBytes int) bool {
 	return w.ingestion.err == nil
 }
 
+// createOutput returns a file whose writes are counted and paced, or nil after an error.
+func (i *ingestion) createOutput(path string) vfs.File {
+	e := i.engine
+	file, err := e.options.FS.Create(path, i.category)
+	if i.err = err; err != nil {
+		return nil
+	}
+	file = countedFile{file, &e.writtenBytes[i.purpose]}
+	if i.getPriority != nil {
+		file = e.pacer.paceTable(file, i.getPriority)
+	}
+	return vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: e.options.BytesPerSync})
+}
+
 func (w *tableWriter) createTable(hasVersions bool) {
 	i, e := w.ingestion, w.ingestion.engine
-	fs := e.options.FS
-	path := fs.PathJoin(e.config.Directory, stagingName, fmt.Sprintf("%d.sst", e.lastTableNumber.Add(1)))
-	file, err := fs.Create(path, i.category)
-	if i.err = err; err != nil {
+	path := e.options.FS.PathJoin(e.config.Directory, stagingName, fmt.Sprintf("%d.sst", e.lastTableNumber.Add(1)))
+	file := i.createOutput(path)
+	if file == nil {
 		return
 	}
 	i.paths = append(i.paths, path)
@@ -219,11 +255,6 @@ func (w *tableWriter) createTable(hasVersions bool) {
 	}
 	options.BlockSize = max(options.BlockSize, minKeysPerBlock*w.maxKeyBytes)
 	options.IndexBlockSize = max(options.IndexBlockSize, 2*minKeysPerBlock*w.maxKeyBytes)
-	file = countedFile{file, &e.writtenBytes[i.purpose]}
-	if i.getPriority != nil {
-		file = e.pacer.paceTable(file, i.getPriority)
-	}
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: e.options.BytesPerSync})
 	w.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 }
 

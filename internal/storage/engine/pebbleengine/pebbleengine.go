@@ -39,6 +39,7 @@ type Engine struct {
 	// lastTableNumber names the tables of ingestions.
 	lastTableNumber   atomic.Uint64
 	files             *tableFiles
+	plainFiles        plainFiles
 	indirectSeekCount atomic.Uint64
 	visibility        visibility
 	writtenBytes      [engine.PurposeCount]atomic.Uint64
@@ -82,7 +83,7 @@ func Open(config Config) (*Engine, error) {
 		tableChanges:   make(chan struct{}, 1),
 		closing:        make(chan struct{}),
 	}
-	e.pacer.closing = e.closing
+	e.pacer.closing, e.plainFiles.deletionRequests = e.closing, make(chan struct{}, 1)
 	e.maxTableBytes = chooseMaxTableBytes(config)
 	e.options = e.newOptions()
 	defer e.options.Cache.Unref() // The database holds its own reference until Close.
@@ -103,7 +104,7 @@ func Open(config Config) (*Engine, error) {
 		maxOpenCount: int64(config.MaxOpenFiles - e.options.MaxOpenFiles),
 	}
 	e.LimitIndexes(cmp.Or(config.IndexBytes, config.MemoryBytes))
-	if err = config.FS.MkdirAll(staging, 0o700); err == nil {
+	if err = cmp.Or(config.FS.MkdirAll(staging, 0o700), e.loadPlainFiles()); err == nil {
 		err = e.publishState()
 	}
 	if err != nil {
@@ -112,6 +113,7 @@ func Open(config Config) (*Engine, error) {
 	e.monitor.Go(e.followCompactions)
 	e.monitor.Go(e.monitorLoad)
 	e.monitor.Go(e.runRewrites)
+	e.monitor.Go(e.runDeletions)
 	return e, nil
 }
 
@@ -144,7 +146,9 @@ func (e *Engine) LimitIndexes(sizeBytes int64) { e.files.maxBytes.Store(sizeByte
 func (e *Engine) IsOverloaded() bool { return e.isOverloaded.Load() }
 
 // GetDiskBytes returns the size of the engine's files.
-func (e *Engine) GetDiskBytes() uint64 { return e.db.Metrics().DiskSpaceUsage() }
+func (e *Engine) GetDiskBytes() uint64 {
+	return e.db.Metrics().DiskSpaceUsage() + uint64(e.plainFiles.totalBytes.Load())
+}
 
 // EstimateTableBytes implements engine.Engine.
 func (e *Engine) EstimateTableBytes(first, last []byte) (int64, error) {
@@ -167,6 +171,8 @@ func (e *Engine) Close() error {
 	e.monitor.Wait()
 	e.files.buildLevels(nil)
 	e.files.closeObsoleteFiles()
+	e.plainFiles.current.releaseSet()
+	defer e.deleteObsoleteFiles()
 	return errors.Join(e.visibility.current.Swap(nil).releaseReference(), e.db.Close())
 }
 

@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidemark-db/tidemark/internal/storage/engine"
 )
 
 // evictionInterval is how long an index must be unused before another may take its memory.
@@ -26,6 +28,8 @@ type tableFiles struct {
 
 	mutex sync.Mutex
 	files map[uint64]*tableFile
+	// plainFiles is that of the newest plainFileSet.
+	plainFiles map[engine.FileID]*plainFile
 	// listingCount counts the calls of buildLevels.
 	listingCount uint64
 	evictedAt    time.Time
@@ -42,7 +46,9 @@ type tableFile struct {
 	// index and filter are nil until a lookup needs them. They change under mutex.
 	index  atomic.Pointer[tableIndex]
 	filter atomic.Pointer[[]byte]
-	isUsed atomic.Bool
+	// plainIndex replaces both in a plainFile.
+	plainIndex atomic.Pointer[[]byte]
+	isUsed     atomic.Bool
 	// missScore rises by one with each miss of the page cache, and falls by hitWeight with each hit. bypassCount counts the reads from minBypassScore on.
 	missScore, bypassCount atomic.Uint32
 
@@ -120,9 +126,10 @@ func (s *tableFiles) hasFreeMemory() bool {
 		if time.Since(s.evictedAt) >= evictionInterval {
 			s.evictedAt = time.Now()
 			for _, f := range s.files {
-				if !f.isUsed.Swap(false) {
-					f.unloadFile(false)
-				}
+				f.unloadIfUnused()
+			}
+			for _, f := range s.plainFiles {
+				f.unloadIfUnused()
 			}
 		}
 		s.mutex.Unlock()
@@ -130,11 +137,36 @@ func (s *tableFiles) hasFreeMemory() bool {
 	return s.usedBytes.Load() < s.maxBytes.Load()
 }
 
+func (s *tableFiles) setPlainFiles(files map[engine.FileID]*plainFile) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.plainFiles = files
+}
+
+func (f *tableFile) markUsed() {
+	if !f.isUsed.Load() {
+		f.isUsed.Store(true)
+	}
+}
+
+func (f *tableFile) unloadIfUnused() {
+	if !f.isUsed.Swap(false) {
+		f.unloadFile(false)
+	}
+}
+
+func (f *tableFile) setAccessLocked(file vfs.File) {
+	if f.access = getFileAccess(file); f.access.sectorBytes > 0 {
+		f.missScore.Store(initialScore)
+	}
+}
+
 func (f *tableFile) unloadFile(isObsolete bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.index.Store(nil)
 	f.filter.Store(nil)
+	f.plainIndex.Store(nil)
 	f.chargeMemory(-f.chargedBytes)
 	if !isObsolete || f.referenceCount.Load() == 0 {
 		f.closeDescriptorsLocked()
@@ -149,9 +181,7 @@ func (f *tableFile) chargeMemory(sizeBytes int64) {
 
 // getIndex returns nil if Pebble has to read the file. After an error, Pebble meets and reports it too, unless the file is obsolete.
 func (f *tableFile) getIndex(mayWait bool) *tableIndex {
-	if !f.isUsed.Load() {
-		f.isUsed.Store(true)
-	}
+	f.markUsed()
 	if index := f.index.Load(); index != nil || !mayWait || !f.owner.hasFreeMemory() {
 		return index
 	}
@@ -173,9 +203,7 @@ func (f *tableFile) loadIndex() error {
 	if err != nil {
 		return err
 	}
-	if f.access = getFileAccess(file); f.access.sectorBytes > 0 {
-		f.missScore.Store(initialScore)
-	}
+	f.setAccessLocked(file)
 	f.chargeMemory(index.getSizeBytes())
 	f.index.Store(index)
 	return nil

@@ -32,6 +32,7 @@ type visibleState struct {
 	levels []level
 	// sublevelCount of them form level 0.
 	sublevelCount  int
+	plainFiles     *plainFileSet
 	referenceCount atomic.Int64
 }
 
@@ -50,6 +51,7 @@ func (s *visibleState) releaseReference() error {
 		return nil
 	}
 	releaseLevels(s.levels)
+	s.plainFiles.releaseSet()
 	return s.root.Close()
 }
 
@@ -96,7 +98,7 @@ func (e *Engine) publishState() error {
 	if err != nil {
 		return cmp.Or(err, root.Close())
 	}
-	state := &visibleState{root: root, levels: e.files.buildLevels(tables)}
+	state := &visibleState{root: root, levels: e.files.buildLevels(tables), plainFiles: e.plainFiles.current.acquireSet()}
 	state.sublevelCount = len(state.levels)
 	for _, level := range tables[1:] {
 		state.sublevelCount -= min(len(level), 1)
