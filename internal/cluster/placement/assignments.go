@@ -111,15 +111,20 @@ func (n *nodeState) acceptsLeases() bool {
 	return n.isAvailable() && !n.Load.IsDiskLow && !n.Load.IsDegraded
 }
 
+// getAssignmentLimit bounds the replica assignments that the node receives, and separately those that it sends.
+func (n *Node) getAssignmentLimit() int {
+	return min(max(n.FinishedAssignmentCount, minReplicaAssignmentsPerNode), maxReplicaAssignmentsPerNode)
+}
+
 // canReceiveReplica reports whether the node may be the destination of one more replica assignment.
 func (n *nodeState) canReceiveReplica() bool {
-	return n.canGrow() && n.snapshotsReceived < maxReplicaAssignmentsPerNode
+	return n.canGrow() && n.snapshotsReceived < n.getAssignmentLimit()
 }
 
 // canMoveRange reports whether the nodes involved allow one more replica assignment from source to target.
 func canMoveRange(source, target []*nodeState) bool {
 	for _, node := range target {
-		canReceive := node.canJoinCopyset(source) && node.snapshotsReceived < maxReplicaAssignmentsPerNode
+		canReceive := node.canJoinCopyset(source) && node.snapshotsReceived < node.getAssignmentLimit()
 		if !canReceive && !slices.Contains(source, node) {
 			return false
 		}
@@ -130,7 +135,7 @@ func canMoveRange(source, target []*nodeState) bool {
 // canSendReplica reports whether a range of group may get a replica assignment.
 func (p *planner) canSendReplica(group *groupState) bool {
 	return group.freeCount > 0 && group.copyset.hasQuorum &&
-		group.leaseholder.snapshotsSent < maxReplicaAssignmentsPerNode && p.replicaAssignmentCount < maxReplicaAssignments
+		group.leaseholder.snapshotsSent < group.leaseholder.getAssignmentLimit() && p.replicaAssignmentCount < maxReplicaAssignments
 }
 
 // canTransferLease reports whether the bounds allow one more lease assignment between the nodes.

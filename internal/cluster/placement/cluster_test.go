@@ -197,7 +197,7 @@ func (c *testCluster) checkAssignments() {
 			receivedCounts[nodeID]++
 			node := c.getNode(nodeID)
 			isRepair := slices.ContainsFunc(descriptor.Replicas, func(replica meta.Replica) bool { return !c.getNode(replica.NodeID).isMember() })
-			if isEligible := node.isAvailable() || isRepair && node.isMember() && node.Record.IsLive; !isEligible || node.Load.IsDiskLow || receivedCounts[nodeID] > maxReplicaAssignmentsPerNode {
+			if isEligible := node.isAvailable() || isRepair && node.isMember() && node.Record.IsLive; !isEligible || node.Load.IsDiskLow || receivedCounts[nodeID] > minReplicaAssignmentsPerNode {
 				c.t.Fatalf("assignment %+v adds replica number %d to node %+v", assignment, receivedCounts[nodeID], node)
 			}
 		}

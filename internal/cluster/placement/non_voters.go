@@ -43,7 +43,7 @@ func (p *planner) placeNonVoters() {
 // assignNonVoters changes the non-voters of one range of group, and reports whether it did.
 // An assignment adds at most one, so that it waits for only one region.
 func (p *planner) assignNonVoters(group *groupState, regions []meta.Region) bool {
-	isWithinBounds := group.leaseholder.snapshotsSent < maxReplicaAssignmentsPerNode/nonVoterBoundDivisor &&
+	isWithinBounds := group.leaseholder.snapshotsSent < group.leaseholder.getAssignmentLimit()/nonVoterBoundDivisor &&
 		p.replicaAssignmentCount < maxReplicaAssignments/nonVoterBoundDivisor
 	if len(regions)+len(group.nonVoters) == 0 || !isWithinBounds || !p.canSendReplica(group) || !p.isSettled(group) {
 		return false
@@ -130,7 +130,7 @@ func (p *planner) chooseNonVoter(group *groupState, nodes []*nodeState, current 
 			best = node
 		}
 	}
-	if best == nil || best.snapshotsReceived >= maxReplicaAssignmentsPerNode {
+	if best == nil || best.snapshotsReceived >= best.getAssignmentLimit() {
 		return nil
 	}
 	return best

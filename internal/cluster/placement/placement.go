@@ -28,6 +28,8 @@ type Node struct {
 	IsRejoining bool
 	// Load is the node's latest report. Replica and lease counts come from the RangeIndex instead.
 	Load meta.NodeLoad
+	// FinishedAssignmentCount is the result of AssignmentMeter.GetCount.
+	FinishedAssignmentCount int
 }
 
 // LeasePreference keeps in Region the leases of the ranges whose keys have Prefix.

@@ -6,10 +6,11 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
-// Bounds on the assignments in flight. A replica assignment spends part of its time in configuration
-// changes, so its bound per node is twice the number of snapshots that a store sends at once.
+// Bounds on the assignments in flight. The bound on a node's replica assignments follows Node.FinishedAssignmentCount:
+// the move of a small range is mostly round trips, whereas a repair must not queue behind thousands of large ones.
 const (
-	maxReplicaAssignmentsPerNode = 128
+	minReplicaAssignmentsPerNode = 128
+	maxReplicaAssignmentsPerNode = 2048
 	maxReplicaAssignments        = 4096
 	maxLeaseAssignmentsPerNode   = 2048
 	maxLeaseAssignments          = 4096

@@ -198,7 +198,7 @@ func TestRepairKeepsItsSendersWhenAssignmentsFinishOneByOne(t *testing.T) {
 		}
 		return counts
 	}
-	for range 2 * maxReplicaAssignmentsPerNode {
+	for range 2 * minReplicaAssignmentsPerNode {
 		unfinished := c.assignments[min(1, len(c.assignments)):]
 		c.assignments = slices.DeleteFunc(Plan(c.policy, c.index, c.nodes, unfinished), func(assignment meta.Assignment) bool { return len(assignment.Replicas) == 0 })
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // maxWaitingAssignments is how many assignments of one copyset may go to ranges that cannot finish them.
-const maxWaitingAssignments = maxReplicaAssignmentsPerNode / MaxPeers
+const maxWaitingAssignments = minReplicaAssignmentsPerNode / MaxPeers
 
 // countUsableNodes omits the live nodes on which more than a few replicas of the copyset wait for a verifier that is down.
 // The assignments of those ranges would take the place of all others.

@@ -33,6 +33,7 @@ type controller struct {
 	colocations []placement.Colocation
 	assignments []meta.Assignment
 	deliveries  map[meta.RangeID]delivery
+	meter       placement.AssignmentMeter
 }
 
 type delivery struct {
@@ -98,6 +99,7 @@ func (c *controller) handleTick(now hlc.Instant) {
 			planned = placement.BalanceLoad(policy, index, nodes, planned)
 		}
 		l.Executor.Post(func() {
+			c.meter.RecordPlan(c.assignments, planned, l.Time.ReadMonotonic())
 			c.isRunning, c.assignments = false, planned
 			if l.isCurrent() {
 				c.deliverAssignments(l.Time.ReadMonotonic())
@@ -117,6 +119,7 @@ func (c *controller) isLoadBalancingDue(now hlc.Instant) bool {
 
 func (c *controller) describeNode(node *nodeState) placement.Node {
 	described := placement.Node{Record: node.getRecord(), IsDead: node.isDead, IsRejoining: c.leader.mayRejoin(node), Load: node.report.load}
+	described.FinishedAssignmentCount = c.meter.GetCount(node.id)
 	described.IsReturning = c.leader.outages.getOutage(node.id).wasDead && !node.isDead
 	hints := &c.leader.getSession(node.id).hints
 	if hints.addToLoad(&described.Load); !hints.isReceived || !described.Load.IsDiskLow {

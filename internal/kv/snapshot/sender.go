@@ -14,7 +14,7 @@ import (
 
 const (
 	// maxOutgoingCount is high because most ranges are small, and a transfer mostly waits for round trips.
-	maxOutgoingCount = 64
+	maxOutgoingCount = 256
 	// maxLongCount bounds the transfers of more than one window, each of which keeps its view's write buffers in memory.
 	maxLongCount = 4
 	// maxReadCount bounds the concurrent reads of chunks, each of which has a block of every layer in memory.
