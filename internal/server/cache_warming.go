@@ -19,6 +19,8 @@ const (
 	workingSetSaveInterval = 10 * time.Minute
 	// workingSetSavePause follows each chunk of a periodic save, which limits it to about 30 MiB/s.
 	workingSetSavePause = 2 * time.Millisecond
+	// A cache is small if the node's replicas have more than smallCacheFactor times its size.
+	smallCacheFactor = 2
 )
 
 // cacheKeeper loads the read cache at start, and saves its working set for the next start. It is safe for concurrent use.
@@ -31,13 +33,16 @@ type cacheKeeper struct {
 
 func (p *process) newCacheKeeper(r *runningNode, logger *slog.Logger) *cacheKeeper {
 	data := r.node.Store.GetData()
+	isCacheSmall := r.node.Store.SumReplicaBytes() > smallCacheFactor*p.memory.cacheBytes // The store's thread does not run yet.
 	hasCapacity := func() bool {
 		if !data.GetCache().HasCapacity() {
 			p.limiter.extendCacheLoan()
 		}
 		return data.GetCache().HasCapacity()
 	}
-	return &cacheKeeper{logger: logger, warmer: warmup.Warmer{Data: data, Path: p.directory.GetWorkingSetPath(), HasCapacity: hasCapacity}}
+	return &cacheKeeper{logger: logger, warmer: warmup.Warmer{
+		Data: data, Path: p.directory.GetWorkingSetPath(), HasCapacity: hasCapacity, IsCacheSmall: isCacheSmall,
+	}}
 }
 
 // loadAndSave returns when ctx ends.

@@ -167,6 +167,7 @@ func (m *monitor) getCondition() *nodeCondition {
 		needsRedundancy:  redundancy == meta.RedundancyPending || m.isNew && !redundancy.IsSettled(),
 		hasClusterFormed: redundancy.IsSettled() && !node.Member.IsGroupForming(),
 		isCacheLoaded:    m.running.cache.isLoaded.Load(),
+		isCacheSmall:     m.running.cache.warmer.IsCacheSmall,
 		liveDuration:     time.Since(catchUp.liveSince),
 		stallDuration:    time.Since(catchUp.progressTime),
 		maxLag:           m.maxLag,

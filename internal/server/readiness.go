@@ -18,6 +18,9 @@ const (
 	startupTimeout = 20 * time.Second
 	// cacheLoadTimeout is how long it waits for its read cache. After a restart of all nodes, slow reads are better than none.
 	cacheLoadTimeout = time.Minute
+	// smallCacheLoadTimeout applies instead if most rows are on disk anyway. Their load continues, but it takes one disk read per row,
+	// and clients' reads fetch the popular rows sooner (journal/warm-return.md).
+	smallCacheLoadTimeout = 3 * time.Second
 	// maxStoreDelay is the wait for the store's thread from which a node is not ready. Writes, strong reads and
 	// replication all wait that long, so the node can neither serve them in time nor keep its replicas current.
 	maxStoreDelay = 2 * time.Second
@@ -70,7 +73,7 @@ type nodeCondition struct {
 	missingCopies string
 	// needsRedundancy is true while one disk's loss would stop the cluster or a range, and hasClusterFormed once all groups have their voters.
 	needsRedundancy, hasClusterFormed bool
-	isCacheLoaded                     bool
+	isCacheLoaded, isCacheSmall       bool
 	// liveDuration is the time since the node became live and its disk was verified.
 	liveDuration time.Duration
 	// stallDuration is the time since catchUpProgress.progressTime.
@@ -91,10 +94,17 @@ func (c *nodeCondition) findStartupWork() string {
 		return "is starting"
 	case isWaiting && slices.ContainsFunc(c.status.FollowerLags, func(sample store.LagSample) bool { return sample.Lag > c.maxLag }):
 		return "is starting: its replicas are catching up"
-	case c.liveDuration <= cacheLoadTimeout && (!c.isCacheLoaded || c.status.Cache.HasColdSpans):
+	case c.liveDuration <= c.getCacheLoadTimeout() && (!c.isCacheLoaded || c.status.Cache.HasColdSpans):
 		return "is starting: it is loading its read cache"
 	}
 	return ""
+}
+
+func (c *nodeCondition) getCacheLoadTimeout() time.Duration {
+	if c.isCacheSmall {
+		return smallCacheLoadTimeout
+	}
+	return cacheLoadTimeout
 }
 
 // explainUnreadiness returns why clients and load balancers should prefer other nodes, or "".

@@ -42,6 +42,7 @@ func TestUnreadinessIsExplained(t *testing.T) {
 		name         string
 		status       store.Status
 		isCacheCold  bool
+		isCacheSmall bool
 		liveDuration time.Duration
 		expected     string
 	}{
@@ -51,6 +52,8 @@ func TestUnreadinessIsExplained(t *testing.T) {
 		{name: "cold", isCacheCold: true, liveDuration: startupTimeout + 1, expected: "is starting: it is loading its read cache"},
 		{name: "cold snapshot", status: store.Status{Cache: mvcc.CacheStats{HasColdSpans: true}}, expected: "is starting: it is loading its read cache"},
 		{name: "cold for long", isCacheCold: true, liveDuration: cacheLoadTimeout + 1},
+		{name: "small and cold", isCacheCold: true, isCacheSmall: true, expected: "is starting: it is loading its read cache"},
+		{name: "small and cold for long", isCacheCold: true, isCacheSmall: true, liveDuration: smallCacheLoadTimeout + 1},
 		{name: "half of the peers cut off", status: store.Status{CutOffPeerCount: 3, LiveVotingPeerCount: 3}},
 		{name: "only read-only peers reachable", status: store.Status{CutOffPeerCount: 2, LivePeerCount: 3}, expected: "cannot reach 2 of its 2 live peers"},
 		{name: "most peers cut off", status: store.Status{CutOffPeerCount: 4, LiveVotingPeerCount: 2}, expected: "cannot reach 4 of its 6 live peers"},
@@ -58,7 +61,7 @@ func TestUnreadinessIsExplained(t *testing.T) {
 		test.status.IsVerified = true
 		condition := nodeCondition{
 			status: &test.status, isLive: true, hasClusterFormed: true, isCacheLoaded: !test.isCacheCold, liveDuration: test.liveDuration, maxLag: time.Second,
-			stallDuration: test.liveDuration,
+			stallDuration: test.liveDuration, isCacheSmall: test.isCacheSmall,
 		}
 		if actual := condition.explainUnreadiness(condition.findStartupWork() == ""); actual != test.expected {
 			t.Errorf("%s: the reason is %q, expected %q", test.name, actual, test.expected)

@@ -57,3 +57,9 @@ func (s *Status) CountLaggingReplicas() (count int) {
 	}
 	return count
 }
+
+// SumReplicaBytes returns the size of all replicas, as Config.SplitBytes counts it. It costs O(replicas).
+func (s *Store) SumReplicaBytes() (sizeBytes int64) {
+	s.replicas.visitAll(func(r *localReplica) { sizeBytes += r.state.SizeBytes })
+	return sizeBytes
+}

@@ -1,5 +1,5 @@
-// Package warmup refills the read cache after a restart. If the cache has never been full, it loads all rows.
-// Otherwise it saves the keys of the entries that are being read, and loads those.
+// Package warmup refills the read cache after a restart. If the cache has never been full, and can hold a large part of the rows,
+// it loads all of them. Otherwise it saves the keys of the entries that are being read, and loads those.
 // journal/warm-return.md has the measurements.
 package warmup
 
@@ -38,6 +38,8 @@ type Warmer struct {
 	Path string
 	// HasCapacity reports whether the cache can take more rows without evicting any. It is called concurrently.
 	HasCapacity func() bool
+	// IsCacheSmall means that the cache holds too few of the rows for arbitrary ones to be worth their load.
+	IsCacheSmall bool
 
 	// hasAllRows is true if Load has found no file, and capacity for every row.
 	hasAllRows bool
@@ -47,6 +49,9 @@ type Warmer struct {
 func (w *Warmer) Load(ctx context.Context, rangeStarts [][]byte) error {
 	file, err := os.Open(w.Path)
 	if errors.Is(err, fs.ErrNotExist) {
+		if w.IsCacheSmall {
+			return nil
+		}
 		err = w.loadAllRows(ctx, rangeStarts)
 		w.hasAllRows = err == nil && w.HasCapacity()
 		return err

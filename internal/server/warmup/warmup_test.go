@@ -143,3 +143,20 @@ func TestLoadEndsWithItsContext(t *testing.T) {
 		t.Errorf("Load returned %v with %d rows, expected a cancellation and none", err, data.GetCacheStats().RowCount)
 	}
 }
+
+func TestSmallCacheLoadsOnlySavedKeys(t *testing.T) {
+	versions, path, keys := storeRows(t), filepath.Join(t.TempDir(), "working-set"), listScatteredKeys()
+	for _, expectedCount := range []int{0, len(keys)} {
+		data, err := mvcc.NewCachedStore(versions, largeCacheBytes, func(task func()) { task() })
+		testkit.RequireNoError(t, err)
+		warmer := &Warmer{Data: data, Path: path, HasCapacity: data.GetCache().HasCapacity, IsCacheSmall: true}
+		testkit.RequireNoError(t, warmer.Load(t.Context(), rangeStarts))
+		if count := countCachedRows(warmer, keys); int(count) != expectedCount {
+			t.Errorf("%d of the scattered keys are cached, expected %d", count, expectedCount)
+		}
+		for range 2 { // Only a hit marks a row as read.
+			testkit.RequireNoError(t, data.Get(keys, readTimestamp, new(rowCounter)))
+		}
+		testkit.RequireNoError(t, warmer.Save(t.Context(), 0))
+	}
+}
