@@ -12,10 +12,8 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
-	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/placement"
-	"github.com/tidemark-db/tidemark/internal/kv/router"
 	"github.com/tidemark-db/tidemark/internal/server/dataservice"
 )
 
@@ -168,25 +166,26 @@ func (l *heapLimiter) wrapStore(store dataservice.Store) dataservice.Store {
 	return &limitedStore{Store: store, limiter: l}
 }
 
-func (s *limitedStore) Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
-	if !s.limiter.isShort.Load() || write.Nonce == 0 {
-		s.Store.Write(rangeID, write, done)
+func (s *limitedStore) StartWrites(calls []meta.WriteCall) {
+	if !s.limiter.isShort.Load() {
+		s.Store.StartWrites(calls)
 		return
 	}
-	limitWrite(s.limiter, done, func(finish func(hlc.Timestamp, *meta.Error)) { s.Store.Write(rangeID, write, finish) })
-}
-
-func (s *limitedStore) Increment(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, int64, *meta.Error)) {
-	if !s.limiter.isShort.Load() || write.Nonce == 0 {
-		s.Store.Increment(rangeID, write, done)
-		return
-	}
-	deliver := func(result router.IncrementResult, err *meta.Error) { done(result.Timestamp, result.Value, err) }
-	limitWrite(s.limiter, deliver, func(finish func(router.IncrementResult, *meta.Error)) {
-		s.Store.Increment(rangeID, write, func(timestamp hlc.Timestamp, value int64, err *meta.Error) {
-			finish(router.IncrementResult{Value: value, Timestamp: timestamp}, err)
+	for i, call := range calls {
+		if call.Nonce == 0 {
+			s.Store.StartWrites(calls[i : i+1])
+			continue
+		}
+		call.Write = *call.Clone() // The limiter may hold it.
+		deliver := func(result meta.WriteResult, err *meta.Error) {
+			result.Callback, result.Err, result.Key = call.Callback, err, call.Key
+			result.Deliver()
+		}
+		limitWrite(s.limiter, deliver, func(finish func(meta.WriteResult, *meta.Error)) {
+			callback := meta.NewWriteCallback(func(result meta.WriteResult) { finish(result, result.Err) })
+			s.Store.StartWrites([]meta.WriteCall{{RangeID: call.RangeID, Write: call.Write, Callback: callback}})
 		})
-	})
+	}
 }
 
 // ExecuteStep never delays a query or a decision, which frees memory.

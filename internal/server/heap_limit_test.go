@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
-	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/server/dataservice"
 	"github.com/tidemark-db/tidemark/internal/storage/engine/pebbleengine"
@@ -35,16 +34,18 @@ type fixedResultStore struct {
 	writeCount int
 }
 
-func (s *fixedResultStore) Write(_ meta.RangeID, _ *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
-	s.writeCount++
-	done(0, s.result)
+func (s *fixedResultStore) StartWrites(calls []meta.WriteCall) {
+	for _, call := range calls {
+		s.writeCount++
+		call.Fail(s.result)
+	}
 }
 
 // countAdmittedWrites returns how many of 1,000 writes with a request ID reach a store that ends them with result.
 func countAdmittedWrites(limiter *heapLimiter, result *meta.Error) int {
 	store := &fixedResultStore{result: result}
 	for range 1000 {
-		limiter.wrapStore(store).Write(1, &meta.Write{Nonce: 1}, func(hlc.Timestamp, *meta.Error) {})
+		limiter.wrapStore(store).StartWrites([]meta.WriteCall{{Write: meta.Write{Nonce: 1}, Callback: meta.NewWriteCallback(func(meta.WriteResult) {})}})
 	}
 	return store.writeCount
 }

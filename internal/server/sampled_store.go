@@ -3,7 +3,6 @@ package server
 import (
 	"bytes"
 
-	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/server/dataservice"
 	"github.com/tidemark-db/tidemark/internal/server/hotspots"
@@ -40,30 +39,12 @@ func (s *sampledStore) ReadPoints(reads []meta.PointRead, output meta.PointWrite
 	}
 }
 
-func (s *sampledStore) Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
-	weight := s.keys.DrawWeight()
-	if weight == 0 {
-		s.Store.Write(rangeID, write, done)
-		return
+func (s *sampledStore) StartWrites(calls []meta.WriteCall) {
+	for index, weight := s.keys.DrawIndex(); index < len(calls); index += weight {
+		key := bytes.Clone(calls[index].Key)
+		calls[index].Intercept(func(result meta.WriteResult) { s.sampleWrites(result.Err, weight, key) })
 	}
-	key := bytes.Clone(write.Key)
-	s.Store.Write(rangeID, write, func(timestamp hlc.Timestamp, requestErr *meta.Error) {
-		s.sampleWrites(requestErr, weight, key)
-		done(timestamp, requestErr)
-	})
-}
-
-func (s *sampledStore) Increment(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, int64, *meta.Error)) {
-	weight := s.keys.DrawWeight()
-	if weight == 0 {
-		s.Store.Increment(rangeID, write, done)
-		return
-	}
-	key := bytes.Clone(write.Key)
-	s.Store.Increment(rangeID, write, func(timestamp hlc.Timestamp, value int64, requestErr *meta.Error) {
-		s.sampleWrites(requestErr, weight, key)
-		done(timestamp, value, requestErr)
-	})
+	s.Store.StartWrites(calls)
 }
 
 // sampleWrites omits the attempts that a router repeats during an outage or after a move. Refusals for overload show its source.

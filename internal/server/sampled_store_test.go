@@ -4,7 +4,6 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/server/dataservice"
 	"github.com/tidemark-db/tidemark/internal/server/hotspots"
@@ -16,12 +15,10 @@ type fixedAnswerStore struct {
 	err *meta.Error
 }
 
-func (s fixedAnswerStore) Write(_ meta.RangeID, _ *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
-	done(0, s.err)
-}
-
-func (s fixedAnswerStore) Increment(_ meta.RangeID, _ *meta.Write, done func(hlc.Timestamp, int64, *meta.Error)) {
-	done(0, 0, s.err)
+func (s fixedAnswerStore) StartWrites(calls []meta.WriteCall) {
+	for _, call := range calls {
+		call.Fail(s.err)
+	}
 }
 
 func (s fixedAnswerStore) ExecuteStep(_ meta.RangeID, _ *meta.StepRequest, done func(meta.Vote, *meta.Error)) {
@@ -43,8 +40,11 @@ func checkSampledAnswers(t *testing.T) {
 	} {
 		store, answerCount := &sampledStore{fixedAnswerStore{err: answer}, hotspots.NewSampler()}, 0
 		for range requestCount {
-			store.Write(1, &meta.Write{Key: []byte("put")}, func(hlc.Timestamp, *meta.Error) { answerCount++ })
-			store.Increment(1, &meta.Write{Key: []byte("increment")}, func(hlc.Timestamp, int64, *meta.Error) { answerCount++ })
+			callback := meta.NewWriteCallback(func(meta.WriteResult) { answerCount++ })
+			store.StartWrites([]meta.WriteCall{
+				{Write: meta.Write{Key: []byte("put")}, Callback: callback},
+				{Write: meta.Write{Key: []byte("increment"), IsIncrement: true}, Callback: callback},
+			})
 			var step meta.StepRequest
 			step.Part.Writes = []meta.Mutation{{Key: []byte("commit")}}
 			store.ExecuteStep(1, &step, func(meta.Vote, *meta.Error) { answerCount++ })

@@ -31,3 +31,19 @@ func (r *Reservation) GetOtherWaitingBytes() int {
 	}
 	return int(byteCount)
 }
+
+// MaxSharedBytes bounds a request of ReserveWaiting, so that it is small and never oversized.
+const MaxSharedBytes = GuaranteedBytes / 2
+
+// ReserveWaiting is Reserve for waiting requests of at most MaxSharedBytes each, which then need no Reservation.
+func (s *Share) ReserveWaiting(byteCount int) bool {
+	return s.reserveBytes(classWaiting, int64(byteCount), true)
+}
+
+// ReleaseWaiting returns bytes of ReserveWaiting.
+func (s *Share) ReleaseWaiting(byteCount int) {
+	if byteCount > 0 {
+		s.addBytes(classWaiting, -int64(byteCount))
+		s.pool.usedBytes[classWaiting].Add(-int64(byteCount))
+	}
+}

@@ -32,10 +32,15 @@ func (c *Clock) IsBeyondBound(timestamp Timestamp) bool {
 // Next returns a new timestamp above floor and below expiration. It returns false, and leaves the
 // clock unchanged, if floor is beyond the clock bound or no such timestamp is left.
 func (c *Clock) Next(floor, expiration Timestamp) (Timestamp, bool) {
+	return c.NextAt(ReadTime(c.source), floor, expiration)
+}
+
+// NextAt is Next with a reading of the cluster time that the caller has taken since its request arrived.
+func (c *Clock) NextAt(present, floor, expiration Timestamp) (Timestamp, bool) {
 	if c.IsBeyondBound(floor) {
 		return 0, false
 	}
-	next := max(ReadTime(c.source), c.highWater+1, floor+1)
+	next := max(present, c.highWater+1, floor+1)
 	return next, c.Advance(next, expiration)
 }
 

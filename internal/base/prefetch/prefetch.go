@@ -25,6 +25,9 @@ func LoadObject[T any](object *T) {
 	}
 }
 
+// LoadSlice prefetches the first bytes of slice.
+func LoadSlice(slice []byte) { LoadWholeSlice(slice[:min(len(slice), maxSliceBytes)]) }
+
 // LoadWholeSlice prefetches all of a slice that will be accessed out of order.
 func LoadWholeSlice[T any](slice []T) {
 	if len(slice) > 0 {

@@ -20,7 +20,7 @@ func newDelayedAppend(t *testing.T) (*electedLeader, *DelayedAppend) {
 		}
 	}
 	for range delayedEntryCount {
-		l.group.Propose(&testCommand, 0)
+		l.group.Propose(&testCommand, testCommand.AppendTo(nil))
 		l.drainReadies(t)
 	}
 	return l, delayed
@@ -28,7 +28,7 @@ func newDelayedAppend(t *testing.T) (*electedLeader, *DelayedAppend) {
 
 func TestDelayedAppendOmitsEntriesThatAreNotSynced(t *testing.T) {
 	l, delayed := newDelayedAppend(t)
-	l.group.Propose(&testCommand, 0)
+	l.group.Propose(&testCommand, testCommand.AppendTo(nil))
 	var ready Ready
 	l.group.TakeReady(&ready)
 	if err := l.group.AppendReady(&ready); err != nil {

@@ -94,7 +94,7 @@ func drawLeaderInput(t *rapid.T, actual, expected *electedLeader) func(*electedL
 	reply.Index = max(reply.Index-rapid.SampledFrom([]uint64{0, 0, 1, 2}).Draw(t, "unacknowledgedCount"), 2)
 	switch rapid.SampledFrom([]string{"propose", "propose", "propose", "reply", "reply", "reply", "reject", "heartbeat", "pause", "restore"}).Draw(t, "input") {
 	case "propose":
-		return func(l *electedLeader) { l.group.Propose(&testCommand, 0) }
+		return func(l *electedLeader) { l.group.Propose(&testCommand, testCommand.AppendTo(nil)) }
 	case "reject":
 		reply.Reject, reply.RejectHint = true, 2
 	case "heartbeat":
@@ -148,12 +148,13 @@ func TestDirectLeaderAgreesWithRaft(t *testing.T) {
 func TestRestoredLeaderAppendsAReplicaChangeBehindUncommittedEntries(t *testing.T) {
 	l := newElectedLeader(t, 3, 0, false)
 	for range 3 {
-		l.group.Propose(&testCommand, 0)
+		l.group.Propose(&testCommand, testCommand.AppendTo(nil))
 	}
 	l.drainReadies(t)
 	next := l.state.Descriptor.CloneNextVersion()
 	next.Replicas = append(next.Replicas, meta.Replica{NodeID: 4, ID: 4, Role: meta.RoleLearner})
-	index, _ := l.group.Propose(&replica.Command{Kind: replica.CommandChangeReplicas, Descriptor: next}, 0)
+	change := &replica.Command{Kind: replica.CommandChangeReplicas, Descriptor: next}
+	index, _ := l.group.Propose(change, change.AppendTo(nil))
 	l.drainReadies(t)
 	if descriptors := l.group.ListLoggedDescriptors(); index != 6 || len(descriptors) != 1 || !reflect.DeepEqual(descriptors[0].Replicas, next.Replicas) {
 		t.Errorf("the change has index %d and the log has descriptors %v, expected 6 and %v", index, descriptors, next)
@@ -162,10 +163,10 @@ func TestRestoredLeaderAppendsAReplicaChangeBehindUncommittedEntries(t *testing.
 
 func TestDirectLeaderSendsAResumedFollowerItsMissingEntries(t *testing.T) {
 	l := newElectedLeader(t, 3, 0, false)
-	l.group.Propose(&testCommand, 0)
+	l.group.Propose(&testCommand, testCommand.AppendTo(nil))
 	l.drainReadies(t)
 	l.group.PauseReplication(2)
-	lastIndex, _ := l.group.Propose(&testCommand, 0)
+	lastIndex, _ := l.group.Propose(&testCommand, testCommand.AppendTo(nil))
 	l.drainReadies(t)
 	if l.group.mode != modeDirectLeader || l.sent[2] != uint64(lastIndex-1) {
 		t.Fatalf("the mode is %v and the paused follower was sent index %d, expected a direct leader and %d", l.group.mode, l.sent[2], lastIndex-1)
@@ -186,7 +187,7 @@ func TestDirectLeaderSendsAResumedFollowerItsMissingEntries(t *testing.T) {
 func TestDirectLeaderStopsSendingAtAFullWindow(t *testing.T) {
 	l := newElectedLeader(t, 3, 0, false)
 	for range 3 * maxInflightMessages {
-		l.group.Propose(&testCommand, 0)
+		l.group.Propose(&testCommand, testCommand.AppendTo(nil))
 		l.drainReadies(t)
 	}
 	if l.sent[2] > 2+2*maxInflightMessages {
@@ -196,7 +197,7 @@ func TestDirectLeaderStopsSendingAtAFullWindow(t *testing.T) {
 
 func TestDirectLeaderStepsDownWithItsStagedEntries(t *testing.T) {
 	l := newElectedLeader(t, 3, 0, false)
-	l.group.Propose(&testCommand, 0)
+	l.group.Propose(&testCommand, testCommand.AppendTo(nil))
 	l.group.StepDown()
 	l.drainReadies(t)
 	if term, isLeader := l.group.GetRole(); isLeader || term != electedTerm+1 || l.group.GetHardState().Term != electedTerm+1 || l.group.Log.GetLastIndex() != 3 {
@@ -211,7 +212,7 @@ func TestReplicationAllocatesOnlyTheEntry(t *testing.T) {
 	leader.handleMessage, follower.handleMessage = follower.group.Step, leader.group.Step
 	const writeCount = 100
 	allocationCount := testing.AllocsPerRun(writeCount-1, func() {
-		leader.group.Propose(&testCommand, 16)
+		leader.group.Propose(&testCommand, testCommand.AppendTo(nil))
 		for _, r := range []*testReplica{&leader.testReplica, &follower.testReplica, &leader.testReplica, &follower.testReplica} {
 			r.drainReadies(t)
 			r.group.Log.Compact(r.state.AppliedIndex)
@@ -229,7 +230,7 @@ func BenchmarkLeaderWrite(b *testing.B) {
 			l := newElectedLeader(b, 3, 0, isLibraryOnly)
 			l.handleMessage = func(*raftpb.Message) {}
 			for b.Loop() {
-				index, _ := l.group.Propose(&testCommand, 16)
+				index, _ := l.group.Propose(&testCommand, testCommand.AppendTo(nil))
 				l.drainReadies(b)
 				for id := uint64(2); id <= 3; id++ {
 					l.group.Step(&raftpb.Message{Type: raftpb.MsgAppResp, From: id, Term: electedTerm, Index: uint64(index)})

@@ -228,9 +228,8 @@ func (g *Group) Step(message *raftpb.Message) {
 	g.releaseNode()
 }
 
-// Propose appends command to the leader's log and returns its index, or false if Raft refuses it.
-func (g *Group) Propose(command *replica.Command, sizeHint int) (meta.LogIndex, bool) {
-	data := command.AppendTo(make([]byte, 0, sizeHint))
+// Propose appends command, whose encoding is data, to the leader's log. It returns its index, or false if Raft refuses it.
+func (g *Group) Propose(command *replica.Command, data []byte) (meta.LogIndex, bool) {
 	if command.Kind != replica.CommandChangeReplicas {
 		return g.ProposeData(data)
 	}

@@ -10,7 +10,7 @@ func TestLostAppendIsRetransmittedOnce(t *testing.T) {
 	const matchIndex, appendCount = 2, 100
 	l := newElectedLeader(t, 3, 0, false)
 	for range appendCount {
-		l.group.Propose(&testCommand, 0)
+		l.group.Propose(&testCommand, testCommand.AppendTo(nil))
 		l.drainReadies(t)
 	}
 	entryCount := 0
@@ -31,7 +31,7 @@ func TestKnownAppliedIndexResumesAPausedFollower(t *testing.T) {
 		l := newElectedLeader(t, 3, 0, isLibraryOnly)
 		l.group.PauseReplication(2)
 		for range 3 {
-			l.group.Propose(&testCommand, 0)
+			l.group.Propose(&testCommand, testCommand.AppendTo(nil))
 			l.drainReadies(t)
 		}
 		l.group.AcknowledgeApplied(2, l.state.AppliedIndex)

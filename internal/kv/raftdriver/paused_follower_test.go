@@ -9,7 +9,7 @@ import (
 func TestLeaderReturnsToTheDirectModeWhileAFollowerNeedsASnapshot(t *testing.T) {
 	l := newElectedLeader(t, 3, 0, false)
 	l.group.PauseReplication(3)
-	index, _ := l.group.Propose(&testCommand, 0)
+	index, _ := l.group.Propose(&testCommand, testCommand.AppendTo(nil))
 	l.drainReadies(t)
 	l.group.Step(&raftpb.Message{Type: raftpb.MsgAppResp, From: 2, Term: electedTerm, Index: uint64(index)})
 	l.drainReadies(t)

@@ -16,7 +16,7 @@ const minCommitWait = time.Millisecond
 
 // waitingCommit is a committed write whose acknowledgement waits for the cluster time. It keeps its admission.
 type waitingCommit struct {
-	writeResult
+	meta.WriteResult
 	sizeBytes int64
 }
 
@@ -24,7 +24,7 @@ type waitingCommit struct {
 type commitHeap []waitingCommit
 
 func (h *commitHeap) Len() int           { return len(*h) }
-func (h *commitHeap) Less(i, j int) bool { return (*h)[i].timestamp < (*h)[j].timestamp }
+func (h *commitHeap) Less(i, j int) bool { return (*h)[i].Timestamp < (*h)[j].Timestamp }
 func (h *commitHeap) Swap(i, j int)      { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
 func (h *commitHeap) Push(commit any)    { *h = append(*h, commit.(waitingCommit)) }
 
@@ -41,7 +41,7 @@ func (wr *writeResults) acknowledgeWrite(w *pendingWrite, timestamp hlc.Timestam
 		wr.acknowledgementLimit = hlc.GetAcknowledgementLimit(wr.deps.Time, wr.now)
 	}
 	if timestamp > wr.acknowledgementLimit {
-		heap.Push(&wr.waitingCommits, waitingCommit{writeResult{done: w.done, timestamp: timestamp}, w.sizeBytes})
+		heap.Push(&wr.waitingCommits, waitingCommit{w.newResult(timestamp), w.sizeBytes})
 	} else {
 		wr.finishWrite(w, timestamp, nil)
 	}
@@ -51,10 +51,10 @@ func (wr *writeResults) acknowledgeWrite(w *pendingWrite, timestamp hlc.Timestam
 func (wr *writeResults) finishCommitWaits() hlc.Instant {
 	for ; len(wr.waitingCommits) > 0; heap.Pop(&wr.waitingCommits) {
 		first := wr.waitingCommits[0]
-		if lead := first.timestamp.Sub(hlc.GetAcknowledgementLimit(wr.deps.Time, wr.now)); lead > 0 {
+		if lead := first.Timestamp.Sub(hlc.GetAcknowledgementLimit(wr.deps.Time, wr.now)); lead > 0 {
 			return wr.now.Add(max(lead, minCommitWait))
 		}
-		wr.addResult(first.writeResult, first.sizeBytes)
+		wr.addResult(first.WriteResult, first.sizeBytes)
 	}
 	return hlc.Never
 }
@@ -83,6 +83,7 @@ func (w *pendingWrite) getRequestedLowerBound() hlc.Timestamp {
 
 // postponeWrite takes a write out of its range's queue until the cluster time is near its requested lower bound.
 func (wt *writer) postponeWrite(r *localReplica, pending pendingWrite) {
+	pending.retainWrite()
 	wt.waiting.addOperation(r, func() bool {
 		if wt.waiting.waitsForClusterTime(r, pending.getRequestedLowerBound()) {
 			return false

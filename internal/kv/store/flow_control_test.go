@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
 	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
@@ -86,7 +85,8 @@ func TestRepeatedWritesHavePriorityAtAnOverloadedNode(t *testing.T) {
 		countAdmitted := func(isRetry bool) int {
 			admittedCount := 3 * limitCount
 			for range admittedCount {
-				s.Write(1, &meta.Write{Value: make([]byte, valueBytes), IsRetry: isRetry}, func(hlc.Timestamp, *meta.Error) { admittedCount-- })
+				write := meta.Write{Value: make([]byte, valueBytes), IsRetry: isRetry}
+				s.StartWrites([]meta.WriteCall{{RangeID: 1, Write: write, Callback: meta.NewWriteCallback(func(meta.WriteResult) { admittedCount-- })}})
 			}
 			return admittedCount
 		}

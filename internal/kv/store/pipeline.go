@@ -102,6 +102,7 @@ func (pl *pipeline) runStages() {
 		pl.finishDurable()
 		pl.results.deliverResults()
 		pl.resumeWrites()
+		pl.writer.runRound(pl.log.IsReady(), pl.processNow)
 		count := min(len(pl.scheduler.queue), budget)
 		if count == 0 {
 			break
@@ -117,6 +118,16 @@ func (pl *pipeline) runStages() {
 	}
 	pl.appends.resumeAppends()
 	pl.writer.locks.renewBudget()
+}
+
+// processNow is stage 1 for a replica that may also be in the queue.
+func (pl *pipeline) processNow(r *localReplica) {
+	wasQueued := r.isQueued
+	r.isQueued = true
+	pl.processQueued(r)
+	if r.isQueued = wasQueued; r.needsReconcile {
+		pl.scheduler.enqueueReplica(r)
+	}
 }
 
 // processQueued is stage 1.

@@ -32,10 +32,36 @@ type proposer struct {
 type proposal struct {
 	index  meta.LogIndex
 	writes []pendingWrite
+	// data is that of the entry, while it has the only copy of some of writes.
+	data []byte
 	// done, if not nil, gets the outcome of a command other than writes.
 	done       func(*meta.Error)
 	isRejected bool
 	proposedAt hlc.Instant
+}
+
+// getWrites returns p.writes, in each of which write is set.
+func (p *proposal) getWrites() []pendingWrite {
+	if p.data != nil {
+		var command replica.Command
+		_ = command.Decode(p.data) // This node has encoded it.
+		for i := range p.writes {
+			if p.writes[i].write == nil {
+				p.writes[i].write = &command.Writes[i].Write
+			}
+		}
+		p.data = nil
+	}
+	return p.writes
+}
+
+// releaseBorrowed lets data, which is that of the entry, replace the writes that p borrows.
+func (p *proposal) releaseBorrowed(data []byte) {
+	for i := range p.writes {
+		if pending := &p.writes[i]; pending.isBorrowed {
+			pending.write, pending.isBorrowed, p.data = nil, false, data
+		}
+	}
 }
 
 // proposeCommand appends command under getProposalLease. The caller is the leader, and has not begun a handover.
@@ -43,8 +69,10 @@ func (pr *proposer) proposeCommand(r *localReplica, command *replica.Command, si
 	leader := r.leader
 	pr.startWaitingForFollowers(r, command)
 	command.LeaseSequence = r.getProposalLease().Sequence
+	data := command.AppendTo(make([]byte, 0, sizeHint))
+	p.releaseBorrowed(data)
 	var isAppended bool
-	if p.index, isAppended = r.group.Propose(command, sizeHint); !isAppended {
+	if p.index, isAppended = r.group.Propose(command, data); !isAppended {
 		leader.locks.cancelNextEntry(r)
 		pr.results.failProposal(&p, pr.newNotLeaseholderError(r))
 		return
@@ -71,7 +99,9 @@ func (r *localReplica) recordOutcome(entry *raftpb.Entry, effect *replica.Effect
 	leader.appliedCount++
 	p.isRejected = effect.IsRejected
 	for i := range p.writes {
-		p.writes[i].result = effect.Results[i]
+		if p.writes[i].result = effect.Results[i]; effect.Results[i].Outcome != replica.OutcomeCommitted {
+			p.getWrites() // answerWrite reads the write to explain the outcome.
+		}
 	}
 }
 
@@ -109,7 +139,7 @@ func (pr *proposer) abandonSplitOffWrites(r *localReplica) {
 		span := r.state.Descriptor.Span
 		return !span.ContainsKey(pending.write.Key) || pending.step != nil && !pending.step.Part.IsWithin(span)
 	}
-	if slices.ContainsFunc(r.leader.proposals.GetAll(), func(p proposal) bool { return slices.ContainsFunc(p.writes, isSplitOff) }) {
+	if slices.ContainsFunc(r.leader.proposals.GetAll(), func(p proposal) bool { return slices.ContainsFunc(p.getWrites(), isSplitOff) }) {
 		pr.abandonProposals(r, "the range split before a majority applied the request")
 	}
 }
@@ -188,9 +218,6 @@ func (pr *proposer) answerWrite(r *localReplica, pending *pendingWrite, latency 
 	var requestErr *meta.Error
 	switch result.Outcome {
 	case replica.OutcomeCommitted:
-		if pending.sum != nil {
-			*pending.sum = result.Value
-		}
 		pr.results.acknowledgeWrite(pending, result.Timestamp)
 		return
 	case replica.OutcomeConditionFailed:

@@ -119,7 +119,7 @@ func (s *Store) Process() (hlc.Instant, error) {
 		s.postTask(func() {})
 	}
 	deadline := min(s.scheduler.getNext(s.closing.nextAt), nextLoadAt, nextSyncAt, s.pacer.getDeadline(s.now), nextFlushAt, nextChunkAt, nextCommitAt)
-	deadline = min(deadline, s.inquirer.advanceInquiries(), s.partSchedule.submitDueParts())
+	deadline = min(deadline, s.inquirer.advanceInquiries(), s.partSchedule.submitDueParts(), s.writer.getRoundDeadline())
 	s.health.passDueAt = max(deadline, s.now)
 	return deadline, s.err
 }

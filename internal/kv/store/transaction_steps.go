@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
+	"github.com/tidemark-db/tidemark/internal/kv/transaction"
 )
 
 // resolutionTimeout is the waitTimeout of queries and decisions. It is longer, because a lost decision costs a recovery.
@@ -56,15 +57,15 @@ func (wt *writer) submitStep(rangeID meta.RangeID, request *meta.StepRequest, do
 	step := &pendingStep{header: request.Header, ValidatedStep: replica.ValidatedStep{Step: request.Step}, requestedFailure: request.Failure, senderActiveAt: request.SenderActiveAt}
 	step.RecordsConflictKey = step.Kind == meta.StepCommit && wt.deps.Versions.IsActive(clusterversion.RecordedConflictKeys)
 	step.header.IsBelowFairShare = step.header.IsBelowFairShare || !step.HasPart()
-	wt.submitWrite(rangeID, pendingWrite{write: &step.header, step: step, done: func(_ hlc.Timestamp, requestErr *meta.Error) { done(step.vote, requestErr) }})
-}
-
-// Increment is Write for a write with IsIncrement. done also gets the key's new value.
-func (s *Store) Increment(rangeID meta.RangeID, write *meta.Write, done func(timestamp hlc.Timestamp, value int64, requestErr *meta.Error)) {
-	sum := new(int64)
-	s.writer.submitWrite(rangeID, pendingWrite{write: write, sum: sum, done: func(timestamp hlc.Timestamp, requestErr *meta.Error) {
-		done(timestamp, *sum, requestErr)
-	}})
+	pending := &pendingWrite{write: &step.header, step: step, admittedAt: wt.deps.Time.ReadMonotonic()}
+	stamped := pending.convertToStamped(0)
+	pending.sizeBytes = getAdmissionBytes(pending.write) + int64(stamped.EstimateSize()+transaction.EstimateLockBytes(&step.Part))
+	if requestErr := wt.admitWrite(pending.write, pending.sizeBytes); requestErr != nil {
+		done(meta.Vote{}, requestErr)
+		return
+	}
+	pending.callback = meta.NewWriteCallback(func(result meta.WriteResult) { done(step.vote, result.Err) })
+	wt.submitWrite(rangeID, pending)
 }
 
 func (w *pendingWrite) isResolution() bool { return w.step != nil && !w.step.HasPart() }

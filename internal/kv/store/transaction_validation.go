@@ -73,8 +73,8 @@ func (r *localReplica) findLastConflictingEntry(lock *rangeLock) meta.LogIndex {
 	if slices.ContainsFunc(r.waiting.stamped, isConflicting) {
 		return r.group.GetLastIndex() + 1
 	}
-	for _, p := range slices.Backward(leader.proposals.GetAll()[leader.appliedCount:]) {
-		if slices.ContainsFunc(p.writes, isConflicting) {
+	for i := leader.proposals.GetLength() - 1; i >= leader.appliedCount; i-- {
+		if p := &leader.proposals.GetAll()[i]; slices.ContainsFunc(p.getWrites(), isConflicting) {
 			return max(index, p.index)
 		}
 	}

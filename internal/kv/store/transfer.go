@@ -101,7 +101,7 @@ func (ls *leaseManager) startTransfer(r *localReplica, target meta.Replica, done
 
 // isUnrepeatable reports whether the proposal has a caller that cannot learn its result by a retry.
 func (p proposal) isUnrepeatable() bool {
-	return p.done != nil || slices.ContainsFunc(p.writes, func(pending pendingWrite) bool {
+	return p.done != nil || slices.ContainsFunc(p.getWrites(), func(pending pendingWrite) bool {
 		return pending.write.Nonce == 0 && pending.write.RequestID == meta.RequestID{}
 	})
 }

@@ -217,5 +217,6 @@ func (n *virtualNode) runThread() {
 
 func (c *virtualCluster) startPut(rangeIndex, keyIndex int, value []byte, done func(hlc.Timestamp, *meta.Error)) {
 	write := &meta.Write{Key: formatVirtualKey(rangeIndex, keyIndex), Value: value, Nonce: meta.Nonce(rand.Uint64()), Expiration: c.ReadWall().Add(2 * time.Second)}
-	c.nodes[rangeIndex%3].store.Write(meta.RangeID(rangeIndex+1), write, done)
+	callback := meta.NewWriteCallback(func(result meta.WriteResult) { done(result.Timestamp, result.Err) })
+	c.nodes[rangeIndex%3].store.StartWrites([]meta.WriteCall{{RangeID: meta.RangeID(rangeIndex + 1), Write: *write, Callback: callback}})
 }

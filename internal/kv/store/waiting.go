@@ -56,7 +56,8 @@ type operation struct {
 	fail func(*meta.Error)
 }
 
-func (rq *requestQueue) getWaiting(r *localReplica) *waitingRequests {
+// openWaiting returns the requests of r. The caller adds one, and has the pipeline process r.
+func (rq *requestQueue) openWaiting(r *localReplica) *waitingRequests {
 	if r.waiting == nil {
 		r.waiting = rq.free.takeObject()
 		r.waiting.writes = r.waiting.firstWrites[:0]
@@ -64,12 +65,23 @@ func (rq *requestQueue) getWaiting(r *localReplica) *waitingRequests {
 	if !rq.availability.isServing(r) {
 		r.needsReconcile = true
 	}
-	rq.scheduler.enqueueReplica(r)
 	return r.waiting
 }
 
+// addWrites queues writes, and copies what they borrow.
+func (w *waitingRequests) addWrites(writes []pendingWrite) {
+	for _, pending := range writes {
+		if pending.retainWrite(); pending.isResolution() {
+			w.resolutions = append(w.resolutions, pending)
+		} else {
+			w.writes = append(w.writes, pending)
+		}
+	}
+}
+
 func (rq *requestQueue) addOperation(r *localReplica, try func() bool, fail func(*meta.Error)) {
-	waiting := rq.getWaiting(r)
+	waiting := rq.openWaiting(r)
+	rq.scheduler.enqueueReplica(r)
 	waiting.operations = append(waiting.operations, operation{addedAt: rq.now, try: try, fail: fail})
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
-	"github.com/tidemark-db/tidemark/internal/kv/transaction"
 )
 
 // maxEntryBytes is the size at which an entry takes no further write.
@@ -38,6 +37,7 @@ type writer struct {
 	admission    *flowcontrol.Admission
 
 	command replica.Command
+	rounds  writeRounds
 	_       cacheLinePadding
 	inbox   writeInbox
 	_       cacheLinePadding
@@ -45,8 +45,11 @@ type writer struct {
 
 // pendingWrite is an admitted write that has not been answered.
 type pendingWrite struct {
-	write      *meta.Write
-	done       func(hlc.Timestamp, *meta.Error)
+	// write is nil from the proposal of a borrowed write on, until proposal.getWrites.
+	write *meta.Write
+	// isBorrowed means that write is valid only during the visit of its range by a round.
+	isBorrowed bool
+	callback   meta.WriteCallback
 	admittedAt hlc.Instant
 	// sizeBytes is the admission size of write.
 	sizeBytes int64
@@ -55,33 +58,70 @@ type pendingWrite struct {
 	// step is nil outside a transaction. lock is nil unless the write waits for one, or holds it during its validation.
 	step *pendingStep
 	lock *rangeLock
-	// sum, if not nil, receives the value of an increment.
-	sum *int64
 }
 
-// Write proposes a write, and calls done once a majority has synced and applied it, or it has failed.
-// It is safe for concurrent use. done must not block, and write must not change until done is called.
-// If rangeID is zero, the range is that of the key.
-func (s *Store) Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
-	s.writer.submitWrite(rangeID, pendingWrite{write: write, done: done})
+// retainWrite precedes anything that keeps w.write.
+func (w *pendingWrite) retainWrite() {
+	if w.isBorrowed {
+		w.write, w.isBorrowed = w.write.Clone(), false
+	}
 }
 
-// submitWrite admits pending, and passes it to the store's thread. It is safe for concurrent use.
-func (wt *writer) submitWrite(rangeID meta.RangeID, pending pendingWrite) {
-	write := pending.write
-	pending.sizeBytes = int64(len(write.Key) + len(write.Value) + len(write.EndKey) + flowcontrol.RequestOverheadBytes)
-	if pending.step != nil {
-		stamped := pending.convertToStamped(0)
-		pending.sizeBytes += int64(stamped.EstimateSize() + transaction.EstimateLockBytes(&pending.step.Part))
+func getAdmissionBytes(write *meta.Write) int64 {
+	return int64(len(write.Key) + len(write.Value) + len(write.EndKey) + flowcontrol.RequestOverheadBytes)
+}
+
+// StartWrites proposes writes, and answers each once a majority has synced and applied it, or it has failed.
+// It retains no memory of calls. It is safe for concurrent use.
+func (s *Store) StartWrites(calls []meta.WriteCall) {
+	wt, now, start := &s.writer, s.deps.Time.ReadMonotonic(), 0
+	for i := range calls {
+		call := &calls[i]
+		sizeBytes := getAdmissionBytes(&call.Write)
+		requestErr := wt.admitWrite(&call.Write, sizeBytes)
+		if requestErr == nil && isPlainWrite(&call.Write) {
+			continue
+		}
+		wt.submitPlainWrites(calls[start:i], now)
+		if start = i + 1; requestErr != nil {
+			call.Fail(requestErr)
+		} else {
+			wt.submitWrite(call.RangeID, &pendingWrite{write: call.Clone(), callback: call.Callback, admittedAt: now, sizeBytes: sizeBytes})
+		}
 	}
-	isExempt := write.IsBelowFairShare || write.IsRetry && wt.admission.HasRepeatCapacity(pending.sizeBytes)
-	if !wt.admission.AdmitRequest(pending.sizeBytes, isExempt) {
-		pending.done(0, wt.health.newCapacityError(wt.admission.NewOverloadedError(wt.config.NodeID)))
-		return
+	wt.submitPlainWrites(calls[start:], now)
+}
+
+// admitWrite reserves sizeBytes until the write is answered. It is safe for concurrent use.
+func (wt *writer) admitWrite(write *meta.Write, sizeBytes int64) *meta.Error {
+	isExempt := write.IsBelowFairShare || write.IsRetry && wt.admission.HasRepeatCapacity(sizeBytes)
+	if !wt.admission.AdmitRequest(sizeBytes, isExempt) {
+		return wt.health.newCapacityError(wt.admission.NewOverloadedError(wt.config.NodeID))
 	}
-	pending.admittedAt = wt.deps.Time.ReadMonotonic()
-	if wt.inbox.addWrite(addressedWrite{rangeID: rangeID, pendingWrite: pending}) {
-		wt.pacer.postPacedTask(wt.distributeWrites)
+	return nil
+}
+
+// submitPlainWrites copies admitted writes to the inbox. It is safe for concurrent use.
+func (wt *writer) submitPlainWrites(calls []meta.WriteCall, admittedAt hlc.Instant) {
+	if len(calls) > 0 {
+		wt.addToInbox(func(buffer *inboxBuffer) {
+			for i := range calls {
+				buffer.addPlainWrite(&calls[i], admittedAt)
+			}
+		})
+	}
+}
+
+// submitWrite passes an admitted write to the inbox. It is safe for concurrent use.
+func (wt *writer) submitWrite(rangeID meta.RangeID, pending *pendingWrite) {
+	wt.addToInbox(func(buffer *inboxBuffer) {
+		buffer.writes = append(buffer.writes, inboxWrite{rangeID: rangeID, general: pending})
+	})
+}
+
+func (wt *writer) addToInbox(add func(*inboxBuffer)) {
+	if wt.inbox.addWrites(add) {
+		wt.pacer.postPacedTask(wt.requestRound)
 	}
 }
 
@@ -97,9 +137,9 @@ func (wt *writer) proposeWrites(r *localReplica, writes []pendingWrite) []pendin
 	command := &wt.command
 	*command = replica.Command{Kind: replica.CommandWrite, Writes: command.Writes[:0], Resolutions: command.Resolutions[:0]}
 	stampedCount, consumedCount, entryBytes := 0, 0, 0
-	var admittedBytes int64
+	admittedBytes, present := int64(0), hlc.ReadTime(wt.deps.Time)
 	for ; consumedCount < len(writes) && entryBytes < maxEntryBytes; consumedCount++ {
-		if consumedCount%prefetch.GroupSize == 0 && len(writes) > 1 {
+		if consumedCount%prefetch.GroupSize == 0 && len(writes) > 1 && !writes[consumedCount].isBorrowed {
 			prefetchWrites(writes[consumedCount:min(consumedCount+prefetch.GroupSize, len(writes))])
 		}
 		pending := writes[consumedCount]
@@ -111,12 +151,13 @@ func (wt *writer) proposeWrites(r *localReplica, writes []pendingWrite) []pendin
 			if wt.locks.deferToNextPass(r, &pending) {
 				break
 			}
+			pending.retainWrite()
 			if r.waiting.stamped = writes[:stampedCount]; !wt.locks.admitWriteWithinBudget(r, &pending) {
 				continue
 			}
 			writes[consumedCount] = pending
 		}
-		timestamp, requestErr := wt.stampWrite(r, &pending)
+		timestamp, requestErr := wt.stampWrite(r, &pending, present)
 		if requestErr != nil {
 			wt.refuseWrite(&pending, requestErr)
 			continue
@@ -152,7 +193,7 @@ func (wt *writer) proposeWrites(r *localReplica, writes []pendingWrite) []pendin
 
 // stampWrite returns the write's timestamp, an error, or neither if the write must wait for the clock.
 // A write with a request ID is stamped below a MinTimestamp that is refused as beyond the clock bound.
-func (wt *writer) stampWrite(r *localReplica, pending *pendingWrite) (hlc.Timestamp, *meta.Error) {
+func (wt *writer) stampWrite(r *localReplica, pending *pendingWrite, present hlc.Timestamp) (hlc.Timestamp, *meta.Error) {
 	write := pending.write
 	if !r.state.Descriptor.Span.ContainsKey(write.Key) {
 		return 0, wt.replicas.newMismatchError(r.state.GetInfo())
@@ -176,7 +217,7 @@ func (wt *writer) stampWrite(r *localReplica, pending *pendingWrite) (hlc.Timest
 	if previous := write.PreviousCommit; previous > lowerBound && !wt.clock.Advance(previous, wt.health.liveness.Expiration) {
 		return 0, meta.NewError(meta.CodeUnavailable, "the liveness of node %d ends before the sender's previous commit at %d", wt.config.NodeID, previous)
 	}
-	timestamp, isStamped := wt.clock.Next(lowerBound, wt.health.liveness.Expiration)
+	timestamp, isStamped := wt.clock.NextAt(present, lowerBound, wt.health.liveness.Expiration)
 	if !isStamped {
 		return 0, nil
 	}

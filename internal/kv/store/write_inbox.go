@@ -1,82 +1,134 @@
 package store
 
 import (
+	"slices"
 	"sync"
+	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/bufferpool"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
-// maxWritesPerTask bounds one call of distributeWrites, so that other tasks run in between.
-const maxWritesPerTask = 1024
+const (
+	// maxWritesPerRound bounds the writes that the store's thread takes at once, so that other tasks run in between.
+	maxWritesPerRound = 8192
+	// maxIdleInboxLength bounds the buffers that a writeInbox keeps after a burst.
+	maxIdleInboxLength = 4 * maxWritesPerRound
+	// maxPlainBytes bounds the key and value of a plain write, which are copied under the inbox's mutex.
+	maxPlainBytes   = 16 << 10
+	inboxChunkBytes = 64 << 10
+)
 
-// maxIdleInboxLength bounds the buffers that a writeInbox keeps after a burst.
-const maxIdleInboxLength = 32 * maxWritesPerTask
+// isPlainWrite reports whether an inboxWrite can represent write: a small put or delete, without a condition, a bound or a request ID.
+func isPlainWrite(write *meta.Write) bool {
+	return len(write.Key)+len(write.Value) <= maxPlainBytes && !write.IsRangeDelete && !write.HasCondition && !write.IsIncrement &&
+		!write.HasRequestID() && write.IfTimestamp|write.MinTimestamp|write.MaxTimestamp == 0
+}
 
-// writeInbox carries admitted writes to the store's thread, which takes them in groups. Admission bounds it.
+// inboxWrite is an admitted write on its way to the store's thread. A plain write has no object of its own before or after.
+type inboxWrite struct {
+	// rangeID is zero if the range is that of the key.
+	rangeID meta.RangeID
+	// general is nil for a plain write, which the other fields describe.
+	general *pendingWrite
+
+	callback   meta.WriteCallback
+	admittedAt hlc.Instant
+	// content is the key and then the value, in a chunk of the inbox.
+	content                               []byte
+	nonce                                 meta.Nonce
+	previousCommit, expiration, expiresAt hlc.Timestamp
+	ttl                                   time.Duration
+	keyLength                             uint16
+	isDelete, isRetry                     bool
+}
+
+func (w *inboxWrite) getKey() []byte {
+	if w.general != nil {
+		return w.general.write.Key
+	}
+	return w.content[:w.keyLength:w.keyLength]
+}
+
+// convertToPending returns the write as its range queues it. A plain write borrows buffer, which must be zero, and the inbox's chunk.
+func (w *inboxWrite) convertToPending(buffer *meta.Write) pendingWrite {
+	if w.general != nil {
+		return *w.general
+	}
+	buffer.Key, buffer.Value, buffer.IsDelete, buffer.IsRetry = w.getKey(), w.content[w.keyLength:], w.isDelete, w.isRetry
+	buffer.Nonce, buffer.PreviousCommit, buffer.Expiration = w.nonce, w.previousCommit, w.expiration
+	buffer.TTL, buffer.ExpiresAt = w.ttl, w.expiresAt
+	return pendingWrite{write: buffer, isBorrowed: true, callback: w.callback, admittedAt: w.admittedAt, sizeBytes: getAdmissionBytes(buffer)}
+}
+
+// inboxBuffer holds writes in the order of their arrival, and the content of the plain ones.
+type inboxBuffer struct {
+	writes []inboxWrite
+	chunks [][]byte
+}
+
+func (b *inboxBuffer) addPlainWrite(call *meta.WriteCall, admittedAt hlc.Instant) {
+	last := len(b.chunks) - 1
+	if last < 0 || cap(b.chunks[last])-len(b.chunks[last]) < len(call.Key)+len(call.Value) {
+		b.chunks, last = append(b.chunks, bufferpool.TakeBuffer(inboxChunkBytes)), last+1
+	}
+	start := len(b.chunks[last])
+	chunk := append(append(b.chunks[last], call.Key...), call.Value...)
+	b.chunks[last] = chunk
+	b.writes = append(b.writes, inboxWrite{
+		rangeID: call.RangeID, callback: call.Callback, admittedAt: admittedAt, content: slices.Clip(chunk[start:]), nonce: call.Nonce,
+		previousCommit: call.PreviousCommit, expiration: call.Expiration, expiresAt: call.ExpiresAt, ttl: call.TTL,
+		keyLength: uint16(len(call.Key)), isDelete: call.IsDelete, isRetry: call.IsRetry,
+	})
+}
+
+// writeInbox carries admitted writes to the store's thread, which takes them in rounds. Admission bounds it.
 type writeInbox struct {
-	mutex  sync.Mutex
-	writes []addressedWrite
-	// isPosted means that a call of distributeWrites will follow.
+	mutex sync.Mutex
+	open  inboxBuffer
+	// isPosted means that the store's thread will call takeWrites.
 	isPosted bool
-	// taken is the other buffer, which only the store's thread uses. Its first takenCount writes have been distributed.
-	taken      []addressedWrite
+
+	// taken is the other buffer, which only the store's thread uses. Its first takenCount writes have been returned.
+	taken      inboxBuffer
 	takenCount int
 }
 
-type addressedWrite struct {
-	pendingWrite
-	// rangeID is zero if the range is that of the key.
-	rangeID meta.RangeID
-}
-
-// addWrite reports whether the caller must post distributeWrites. It is safe for concurrent use.
-func (b *writeInbox) addWrite(write addressedWrite) bool {
+// addWrites runs add under the mutex, and reports whether the caller must notify the store's thread. It is safe for concurrent use.
+func (b *writeInbox) addWrites(add func(*inboxBuffer)) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.writes = append(b.writes, write)
-	wasPosted := b.isPosted
-	b.isPosted = true
-	return !wasPosted
+	add(&b.open)
+	mustPost := !b.isPosted && len(b.open.writes) > 0
+	b.isPosted = b.isPosted || mustPost
+	return mustPost
 }
 
-// takeWrites returns the oldest writes, which are valid until the next call, and whether more remain.
-func (b *writeInbox) takeWrites() (writes []addressedWrite, hasMore bool) {
+// takeWrites returns the oldest writes, which are valid until releaseWrites, and whether the caller must take more without a notification.
+func (b *writeInbox) takeWrites() (writes []inboxWrite, hasMore bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.takenCount == len(b.taken) {
-		if cap(b.taken) > maxIdleInboxLength && len(b.writes) < maxWritesPerTask {
-			b.taken = nil // A burst has ended.
+	if len(b.taken.writes) == 0 {
+		if cap(b.taken.writes) > maxIdleInboxLength && len(b.open.writes) < maxWritesPerRound/8 {
+			b.taken.writes = nil // A burst has ended.
 		}
-		b.taken, b.writes, b.takenCount = b.writes, b.taken[:0], 0
+		b.taken, b.open = b.open, b.taken
 	}
-	writes = b.taken[b.takenCount:min(b.takenCount+maxWritesPerTask, len(b.taken))]
+	writes = b.taken.writes[b.takenCount:min(b.takenCount+maxWritesPerRound, len(b.taken.writes))]
 	b.takenCount += len(writes)
-	b.isPosted = b.takenCount < len(b.taken) || len(b.writes) > 0
+	b.isPosted = b.takenCount < len(b.taken.writes) || len(b.open.writes) > 0
 	return writes, b.isPosted
 }
 
-// distributeWrites queues the inbox's writes at their replicas.
-func (wt *writer) distributeWrites() {
-	writes, hasMore := wt.inbox.takeWrites()
-	if hasMore {
-		wt.postTask(wt.distributeWrites)
-	}
-	getReplica := func(w *addressedWrite) *localReplica { return wt.replicas.GetReplica(w.rangeID) }
-	for w := range visitPrefetched(writes, partLeadership, getReplica) {
-		var key []byte // Reading it is a cache miss.
-		if w.rangeID == 0 {
-			key = w.write.Key
+// releaseWrites follows the last use of a result of takeWrites.
+func (b *writeInbox) releaseWrites() {
+	if taken := &b.taken; b.takenCount == len(taken.writes) {
+		for _, chunk := range taken.chunks {
+			bufferpool.RecycleBuffer(chunk)
 		}
-		if r := wt.replicas.findReplica(w.rangeID, key); r != nil {
-			waiting := wt.waiting.getWaiting(r)
-			if w.isResolution() {
-				waiting.resolutions = append(waiting.resolutions, w.pendingWrite)
-			} else {
-				waiting.writes = append(waiting.writes, w.pendingWrite)
-			}
-		} else {
-			wt.results.finishWrite(&w.pendingWrite, 0, wt.replicas.newNoReplicaError(w.rangeID))
-		}
+		clear(taken.writes)
+		clear(taken.chunks)
+		taken.writes, taken.chunks, b.takenCount = taken.writes[:0], taken.chunks[:0], 0
 	}
-	clear(writes)
 }

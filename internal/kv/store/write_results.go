@@ -1,48 +1,45 @@
 package store
 
 import (
+	"bytes"
+
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
 )
 
-// minBackgroundResults is the number of answers from which another thread calls their callbacks, each of which touches cold memory.
-const minBackgroundResults = 128
+// minBackgroundSteps is the number of answered steps from which another thread calls the callbacks, each of which touches cold memory.
+const minBackgroundSteps = 128
 
 // writeResults collects the answers of one stage of a pass. Delivered together, they take one wake-up and one socket write per connection.
 type writeResults struct {
 	*environment
 	admission *flowcontrol.Admission
 
-	pending  []writeResult
-	admitted flowcontrol.Reservations
+	pending   []meta.WriteResult
+	stepCount int
+	admitted  flowcontrol.Reservations
 
 	// acknowledgementLimit lets the answers that are delivered together share one reading of the clocks. It is zero before the first.
 	acknowledgementLimit hlc.Timestamp
 	waitingCommits       commitHeap
 }
 
-type writeResult struct {
-	done       func(hlc.Timestamp, *meta.Error)
-	timestamp  hlc.Timestamp
-	requestErr *meta.Error
-}
-
-func (wr *writeResults) addResult(result writeResult, sizeBytes int64) {
+func (wr *writeResults) addResult(result meta.WriteResult, sizeBytes int64) {
 	wr.pending = append(wr.pending, result)
 	wr.admitted.AddRequest(sizeBytes)
 }
 
 // deliverResults empties the list before it runs the callbacks, so that none runs again after another has panicked.
 func (wr *writeResults) deliverResults() {
-	results := wr.pending
+	results, stepCount := wr.pending, wr.stepCount
 	if wr.acknowledgementLimit = 0; len(results) == 0 {
 		return
 	}
 	wr.admission.ReleaseAll(wr.admitted)
-	wr.pending, wr.admitted = nil, flowcontrol.Reservations{}
-	if len(results) >= minBackgroundResults {
-		wr.pending = make([]writeResult, 0, len(results))
+	wr.pending, wr.stepCount, wr.admitted = nil, 0, flowcontrol.Reservations{}
+	if stepCount >= minBackgroundSteps {
+		wr.pending = make([]meta.WriteResult, 0, len(results))
 		wr.deps.Executor.Go(func() { runCallbacks(results) })
 		return
 	}
@@ -51,14 +48,20 @@ func (wr *writeResults) deliverResults() {
 	wr.pending = results[:0]
 }
 
-func runCallbacks(results []writeResult) {
-	for _, result := range results {
-		result.done(result.timestamp, result.requestErr)
+// runCallbacks makes one call for consecutive results with the same receiver.
+func runCallbacks(results []meta.WriteResult) {
+	for len(results) > 0 {
+		receiver, count := results[0].Callback.Receiver, 1
+		for count < len(results) && results[count].Callback.Receiver == receiver {
+			count++
+		}
+		receiver.FinishWrites(results[:count])
+		results = results[count:]
 	}
 }
 
 func (wr *writeResults) failProposal(p *proposal, requestErr *meta.Error) {
-	for i := range p.writes {
+	for i := range p.getWrites() {
 		wr.finishWrite(&p.writes[i], 0, requestErr)
 	}
 	if p.done != nil {
@@ -66,7 +69,18 @@ func (wr *writeResults) failProposal(p *proposal, requestErr *meta.Error) {
 	}
 }
 
+// finishWrite needs w.write only with an error.
 func (wr *writeResults) finishWrite(w *pendingWrite, timestamp hlc.Timestamp, requestErr *meta.Error) {
 	w.releaseLock()
-	wr.addResult(writeResult{done: w.done, timestamp: timestamp, requestErr: requestErr}, w.sizeBytes)
+	result := w.newResult(timestamp)
+	if result.Err = requestErr; w.step != nil {
+		wr.stepCount++
+	} else if requestErr != nil {
+		result.Key = bytes.Clone(w.write.Key)
+	}
+	wr.addResult(result, w.sizeBytes)
+}
+
+func (w *pendingWrite) newResult(timestamp hlc.Timestamp) meta.WriteResult {
+	return meta.WriteResult{Callback: w.callback, Timestamp: timestamp, Sum: w.result.Value, AdmittedAt: w.admittedAt}
 }

@@ -3,13 +3,12 @@ package store
 import (
 	"testing"
 
-	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
 )
 
 func TestAnswersAreDeliveredTogether(t *testing.T) {
-	for _, count := range []int{2, minBackgroundResults} {
+	for _, count := range []int{2, minBackgroundSteps} {
 		var a flowcontrol.Admission
 		executor, doneCount := &slowDiskExecutor{}, 0
 		results := writeResults{environment: &environment{deps: Dependencies{Executor: executor}}, admission: &a}
@@ -17,14 +16,15 @@ func TestAnswersAreDeliveredTogether(t *testing.T) {
 		for i := range count {
 			sizeBytes := int64(1 + i%2*(1<<20))
 			a.ReserveBytes(sizeBytes)
-			results.addResult(writeResult{done: func(hlc.Timestamp, *meta.Error) { doneCount++ }}, sizeBytes)
+			callback := meta.NewWriteCallback(func(meta.WriteResult) { doneCount++ })
+			results.finishWrite(&pendingWrite{callback: callback, step: &pendingStep{}, sizeBytes: sizeBytes}, 0, nil)
 		}
 		for range 2 {
 			results.deliverResults()
 		}
 		isInBackground := doneCount == 0
 		executor.runBackground()
-		if doneCount != count || isInBackground != (count == minBackgroundResults) || a.GetPendingBytes() != 0 {
+		if doneCount != count || isInBackground != (count == minBackgroundSteps) || a.GetPendingBytes() != 0 {
 			t.Errorf("%d of %d callbacks ran, in the background: %t; %d bytes stay reserved", doneCount, count, isInBackground, a.GetPendingBytes())
 		}
 	}
@@ -32,8 +32,8 @@ func TestAnswersAreDeliveredTogether(t *testing.T) {
 
 func TestCallbacksAreNotRepeatedAfterAPanic(t *testing.T) {
 	results, callCount := &openEmptyStore(t).results, 0
-	results.addResult(writeResult{done: func(hlc.Timestamp, *meta.Error) { callCount++ }}, 0)
-	results.addResult(writeResult{done: func(hlc.Timestamp, *meta.Error) { panic(callCount) }}, 0)
+	results.addResult(meta.WriteResult{Callback: meta.NewWriteCallback(func(meta.WriteResult) { callCount++ })}, 0)
+	results.addResult(meta.WriteResult{Callback: meta.NewWriteCallback(func(meta.WriteResult) { panic(callCount) })}, 0)
 	defer func() {
 		if value := recover(); value != 1 || callCount != 1 {
 			t.Errorf("the panic value is %v after %d calls of the first callback, expected 1 and 1", value, callCount)

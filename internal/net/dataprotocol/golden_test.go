@@ -22,7 +22,7 @@ func TestGoldenFormats(t *testing.T) {
 	})
 	golden.AddFormat(f, "write", func(w *WriteRequest) []byte { return w.AppendTo(nil, callID) })
 	f.AddLine("put: %x", sampleWrite.AppendTo(nil, callID))
-	golden.AddFormat(f, "write reply", func(w *WriteRequest) []byte { return w.AppendReply(nil, callID, 5, -6) })
+	golden.AddFormat(f, "write reply", func(w *WriteRequest) []byte { return AppendWriteReply(nil, callID, 5, -6, w.IsIncrement) })
 	golden.AddFormat(f, "resolve", func(r *meta.Resolve) []byte { return AppendResolve(nil, callID, r) })
 	golden.AddFormat(f, "resolved", func(r *meta.ResolveResult) []byte { return AppendResolved(nil, callID, *r) })
 	golden.AddFormat(f, "step", func(r *meta.StepRequest) []byte {

@@ -76,15 +76,15 @@ func (w *WriteRequest) Decode(body []byte) error {
 	return decoder.Finish()
 }
 
-// AppendReply appends the frame that acknowledges the write. value is the result of an increment.
-func (w *WriteRequest) AppendReply(buffer []byte, callID CallID, timestamp hlc.Timestamp, value int64) []byte {
-	if !w.IsIncrement {
+// AppendWriteReply appends the frame that acknowledges a write. value is the result of an increment.
+func AppendWriteReply(buffer []byte, callID CallID, timestamp hlc.Timestamp, value int64, isIncrement bool) []byte {
+	if !isIncrement {
 		return AppendTimestampReply(buffer, KindCommitted, callID, timestamp)
 	}
 	return endFrame(wire.AppendInt(appendTimestamp(beginFrame(buffer, KindIncremented, callID), timestamp), value), len(buffer))
 }
 
-// DecodeReply decodes a frame of AppendReply.
+// DecodeReply decodes a frame of AppendWriteReply.
 func (w *WriteRequest) DecodeReply(frame Frame) (timestamp hlc.Timestamp, value int64, err error) {
 	decoder, expectedKind := wire.NewDecoder(frame.Body), KindCommitted
 	if timestamp = readTimestamp(decoder); w.IsIncrement {

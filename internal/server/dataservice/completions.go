@@ -10,7 +10,7 @@ import (
 type completion interface {
 	// appendReply runs outside the store's thread.
 	appendReply(replies *responder)
-	// releaseMemory follows the write of the reply, or for a deferredWrite possibly only appendReply.
+	// releaseMemory follows the write of the reply.
 	releaseMemory()
 }
 
@@ -97,21 +97,13 @@ func (c *connection) sendCompletions(batch []completion, replies *responder) {
 	if len(batch) > 0 {
 		replies.takenAt = c.service.config.Time.ReadMonotonic()
 	}
-	charged, hasChargedWrite := batch[:0], false
 	for _, finished := range batch {
-		finished.appendReply(replies)
-		// The client may send further writes as soon as it has these replies. One charge keeps the connection from counting as idle.
-		if _, isWrite := finished.(*deferredWrite); isWrite && hasChargedWrite {
-			finished.releaseMemory()
-		} else {
-			charged, hasChargedWrite = append(charged, finished), hasChargedWrite || isWrite
-		}
-		if replies.needsFlush() {
+		if finished.appendReply(replies); replies.needsFlush() {
 			c.flushReplies(replies)
 		}
 	}
 	c.flushReplies(replies)
-	for _, finished := range charged {
+	for _, finished := range batch {
 		finished.releaseMemory()
 	}
 	clear(batch)

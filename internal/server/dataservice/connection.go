@@ -41,6 +41,7 @@ type connection struct {
 	inline      responder
 	request     dataprotocol.ReadRequest
 	points      pointBatch
+	writes      *writeGroup
 	batch       batchState
 	attempts    attemptLimiter
 	newMisses   []*deferredRead
@@ -76,13 +77,14 @@ type connection struct {
 	// isNoticePending is true while a goroutine waits to send the degraded nodes.
 	isNoticePending atomic.Bool
 
-	completions completionQueue
+	completions  completionQueue
+	writeAnswers writeAnswers
 }
 
 func newConnection(service *Service, stream net.Conn, authorize AuthorizeFunc) *connection {
 	client := admission.FindConn(stream)
 	c := &connection{service: service, stream: stream, client: client, memory: client.OpenShare(service.memory), authorize: authorize}
-	c.points.replies = &c.inline
+	c.points.replies, c.writeAnswers.conn = &c.inline, c
 	inlineMemory, completionMemory := c.memory.NewReservation(), c.memory.NewReservation()
 	c.inline = responder{service: service, store: service.config.Store, memory: &inlineMemory, burst: &c.burst}
 	c.completions.responder = responder{service: service, store: &service.backgroundReader, memory: &completionMemory}
@@ -214,14 +216,20 @@ func (c *connection) serveFrames() bool {
 			}
 			continue
 		}
-		if !c.points.tryAdd(frame) {
+		switch {
+		case frame.Kind == dataprotocol.KindWrite:
+			if c.addWrite(frame); !c.flushIfFull() {
+				return false
+			}
+		case !c.points.tryAdd(frame):
 			if !c.handleFrame(frame) || !c.flushIfFull() {
 				return false
 			}
-		} else if c.points.isFull() && !c.servePoints() {
+		case c.points.isFull() && !c.servePoints():
 			return false
 		}
 	}
+	c.submitWrites()
 	c.recordLoad()
 	return c.servePoints()
 }
@@ -255,13 +263,15 @@ func (c *connection) serveLargeFrame(frameBytes int) bool {
 
 // handleFrame returns false if the client has violated the protocol.
 func (c *connection) handleFrame(frame dataprotocol.Frame) bool {
+	c.submitWrites()
 	switch frame.Kind {
 	case dataprotocol.KindRead:
 		c.handleRead(frame, false)
 	case dataprotocol.KindResolve:
 		c.startResolve(frame)
 	case dataprotocol.KindWrite:
-		c.startWrite(frame)
+		c.addWrite(frame)
+		c.submitWrites()
 	case dataprotocol.KindStep:
 		c.startStep(frame)
 	case dataprotocol.KindCancel:

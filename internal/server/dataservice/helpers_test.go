@@ -47,12 +47,10 @@ func (s *constantStore) ResolveTimestamp(_ *meta.Resolve, done func(meta.Resolve
 	done(meta.ResolveResult{Timestamp: 2}, nil)
 }
 
-func (s *constantStore) Write(_ meta.RangeID, _ *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
-	done(3, nil)
-}
-
-func (s *constantStore) Increment(_ meta.RangeID, write *meta.Write, done func(hlc.Timestamp, int64, *meta.Error)) {
-	done(3, write.Delta, nil)
+func (s *constantStore) StartWrites(calls []meta.WriteCall) {
+	for _, call := range calls {
+		meta.WriteResult{Callback: call.Callback, Timestamp: 3, Sum: call.Delta}.Deliver()
+	}
 }
 
 func (s *constantStore) ExecuteStep(_ meta.RangeID, _ *meta.StepRequest, done func(meta.Vote, *meta.Error)) {

@@ -34,8 +34,7 @@ type Store interface {
 	ReadPoints(reads []meta.PointRead, output meta.PointWriter)
 	CloseTimestamp(read *meta.Read, done func(hlc.Timestamp, *meta.Error))
 	ResolveTimestamp(request *meta.Resolve, done func(meta.ResolveResult, *meta.Error))
-	Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, *meta.Error))
-	Increment(rangeID meta.RangeID, write *meta.Write, done func(timestamp hlc.Timestamp, value int64, requestErr *meta.Error))
+	StartWrites(calls []meta.WriteCall)
 	ExecuteStep(rangeID meta.RangeID, request *meta.StepRequest, done func(meta.Vote, *meta.Error))
 	FindRange(key []byte) (meta.RangeInfo, bool)
 }

@@ -209,8 +209,12 @@ type manualStore struct {
 	pending chan func(hlc.Timestamp, *meta.Error)
 }
 
-func (s *manualStore) Write(_ meta.RangeID, _ *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
-	s.pending <- done
+func (s *manualStore) StartWrites(calls []meta.WriteCall) {
+	for _, call := range calls {
+		s.pending <- func(timestamp hlc.Timestamp, requestErr *meta.Error) {
+			meta.WriteResult{Callback: call.Callback, Timestamp: timestamp, Err: requestErr}.Deliver()
+		}
+	}
 }
 
 func TestShutdownWaitsForRepliesAndRefusesNewClients(t *testing.T) {

@@ -4,101 +4,191 @@ import (
 	"sync"
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
-	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/net/security"
 )
 
-// maxReusedBodyBytes bounds the buffer that a pooled write keeps.
-const maxReusedBodyBytes = 16 << 10
+const (
+	// maxGroupedWrites keeps a writeGroup in the processor's first-level cache.
+	maxGroupedWrites = 64
+	// maxGroupedBodyBytes is the size above which a write has a reservation of its own.
+	maxGroupedBodyBytes = budget.MaxSharedBytes - requestOverheadBytes
+	// maxReusedReplyCount bounds the buffer of a pooled writeReplies.
+	maxReusedReplyCount = 8192
+)
 
-// deferredWrite is a write from its frame to its reply. It is pooled, so a write allocates nothing here.
-type deferredWrite struct {
-	deferredRequest
-	// request aliases body.
-	request   dataprotocol.WriteRequest
-	body      []byte
-	startedAt hlc.Instant
-	// value is the result of an increment.
-	value int64
-	// done is completeRequest, and incrementDone is completeIncrement, each bound once.
-	incrementDone func(hlc.Timestamp, int64, *meta.Error)
-	done          func(hlc.Timestamp, *meta.Error)
+// writeTag is the meta.WriteCallback.Tag of a write, and has all that its reply needs. So a write in progress has no object here.
+type writeTag uint64
+
+const (
+	chargeShift           = 32
+	incrementTag writeTag = 1 << 63
+)
+
+func (t writeTag) getCallID() dataprotocol.CallID { return dataprotocol.CallID(t) }
+
+// getChargedBytes returns what the write has reserved with budget.Share.ReserveWaiting.
+func (t writeTag) getChargedBytes() int { return int(t &^ incrementTag >> chargeShift) }
+
+// writeGroup collects the writes of one read of the stream, which alias its buffer.
+type writeGroup struct {
+	calls        []meta.WriteCall
+	chargedBytes int
+	request      dataprotocol.WriteRequest
 }
 
-var deferredWrites sync.Pool
+var writeGroups = sync.Pool{New: func() any { return &writeGroup{} }}
 
-func takeDeferredWrite() *deferredWrite {
-	write, isPooled := deferredWrites.Get().(*deferredWrite)
-	if !isPooled {
-		write = &deferredWrite{}
-		write.done, write.incrementDone = write.completeRequest, write.completeIncrement
+// addWrite decodes a KindWrite frame. submitWrites must follow before the frame's buffer is reused.
+func (c *connection) addWrite(frame dataprotocol.Frame) {
+	if c.writes == nil {
+		c.writes = writeGroups.Get().(*writeGroup)
 	}
-	return write
+	group, request := c.writes, &c.writes.request
+	if requestErr := c.decodeWrite(frame.Body, request); requestErr != nil {
+		c.sendError(frame.CallID, requestErr)
+		return
+	}
+	tag, sizeBytes := writeTag(frame.CallID), len(frame.Body)+requestOverheadBytes
+	if request.IsIncrement {
+		tag |= incrementTag
+	}
+	if len(frame.Body) > maxGroupedBodyBytes {
+		c.startLargeWrite(meta.WriteCall{RangeID: request.RangeID, Write: request.Write}, tag, sizeBytes)
+		return
+	}
+	callback := meta.WriteCallback{Receiver: &c.writeAnswers, Tag: uint64(tag) | uint64(sizeBytes)<<chargeShift}
+	group.calls = append(group.calls, meta.WriteCall{RangeID: request.RangeID, Write: request.Write, Callback: callback})
+	if group.chargedBytes += sizeBytes; len(group.calls) == maxGroupedWrites {
+		c.submitWrites()
+	}
 }
 
-func (c *connection) startWrite(frame dataprotocol.Frame) {
+func (c *connection) decodeWrite(body []byte, request *dataprotocol.WriteRequest) *meta.Error {
 	if requestErr := c.caller.CheckRole(security.RoleWriter, "write"); requestErr != nil {
-		c.sendError(frame.CallID, requestErr)
-		return
+		return requestErr
 	}
-	write := takeDeferredWrite()
-	write.deferredRequest = deferredRequest{conn: c, callID: frame.CallID, memory: c.memory.NewWaitingReservation()}
-	if requestErr := write.decodeRequest(frame.Body); requestErr != nil {
-		write.releaseMemory()
-		c.sendError(frame.CallID, requestErr)
-		return
-	}
-	write.startedAt = c.service.config.Time.ReadMonotonic()
-	write.request.IsBelowFairShare = c.memory.IsBelowFairShare()
-	if write.request.IsIncrement {
-		c.service.config.Store.Increment(write.request.RangeID, &write.request.Write, write.incrementDone)
-	} else {
-		c.service.config.Store.Write(write.request.RangeID, &write.request.Write, write.done)
-	}
-}
-
-// decodeRequest admits and copies body.
-func (w *deferredWrite) decodeRequest(body []byte) *meta.Error {
-	if cap(w.body) > 2*len(body) {
-		w.body = nil // The buffer would be much larger than its charge.
-	}
-	if !w.memory.Reserve(len(body) + requestOverheadBytes) {
-		return budget.ErrExhausted
-	}
-	w.body = append(w.body[:0], body...)
-	if err := w.request.Decode(w.body); err != nil {
+	if err := request.Decode(body); err != nil {
 		return meta.NewError(meta.CodeInvalidArgument, "write request: %v", err)
 	}
-	return w.request.Validate()
+	return request.Validate()
 }
 
-func (w *deferredWrite) completeRequest(timestamp hlc.Timestamp, requestErr *meta.Error) {
-	w.timestamp, w.requestErr = timestamp, requestErr
-	w.conn.queueCompletion(w)
-}
-
-func (w *deferredWrite) completeIncrement(timestamp hlc.Timestamp, value int64, requestErr *meta.Error) {
-	w.value = value
-	w.completeRequest(timestamp, requestErr)
-}
-
-func (w *deferredWrite) appendReply(replies *responder) {
-	if w.requestErr != nil {
-		replies.buffer = dataprotocol.AppendError(replies.buffer, w.callID, replies.service.addCurrentRange(w.requestErr, w.request.Key))
-	} else {
-		replies.buffer = w.request.AppendReply(replies.buffer, w.callID, w.timestamp, w.value)
-		if latency := replies.service.config.WriteLatency; latency != nil {
-			latency.Observe(replies.takenAt.Sub(w.startedAt).Seconds())
+// submitWrites charges the writes of addWrite, and passes them to the store.
+func (c *connection) submitWrites() {
+	group := c.writes
+	if group == nil {
+		return
+	}
+	calls := group.calls
+	if !c.memory.ReserveWaiting(group.chargedBytes) {
+		calls = calls[:0]
+		for _, call := range group.calls {
+			if tag := writeTag(call.Callback.Tag); c.memory.ReserveWaiting(tag.getChargedBytes()) {
+				calls = append(calls, call)
+			} else {
+				c.sendError(tag.getCallID(), budget.ErrExhausted)
+			}
 		}
 	}
+	c.startWrites(calls)
+	clear(group.calls)
+	*group, c.writes = writeGroup{calls: group.calls[:0]}, nil
+	writeGroups.Put(group)
+}
+
+func (c *connection) startWrites(calls []meta.WriteCall) {
+	if len(calls) == 0 {
+		return
+	}
+	isBelowFairShare := c.memory.IsBelowFairShare()
+	for i := range calls {
+		calls[i].IsBelowFairShare = isBelowFairShare
+	}
+	c.service.config.Store.StartWrites(calls)
+}
+
+func (c *connection) startLargeWrite(call meta.WriteCall, tag writeTag, sizeBytes int) {
+	c.submitWrites()
+	memory := new(c.memory.NewWaitingReservation())
+	if !memory.Reserve(sizeBytes) {
+		c.sendError(tag.getCallID(), budget.ErrExhausted)
+		return
+	}
+	call.Callback = meta.WriteCallback{Receiver: &writeAnswers{conn: c, memory: memory}, Tag: uint64(tag)}
+	c.startWrites([]meta.WriteCall{call})
+}
+
+// writeAnswers is the meta.WriteReceiver of a connection's small writes, or of one large write.
+type writeAnswers struct {
+	conn *connection
+	// memory is that of the large write, or nil.
+	memory *budget.Reservation
+
+	mutex sync.Mutex
+	// open is the queued completion that takes further results, or nil.
+	open *writeReplies
+}
+
+// writeReplies is the completion of all writes that have finished while it was queued.
+type writeReplies struct {
+	answers *writeAnswers
+	results []meta.WriteResult
+	// heldBytes is the charge that remains after appendReply.
+	heldBytes int
+}
+
+var writeReplyPool = sync.Pool{New: func() any { return &writeReplies{} }}
+
+// FinishWrites implements meta.WriteReceiver.
+func (a *writeAnswers) FinishWrites(results []meta.WriteResult) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.open == nil {
+		a.open = writeReplyPool.Get().(*writeReplies)
+		a.open.answers = a
+		a.conn.queueCompletion(a.open)
+	}
+	a.open.results = append(a.open.results, results...)
+}
+
+func (w *writeReplies) appendReply(replies *responder) {
+	w.answers.mutex.Lock()
+	w.answers.open = nil
+	w.answers.mutex.Unlock()
+
+	// The client may send further writes as soon as it has these replies. One charge keeps the connection from counting as idle.
+	c, releasedBytes := w.answers.conn, 0
+	config := &c.service.config
+	for i := range w.results {
+		result := &w.results[i]
+		tag := writeTag(result.Callback.Tag)
+		releasedBytes, w.heldBytes = releasedBytes+w.heldBytes, tag.getChargedBytes()
+		if result.Err != nil {
+			replies.buffer = dataprotocol.AppendError(replies.buffer, tag.getCallID(), c.service.addCurrentRange(result.Err, result.Key))
+		} else {
+			replies.buffer = dataprotocol.AppendWriteReply(replies.buffer, tag.getCallID(), result.Timestamp, result.Sum, tag&incrementTag != 0)
+			if config.WriteLatency != nil {
+				config.WriteLatency.Observe(replies.takenAt.Sub(result.AdmittedAt).Seconds())
+			}
+		}
+		if len(replies.buffer) >= replies.freeBytes/2 {
+			c.memory.ReleaseWaiting(releasedBytes)
+			releasedBytes = 0
+			c.flushReplies(replies)
+		}
+	}
+	c.memory.ReleaseWaiting(releasedBytes)
 }
 
 // releaseMemory is the last use of w.
-func (w *deferredWrite) releaseMemory() {
-	if w.memory.Close(); cap(w.body) <= maxReusedBodyBytes {
-		w.conn = nil
-		deferredWrites.Put(w)
+func (w *writeReplies) releaseMemory() {
+	if w.answers.conn.memory.ReleaseWaiting(w.heldBytes); w.answers.memory != nil {
+		w.answers.memory.Close()
+	}
+	if clear(w.results); cap(w.results) <= maxReusedReplyCount {
+		*w = writeReplies{results: w.results[:0]}
+		writeReplyPool.Put(w)
 	}
 }

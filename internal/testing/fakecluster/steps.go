@@ -1,9 +1,6 @@
 package fakecluster
 
-import (
-	"github.com/tidemark-db/tidemark/internal/base/hlc"
-	"github.com/tidemark-db/tidemark/internal/base/meta"
-)
+import "github.com/tidemark-db/tidemark/internal/base/meta"
 
 // StepHandler answers a step of a transaction in place of a leaseholder. The fake store has no locks.
 type StepHandler func(request *meta.StepRequest) (meta.Vote, *meta.Error)
@@ -20,8 +17,4 @@ func (s store) ExecuteStep(rangeID meta.RangeID, request *meta.StepRequest, done
 		return
 	}
 	go func() { done((*s.stepHandler.Load())(request)) }()
-}
-
-func (store) Increment(_ meta.RangeID, _ *meta.Write, done func(hlc.Timestamp, int64, *meta.Error)) {
-	done(0, 0, meta.NewError(meta.CodeInvalidArgument, "the fake store has no increments"))
 }

@@ -221,15 +221,24 @@ func (s store) ResolveTimestamp(request *meta.Resolve, done func(meta.ResolveRes
 	time.AfterFunc(time.Duration(s.closingDelay.Load()), func() { done(result, nil) })
 }
 
-func (s store) Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
-	apply := func() (hlc.Timestamp, *meta.Error) { return s.applyWrite(rangeID, write) }
-	go func() {
-		if intercept := s.interceptor.Load(); intercept != nil && *intercept != nil {
-			done((*intercept)(write, apply))
-		} else {
-			done(apply())
+func (s store) StartWrites(calls []meta.WriteCall) {
+	for _, call := range calls {
+		if call.IsIncrement {
+			call.Fail(meta.NewError(meta.CodeInvalidArgument, "the fake store has no increments"))
+			continue
 		}
-	}()
+		write := call.Clone()
+		apply := func() (hlc.Timestamp, *meta.Error) { return s.applyWrite(call.RangeID, write) }
+		go func() {
+			result := meta.WriteResult{Callback: call.Callback, Key: write.Key}
+			if intercept := s.interceptor.Load(); intercept != nil && *intercept != nil {
+				result.Timestamp, result.Err = (*intercept)(write, apply)
+			} else {
+				result.Timestamp, result.Err = apply()
+			}
+			result.Deliver()
+		}()
+	}
 }
 
 func (s store) applyWrite(rangeID meta.RangeID, write *meta.Write) (hlc.Timestamp, *meta.Error) {

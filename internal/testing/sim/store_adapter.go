@@ -69,7 +69,19 @@ type storeInspection interface {
 	VisitViews(visit func(info meta.RangeInfo, closed, threshold hlc.Timestamp))
 }
 
-func (p *process) getStore() storeAdapter { return p.node.Store }
+// forwardingStore adds the forwarding methods.
+type forwardingStore struct{ *store.Store }
+
+func (s forwardingStore) Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
+	s.Increment(rangeID, write, func(timestamp hlc.Timestamp, _ int64, requestErr *meta.Error) { done(timestamp, requestErr) })
+}
+
+func (s forwardingStore) Increment(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, int64, *meta.Error)) {
+	callback := meta.NewWriteCallback(func(result meta.WriteResult) { done(result.Timestamp, result.Sum, result.Err) })
+	s.StartWrites([]meta.WriteCall{{RangeID: rangeID, Write: *write, Callback: callback}})
+}
+
+func (p *process) getStore() storeAdapter { return forwardingStore{p.node.Store} }
 
 // getStore requires a process.
 func (m *machine) getStore() storeAdapter { return m.process.getStore() }

@@ -41,6 +41,7 @@ func ListGroups() []Group {
 		{"Protocol rules", ruleMutations},
 		{"Replication without a Raft node", directReplicationMutations},
 		{"Credit between peers", creditMutations},
+		{"Rounds of writes", writeRoundMutations},
 		{"Elections without a Raft node", directElectionMutations},
 		{"Catch-up", catchUpMutations},
 		{"Common defects: wrong answers", wrongAnswerMutations},

@@ -9,7 +9,7 @@ var ruleMutations = []Mutation{
 		newEdit("kv/replica/state.go", "return max(s.Lease.Start, s.LastWrite)", "return s.LastWrite"),
 		newEdit("kv/store/takeover.go", "max(r.state.GetWriteLowerBound(), r.getProposalLease().Start)", "r.state.GetWriteLowerBound()")),
 	newMutation("A write is stamped beyond the liveness expiration", inPackage("testing/sim", "TestHolderWithAFastClockWritesBelowItsExpiration"),
-		newEdit("kv/store/write.go", "wt.clock.Next(lowerBound, wt.health.liveness.Expiration)", "wt.clock.Next(lowerBound, hlc.MaxTimestamp)")),
+		newEdit("kv/store/write.go", "wt.clock.NextAt(present, lowerBound, wt.health.liveness.Expiration)", "wt.clock.NextAt(present, lowerBound, hlc.MaxTimestamp)")),
 	newMutation("A condition is not evaluated at apply", randomSeeds,
 		newEdit("kv/replica/command_write.go", "if write.HasCondition {", "if false {")),
 

@@ -1,0 +1,119 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/prefetch"
+)
+
+// maxRoundDelay bounds how long a round waits for the sync in progress, so that a stalled disk still refuses writes.
+const maxRoundDelay = 20 * time.Millisecond
+
+// writeRounds takes the inbox's writes to their ranges. A round sorts them by range, and then stamps and logs those of a range
+// in one visit, straight from the inbox. Only a write that must wait is copied (journal/write-rounds.md).
+type writeRounds struct {
+	// dueAt is when the inbox's notification arrived, or zero if it needs no round.
+	dueAt hlc.Instant
+
+	// order has the low half of each write's range ID above its index in the round.
+	order []uint64
+	runs  []writeRun
+	// borrowed and pending are the memory of one run's writes during its visit.
+	borrowed []meta.Write
+	pending  []pendingWrite
+}
+
+// writeRun is the part of writeRounds.order that belongs to one range.
+type writeRun struct {
+	rangeID    meta.RangeID
+	start, end int32
+}
+
+func (wt *writer) requestRound() { wt.rounds.dueAt = wt.now }
+
+// getRoundDeadline returns when the next round starts, unless the log becomes ready sooner.
+func (wt *writer) getRoundDeadline() hlc.Instant {
+	if wt.rounds.dueAt == 0 {
+		return hlc.Never
+	}
+	return wt.rounds.dueAt.Add(maxRoundDelay)
+}
+
+// runRound runs a round if one is due. No entry could be synced before the log is ready, so until then the writes collect into fewer entries.
+func (wt *writer) runRound(isLogReady bool, process func(*localReplica)) {
+	rounds := &wt.rounds
+	if rounds.dueAt == 0 || !isLogReady && wt.now < wt.getRoundDeadline() {
+		return
+	}
+	writes, hasMore := wt.inbox.takeWrites()
+	if rounds.dueAt = 0; hasMore {
+		wt.postTask(wt.requestRound)
+	}
+	wt.sortByRange(writes)
+	prefetchedCount := 0
+	getReplica := func(run *writeRun) *localReplica { return wt.replicas.GetReplica(run.rangeID) }
+	for run := range visitPrefetched(rounds.runs, partsForMessages, getReplica) {
+		for ; prefetchedCount < min(int(run.end)+prefetch.GroupSize/4, len(writes)); prefetchedCount++ {
+			prefetch.LoadSlice(writes[uint32(rounds.order[prefetchedCount])].content)
+		}
+		count := int(run.end - run.start)
+		rounds.borrowed, rounds.pending = slices.Grow(rounds.borrowed[:0], count)[:count], rounds.pending[:0]
+		for i, position := range rounds.order[run.start:run.end] {
+			rounds.pending = append(rounds.pending, writes[uint32(position)].convertToPending(&rounds.borrowed[i]))
+		}
+		wt.serveRun(run.rangeID, rounds.pending, process)
+		clear(rounds.borrowed)
+		clear(rounds.pending)
+	}
+	wt.inbox.releaseWrites()
+}
+
+// sortByRange fills order and runs. The writes of a range keep their order.
+func (wt *writer) sortByRange(writes []inboxWrite) {
+	rounds := &wt.rounds
+	rounds.order, rounds.runs = rounds.order[:0], rounds.runs[:0]
+	for i := range writes {
+		w := &writes[i]
+		if w.rangeID == 0 {
+			if r := wt.replicas.findReplica(0, w.getKey()); r != nil {
+				w.rangeID = r.getRangeID()
+			}
+		}
+		rounds.order = append(rounds.order, uint64(w.rangeID)<<32|uint64(i))
+	}
+	slices.Sort(rounds.order)
+	for i, position := range rounds.order {
+		if rangeID := writes[uint32(position)].rangeID; i == 0 || rangeID != rounds.runs[len(rounds.runs)-1].rangeID {
+			rounds.runs = append(rounds.runs, writeRun{rangeID: rangeID, start: int32(i)})
+		}
+		rounds.runs[len(rounds.runs)-1].end = int32(i + 1)
+	}
+}
+
+// serveRun queues writes at their replica, and processes it. It retains neither the slice nor what the writes borrow.
+func (wt *writer) serveRun(rangeID meta.RangeID, writes []pendingWrite, process func(*localReplica)) {
+	r := wt.replicas.GetReplica(rangeID)
+	if r == nil || !r.isInstalled() {
+		requestErr := wt.replicas.newNoReplicaError(rangeID)
+		for i := range writes {
+			wt.results.finishWrite(&writes[i], 0, requestErr)
+		}
+		return
+	}
+	canBorrow := r.waiting == nil && !slices.ContainsFunc(writes, func(w pendingWrite) bool { return w.step != nil })
+	waiting := wt.waiting.openWaiting(r)
+	if !canBorrow {
+		waiting.addWrites(writes)
+		wt.scheduler.enqueueReplica(r)
+		return
+	}
+	waiting.writes = writes
+	if process(r); r.waiting != nil {
+		remaining := r.waiting.writes
+		r.waiting.writes = r.waiting.firstWrites[:0]
+		r.waiting.addWrites(remaining)
+	}
+}
