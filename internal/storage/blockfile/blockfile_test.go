@@ -76,6 +76,9 @@ func drawTimestamp(t *rapid.T) hlc.Timestamp {
 
 // requireRow checks that a move has reached the first of expected, or the end if there is none.
 func requireRow(t *rapid.T, c *Cursor, isValid bool, expected []row) {
+	if isValid && c.LargeValue != nil {
+		c.Value = c.ReadLargeValue(c.LargeValue)
+	}
 	testkit.RequireNoError(t, c.Err)
 	if actual := (row{c.Key, c.Version}); isValid != (len(expected) > 0) || isValid && actual.String() != expected[0].String() {
 		t.Fatalf("the move returned %t at %v, expected %v", isValid, actual, expected[:min(len(expected), 1)])
@@ -204,6 +207,7 @@ func writeSampleFile(t *testing.T) (engine.Iterator, []File) {
 		{[]byte("a"), Version{Timestamp: 400, Value: []byte("v"), ExpiresAt: 900}},
 		{[]byte("a"), Version{Timestamp: 300, Value: []byte("v")}},
 		{[]byte("b"), Version{Timestamp: 200, Value: []byte("w")}},
+		{[]byte("c"), Version{Timestamp: 100, Value: make([]byte, 16*blocksPerLargeValue)}},
 	}, Options{BlockBytes: 16, FileBytes: 1 << 20, HasFilters: true})
 }
 
@@ -211,8 +215,10 @@ func TestScanDetectsDamageOfAnyByte(t *testing.T) {
 	view, files := writeSampleFile(t)
 	for offset := range files[0].Index.End {
 		c := OpenCursor(damagedView{view, offset}, files)
-		for isValid := c.Seek(nil, hlc.MaxTimestamp); isValid; {
-			isValid = c.MoveToNext()
+		for isValid := c.Seek(nil, hlc.MaxTimestamp); isValid; isValid = c.MoveToNext() {
+			if c.LargeValue != nil {
+				c.ReadLargeValue(c.LargeValue)
+			}
 		}
 		if c.Err == nil {
 			t.Errorf("the scan missed the damage at offset %d", offset)

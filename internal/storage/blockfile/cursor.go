@@ -23,6 +23,8 @@ type Cursor struct {
 	// Key and Version are valid until the next move.
 	Key []byte
 	Version
+	// LargeValue is nil, or else replaces Value.
+	LargeValue *LargeValue
 	// Span bounds the keys. It is set before the first move, and never for FindVersion.
 	Span meta.Span
 	// MaxTimestamp, unless it is zero, lets the moves omit the blocks whose versions are all above it.
@@ -35,9 +37,9 @@ type Cursor struct {
 	view  engine.Iterator
 	files []File
 	// index is that of the file at fileIndex, unless that is negative. Its blocks of keys after lastBlockIndex are beyond Span.
-	fileIndex, lastBlockIndex int
-	index                     index
-	keys, overwritten         streamReader
+	fileIndex, lastBlockIndex      int
+	index                          index
+	keys, overwritten, largeValues streamReader
 	// entryOffset is where Key starts in its block. series has its overwritten versions, and isOverwritten is true at one of them.
 	entryOffset   int
 	series        overwrittenSeries
@@ -59,6 +61,7 @@ func (c *Cursor) SetFiles(files []File) { c.files, c.fileIndex = files, -1 }
 func (c *Cursor) Close() {
 	c.keys.closeStream()
 	c.overwritten.closeStream()
+	c.largeValues.closeStream()
 	*c = Cursor{keys: c.keys, overwritten: c.overwritten}
 	cursorPool.Put(c)
 }
@@ -158,6 +161,31 @@ func (c *Cursor) GetOldestTimestamp() hlc.Timestamp {
 		return c.series.oldest
 	}
 	return c.Timestamp
+}
+
+// ReadLargeValue takes that of any cursor of the same view. The result is valid until the next call, and nil after an error.
+func (c *Cursor) ReadLargeValue(v *LargeValue) []byte {
+	s := &c.largeValues
+	if s.reader == nil {
+		s.reader = c.view.NewFileReader()
+	}
+	if !c.checkError(s.readBlock(v.block)) {
+		return nil
+	}
+	return s.block
+}
+
+// finishEntry follows the decoding of a version from s.
+func (c *Cursor) finishEntry(s *streamReader, flags byte) bool {
+	var err error
+	if c.LargeValue = nil; flags&flagLargeValue != 0 {
+		c.LargeValue, err = decodeLargeValue(s.file, c.Value)
+		c.Value = nil
+	}
+	if err != nil || s.nextOffset > len(s.block) {
+		return c.checkError(s.reportInvalidBlock())
+	}
+	return true
 }
 
 func (c *Cursor) checkError(err error) (isValid bool) {
@@ -269,7 +297,7 @@ func (c *Cursor) readKey() bool {
 		offset = c.series.decodeSeries(s.block, offset)
 	}
 	c.Key, s.nextOffset = key, offset
-	return c.checkError(s.checkEntry())
+	return c.finishEntry(s, flags)
 }
 
 // seekTimestamp moves on to the newest version of Key at or below at, if there is one.
@@ -312,6 +340,7 @@ func (c *Cursor) readOverwritten() bool {
 	if s.nextOffset == len(s.block) && !c.checkError(s.loadBlock(s.blockIndex+1)) {
 		return false
 	}
-	_, s.nextOffset = c.decodeVersion(s.block, s.nextOffset)
-	return c.checkError(s.checkEntry())
+	var flags byte
+	flags, s.nextOffset = c.decodeVersion(s.block, s.nextOffset)
+	return c.finishEntry(s, flags)
 }

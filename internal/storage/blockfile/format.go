@@ -2,6 +2,7 @@
 //
 // A file has two streams of blocks. The stream of keys has each key with its newest version. The stream of overwritten
 // versions has all others, without their keys. So a read above a key's newest version never loads the older ones.
+// A large value is a block of its own, so that a cursor over many files holds only the one that its caller needs.
 // The index at the end of a file is used as it is stored. ../README.md has the format.
 package blockfile
 
@@ -24,6 +25,22 @@ type Version struct {
 	// ExpiresAt is zero if the value does not expire.
 	ExpiresAt   hlc.Timestamp
 	IsTombstone bool
+}
+
+// LargeValue locates a value that is a block of its own.
+type LargeValue struct {
+	block     engine.Extent
+	SizeBytes int
+}
+
+func (v *LargeValue) appendTo(buffer []byte) []byte {
+	return wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, v.block.Start), v.block.End), v.SizeBytes)
+}
+
+func decodeLargeValue(file engine.FileID, encoded []byte) (*LargeValue, error) {
+	d := wire.NewDecoder(encoded)
+	block := engine.Extent{File: file, Start: wire.ReadInt[uint64](d), End: wire.ReadInt[uint64](d)}
+	return &LargeValue{block: block, SizeBytes: wire.ReadInt[int](d)}, d.Finish()
 }
 
 // File describes one file. The files of a sorted run are in key order, and all versions of a key are in one of them.
@@ -64,6 +81,8 @@ const (
 	flagExpiry
 	// flagOverwrites means that an overwrittenSeries follows the value.
 	flagOverwrites
+	// flagLargeValue means that the location of the value is stored in its place.
+	flagLargeValue
 )
 
 var (

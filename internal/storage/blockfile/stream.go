@@ -58,6 +58,11 @@ func (s *streamReader) loadBlock(index int) error {
 		s.readEnd = s.findReadAheadEnd(index, extent.Start+min(readAheadFactor*s.seriesBytes, maxReadAheadBytes))
 	}
 	s.blockIndex, s.seriesBytes = index, s.seriesBytes+extent.End-extent.Start
+	return s.readBlock(extent)
+}
+
+// readBlock sets block to the verified content of extent.
+func (s *streamReader) readBlock(extent engine.Extent) error {
 	stored, err := s.reader.ReadBytes(extent, s.readEnd)
 	if err != nil {
 		return err
@@ -66,7 +71,7 @@ func (s *streamReader) loadBlock(index int) error {
 		s.block, err = s.decompressBlock(stored)
 	}
 	if err != nil {
-		return s.reader.ReportCorruption(s.file, err)
+		return s.reader.ReportCorruption(extent.File, err)
 	}
 	return nil
 }
@@ -93,14 +98,6 @@ func (s *streamReader) decompressBlock(stored []byte) (content []byte, err error
 		return s.decompressed, err
 	}
 	return nil, errInvalidBlock
-}
-
-// checkEntry follows the decoding of an entry.
-func (s *streamReader) checkEntry() error {
-	if s.nextOffset > len(s.block) {
-		return s.reportInvalidBlock()
-	}
-	return nil
 }
 
 func (s *streamReader) reportInvalidBlock() error {

@@ -23,6 +23,8 @@ const (
 
 	// A stream is written in chunks of blocksPerChunk times Options.BlockBytes, within which a scan can read ahead.
 	blocksPerChunk = 64
+	// A value is large from blocksPerLargeValue times Options.BlockBytes. Reading it alone is then as fast as reading ahead.
+	blocksPerLargeValue = 32
 	// A separator can be as long as a key, so a block has at least minKeysPerBlock times that length.
 	minKeysPerBlock = 8
 	// A block is compressed if that saves a savedShareDivisor-th. Otherwise the next skippedBlockCount are not tried.
@@ -48,7 +50,9 @@ type Writer struct {
 	output                    engine.FileWriter
 	writtenBytes, targetBytes int64
 	keys, overwritten         streamWriter
-	filter                    sstable.FilterWriter
+	// largeValues writes each block at once, and keeps no handle.
+	largeValues streamWriter
+	filter      sstable.FilterWriter
 	// separators has one after the other, each up to an element of separatorEnds.
 	separators    []byte
 	separatorEnds []int
@@ -103,7 +107,7 @@ func (w *Writer) AddKey(key []byte, v *Version) {
 	}
 	s.chunk = append(binary.AppendUvarint(s.chunk, uint64(len(key))), key...)
 	w.lastKey, w.flagsOffset = append(w.lastKey[:0], key...), len(s.chunk)
-	if s.chunk = appendVersion(s.chunk, v); w.filter != nil {
+	if w.addVersion(s, v); w.filter != nil {
 		w.filter.AddKey(key)
 	}
 }
@@ -120,7 +124,25 @@ func (w *Writer) AddOverwritten(v *Version) {
 	if w.series.lastBlock = s.handles.getCount(); w.series.oldest == 0 {
 		w.series.firstBlock, w.series.firstOffset = w.series.lastBlock, s.getBlockBytes()
 	}
-	w.series.oldest, s.chunk = v.Timestamp, appendVersion(s.chunk, v)
+	w.series.oldest = v.Timestamp
+	w.addVersion(s, v)
+}
+
+func (w *Writer) addVersion(s *streamWriter, v *Version) {
+	if len(v.Value) < blocksPerLargeValue*w.options.BlockBytes {
+		s.chunk = appendVersion(s.chunk, v)
+		return
+	}
+	large, located, flagsOffset := &w.largeValues, *v, len(s.chunk)
+	large.chunk, large.handles, large.writtenCount = append(large.chunk, v.Value...), large.handles[:0], 0
+	if w.finishBlock(large); len(large.chunk) > 0 {
+		w.writeChunk(large)
+	}
+	location := LargeValue{SizeBytes: len(v.Value)}
+	location.block.Start, location.block.End = large.handles.getBounds(0)
+	located.Value = location.appendTo(nil)
+	s.chunk = appendVersion(s.chunk, &located)
+	s.chunk[flagsOffset] |= flagLargeValue
 }
 
 // Finish returns all files, which are synced. No call may follow it.

@@ -78,10 +78,10 @@ type runSource struct {
 }
 
 func (s *runSource) seek(key []byte, at hlc.Timestamp) *item {
-	target := item{key, Version{Timestamp: at}}
+	target := item{key: key, Version: Version{Timestamp: at}}
 	return s.moveTo(sort.Search(len(s.run), func(index int) bool {
 		r := s.layer.getRecord(s.run[index])
-		return compareItems(&item{r.getKey(), Version{Timestamp: r.getTimestamp()}}, &target) >= 0
+		return compareItems(&item{key: r.getKey(), Version: Version{Timestamp: r.getTimestamp()}}, &target) >= 0
 	}))
 }
 

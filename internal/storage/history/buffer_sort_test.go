@@ -44,7 +44,7 @@ func TestSortOrdersAscendingBatches(t *testing.T) {
 		})
 		actual := b.listPositions(0, b.pending.end)
 		expected := slices.SortedFunc(slices.Values(actual), func(x, y position) int {
-			return compareItems(&item{b.getRecord(x).getKey(), b.getRecord(x).getVersion()}, &item{b.getRecord(y).getKey(), b.getRecord(y).getVersion()})
+			return compareItems(&item{key: b.getRecord(x).getKey(), Version: b.getRecord(x).getVersion()}, &item{key: b.getRecord(y).getKey(), Version: b.getRecord(y).getVersion()})
 		})
 		if b.sortPositions(actual); !slices.Equal(actual, expected) {
 			t.Errorf("the records are not sorted if batches start %d keys apart", distance)

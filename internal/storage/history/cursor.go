@@ -104,7 +104,10 @@ func (v *view) closeClones() {
 	for _, cursor := range v.fileCursors {
 		cursor.Close()
 	}
-	v.clones, v.fileCursors = nil, nil
+	if v.fileLookup != nil {
+		v.fileLookup.Close()
+	}
+	v.clones, v.fileCursors, v.fileLookup = nil, nil, nil
 }
 
 // Cursor reads the versions in a span as of its creation: keys ascending, each key's newest version first.
@@ -135,11 +138,9 @@ func (c *Cursor) Err() error { return c.err }
 
 // Close returns the first error that the cursor met. After one, its results must be discarded.
 func (c *Cursor) Close() error {
-	if c.closeClones(); c.fileLookup != nil {
-		c.fileLookup.Close()
-	}
+	c.closeClones()
 	releaseBuffers(c.buffers)
-	c.IsValid, c.buffers, c.fileLookup = false, nil, nil
+	c.IsValid, c.buffers = false, nil
 	return cmp.Or(c.err, c.lookup.iterator.Close())
 }
 
@@ -226,5 +227,8 @@ func (c *Cursor) finishMove(found *item) bool {
 	if c.Version, c.IsNewKey = found.Version, !wasValid || !bytes.Equal(found.key, c.Key); c.IsNewKey {
 		c.Key = append(c.Key[:0], found.key...)
 	}
-	return true
+	if found.largeValue != nil {
+		c.readLargeValue(found.largeValue)
+	}
+	return c.IsValid
 }

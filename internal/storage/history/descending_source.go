@@ -59,6 +59,6 @@ func (s *runSource) moveToPrevious() *item {
 		return nil
 	}
 	r := s.layer.getRecord(s.run[s.index])
-	s.item = item{r.getKey(), r.getVersion()}
+	s.item = item{key: r.getKey(), Version: r.getVersion()}
 	return &s.item
 }

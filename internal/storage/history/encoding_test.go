@@ -15,8 +15,8 @@ func FuzzKeyOrder(f *testing.F) {
 	f.Add([]byte("sixsix"), int64(5), []byte("a"), int64(1))
 	format := sortedRunID(1).getFormat()
 	f.Fuzz(func(t *testing.T, keyA []byte, timestampA int64, keyB []byte, timestampB int64) {
-		a := item{keyA, Version{Timestamp: hlc.Timestamp(max(timestampA, 1))}}
-		b := item{keyB, Version{Timestamp: hlc.Timestamp(max(timestampB, 1))}}
+		a := item{key: keyA, Version: Version{Timestamp: hlc.Timestamp(max(timestampA, 1))}}
+		b := item{key: keyB, Version: Version{Timestamp: hlc.Timestamp(max(timestampB, 1))}}
 		encoded, prefix := format.appendKey(nil, a.key, a.Timestamp), format.appendPrefix(nil, a.key)
 		requireEqual(t, bytes.Compare(encoded, format.appendKey(nil, b.key, b.Timestamp)), compareItems(&a, &b))
 		requireEqual(t, engine.GetPrefixLength(encoded), len(prefix))

@@ -8,17 +8,40 @@ import (
 	"github.com/tidemark-db/tidemark/internal/storage/blockfile"
 )
 
-// findInFiles lets one cursor serve the lookups in all sorted runs.
-func (v *view) findInFiles(files []blockfile.File, key []byte, at hlc.Timestamp, usesFilter bool) Version {
+// getFileLookup returns the one cursor that serves the lookups and the large values of all sorted runs.
+func (v *view) getFileLookup() *blockfile.Cursor {
 	if v.fileLookup == nil {
-		v.fileLookup = blockfile.OpenCursor(v.lookup.iterator, files)
+		v.fileLookup = blockfile.OpenCursor(v.lookup.iterator, nil)
 	}
-	c := v.fileLookup
-	if c.SetFiles(files); c.FindVersion(key, at, usesFilter) {
-		return Version(c.Version)
+	return v.fileLookup
+}
+
+func (v *view) findInFiles(files []blockfile.File, key []byte, at hlc.Timestamp, usesFilter bool) Version {
+	c := v.getFileLookup()
+	c.SetFiles(files)
+	isFound := c.FindVersion(key, at, usesFilter)
+	if isFound && c.LargeValue != nil {
+		c.Value = c.ReadLargeValue(c.LargeValue)
 	}
-	v.err = cmp.Or(v.err, c.Err)
-	return Version{}
+	if v.err = cmp.Or(v.err, c.Err); !isFound || c.Err != nil {
+		return Version{}
+	}
+	return Version(c.Version)
+}
+
+// readLargeValue sets Value, which is valid until the next move or lookup in a sorted run.
+func (c *Cursor) readLargeValue(location *blockfile.LargeValue) {
+	lookup := c.getFileLookup()
+	c.Value = lookup.ReadLargeValue(location)
+	c.err = cmp.Or(c.err, lookup.Err)
+	c.IsValid = c.err == nil
+}
+
+func (i *item) getValueBytes() int {
+	if i.largeValue != nil {
+		return i.largeValue.SizeBytes
+	}
+	return len(i.Value)
 }
 
 // fileSource reads the block files of a sorted run within span.
@@ -61,7 +84,7 @@ func (s *fileSource) finishMove(isValid bool) *item {
 		s.view.err = cmp.Or(s.view.err, c.Err)
 		return nil
 	}
-	s.key, s.Version = c.Key, Version(c.Version)
+	s.key, s.Version, s.largeValue = c.Key, Version(c.Version), c.LargeValue
 	return &s.item
 }
 

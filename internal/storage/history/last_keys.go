@@ -64,7 +64,7 @@ type descendingHead struct {
 func (h *descendingHead) skipKey(c *ScanCursor, key []byte) (valueBytes int) {
 	const unreadValueBytes = meta.MaxValueBytes / 16
 	for stepCount := 0; h.item != nil && bytes.Equal(h.key, key); stepCount++ {
-		if valueBytes = max(valueBytes, len(h.Value)); stepCount == maxStepCount {
+		if valueBytes = max(valueBytes, h.getValueBytes()); stepCount == maxStepCount {
 			h.skipHidden(c, h.source.seekBefore(key))
 			return max(valueBytes, unreadValueBytes)
 		}

@@ -71,7 +71,7 @@ func (m *storeMachine) fillStage(t *rapid.T, stage *Stage, span meta.Span) {
 	for range rapid.IntRange(1, 3).Draw(t, "roundCount") {
 		for _, key := range append(drawSortedKeys(t, 10), span.Start) {
 			if span.ContainsKey(key) {
-				items = append(items, &item{key, m.newStagedVersion(t, key)})
+				items = append(items, &item{key: key, Version: m.newStagedVersion(t, key)})
 			}
 		}
 		if deleted := clipSpan(drawSpan(t), span); deleted.EndsAfter(deleted.Start) && span.ContainsSpan(deleted) {

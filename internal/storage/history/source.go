@@ -5,12 +5,15 @@ import (
 	"cmp"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/storage/blockfile"
 )
 
 // item is a version with its key.
 type item struct {
 	key []byte
 	Version
+	// largeValue is nil, or else replaces Value. A Cursor reads it, so that the sources of a merge do not each hold one.
+	largeValue *blockfile.LargeValue
 }
 
 // compareItems orders by ascending key, and then by descending timestamp.

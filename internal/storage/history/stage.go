@@ -84,7 +84,7 @@ func (s *Stage) AddVersion(key []byte, v Version) {
 	last := &s.base.last
 	s.writeLastVersion(!bytes.Equal(last.key, key))
 	v.Value = append(last.Value[:0], v.Value...)
-	*last = item{append(last.key[:0], key...), v}
+	*last = item{key: append(last.key[:0], key...), Version: v}
 }
 
 func (s *Stage) hasOwnSortedRun() bool {
@@ -94,7 +94,7 @@ func (s *Stage) hasOwnSortedRun() bool {
 func (s *Stage) addAboveBase(key []byte, v Version) {
 	if s.bufferedBytes += int64(itemOverheadBytes + len(key) + len(v.Value)); !s.hasOwnSortedRun() {
 		v.Value = bytes.Clone(v.Value)
-		s.buffered = append(s.buffered, item{bytes.Clone(key), v})
+		s.buffered = append(s.buffered, item{key: bytes.Clone(key), Version: v})
 		return
 	}
 	s.moveBufferedTo(s.output)

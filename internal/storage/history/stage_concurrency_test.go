@@ -29,9 +29,9 @@ func listStagedItems(spanIndex int) (items []item) {
 	for index := range stagedKeyCount {
 		key := []byte{byte(spanIndex), byte(index)}
 		if index%(2*spanIndex+1) == 0 {
-			items = append(items, item{key, Version{Timestamp: 2, Value: key}})
+			items = append(items, item{key: key, Version: Version{Timestamp: 2, Value: key}})
 		}
-		items = append(items, item{key, Version{Timestamp: 1, Value: key, ExpiresAt: hlc.Timestamp(index%2) * 1000}})
+		items = append(items, item{key: key, Version: Version{Timestamp: 1, Value: key, ExpiresAt: hlc.Timestamp(index%2) * 1000}})
 	}
 	return items
 }
@@ -44,7 +44,7 @@ func checkStagedSpan(s *Store, spanIndex int, mayBeEmpty bool) error {
 	}
 	var actual []item
 	for c.SeekKey(nil); c.IsValid; c.MoveToNextVersion() {
-		actual = append(actual, item{slices.Clone(c.Key), Version{c.Timestamp, slices.Clone(c.Value), c.ExpiresAt, c.IsTombstone}})
+		actual = append(actual, item{key: slices.Clone(c.Key), Version: Version{c.Timestamp, slices.Clone(c.Value), c.ExpiresAt, c.IsTombstone}})
 	}
 	if err := c.Close(); err != nil || mayBeEmpty && len(actual) == 0 || fmt.Sprint(actual) == fmt.Sprint(listStagedItems(spanIndex)) {
 		return err
