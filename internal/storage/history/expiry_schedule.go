@@ -40,7 +40,7 @@ type expirySchedule struct {
 	// because each attempt needs a flush, which adds a sorted run. It is zero after a complete one.
 	isPartial bool
 	backoff   time.Duration
-	// estimate is zero until the first expiry, which is therefore never postponed.
+	// estimate is zero until the first expiry, which is therefore postponed only by a bulk load.
 	estimate spaceEstimate
 	// The estimate is outdated from nextEstimateAt on, or once the store's lastID exceeds estimatedID.
 	nextEstimateAt hlc.Instant
@@ -93,8 +93,9 @@ func (s *expirySchedule) hasPeriodEnded(c Conditions) bool {
 
 func (s *expirySchedule) isExpiryWorthwhile(threshold hlc.Timestamp) bool {
 	config, layers, baseBytes := &s.store.config, s.store.layers.Load(), s.estimate.baseBytes
+	loadBytes := measureBulkLoad(layers.sortedRuns, threshold)
 	// The rewrite of a small base costs less than a flush.
-	if baseBytes <= config.BufferBytes || s.estimate.freedBytes >= baseBytes/freedShareDivisor {
+	if dataBytes := baseBytes + loadBytes; dataBytes <= config.BufferBytes || s.estimate.freedBytes >= dataBytes/freedShareDivisor {
 		return true
 	}
 	var expiredBytes int64
@@ -115,5 +116,5 @@ func (s *expirySchedule) isExpiryWorthwhile(threshold hlc.Timestamp) bool {
 	// The share varies by an eighth between nodes, because replicas fill at the same rate.
 	divisor := mergeShareDivisor - mergeShareDivisor/8 + int64(s.randomSeed%(mergeShareDivisor/4+1))
 	isJoinNear := len(layers.sortedRuns) >= config.MaxSortedRunCount*9/8
-	return expiredBytes >= baseBytes/divisor || isJoinNear && expiredBytes >= baseBytes/minMergeShareDivisor
+	return loadBytes == 0 && expiredBytes >= baseBytes/divisor || isJoinNear && expiredBytes >= baseBytes/minMergeShareDivisor
 }

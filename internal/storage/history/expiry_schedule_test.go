@@ -208,3 +208,36 @@ func TestPostponedExpiryLeavesFewSortedRuns(t *testing.T) {
 	}
 	requireEqual(t, s.maintainer.GetCounts().ExpiryCount, 1)
 }
+
+func TestExpiryWaitsForTheEndOfABulkLoad(t *testing.T) {
+	const rowsPerFlush, flushInterval = 100, 4
+	loadRows := func(s *maintainedStore, flushCount int, suffix func(flush int) []byte) (expiryCount uint64) {
+		before := s.maintainer.GetCounts().ExpiryCount
+		for flush := range flushCount {
+			for index := range rowsPerFlush {
+				key := append(formatEventKey(index*scheduleRowCount/rowsPerFlush), suffix(flush)...)
+				s.AddVersion(key, Version{Timestamp: s.getTimestamp() + 2, Value: make([]byte, scheduleValueBytes)})
+			}
+			for range flushInterval {
+				s.advanceTime(true)
+			}
+		}
+		return s.maintainer.GetCounts().ExpiryCount - before
+	}
+	newKey, existingKey := func(flush int) []byte { return []byte{byte(flush)} }, func(int) []byte { return nil }
+
+	s := newMaintainedStore(t, nil)
+	requireEqual(t, loadRows(s, 30, newKey), 0)
+	requireEqual(t, s.waitForExpiry(time.Hour) <= 2*scheduleRetention, true)
+	requireEqual(t, sumSizes(s.layers.Load().sortedRuns) < scheduleValueBytes, true)
+
+	s = newMaintainedStore(t, nil)
+	requireEqual(t, loadRows(s, 70, newKey), 2)
+	requireEqual(t, s.maintainer.GetCounts().JoinCount, 0)
+
+	requireEqual(t, loadRows(newMaintainedStore(t, nil), 30, existingKey) > 2, true)
+
+	s = newMaintainedStore(t, nil)
+	s.changeRows(scheduleRowCount/50, Version{IsTombstone: true})
+	requireEqual(t, loadRows(s, int(2*scheduleRetention/scheduleTick/flushInterval), newKey) > 0, true)
+}

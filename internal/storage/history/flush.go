@@ -18,6 +18,8 @@ type Flush struct {
 	output  *sortedRunWriter
 	written *sortedRun // nil if the buffer held no version for it, range tombstone or fence
 	base    baseFlush
+	// isFull is true if the size of the buffer has caused the flush.
+	isFull bool
 }
 
 // Seal commits the pending changes, and directs later ones to a new write buffer.
@@ -28,7 +30,7 @@ func (s *Store) Seal() *Flush {
 		panic("history: Seal is called while a flush is in progress")
 	}
 	s.lastID++
-	flush := &Flush{store: s, sealed: s.active, id: s.lastID, output: s.newSortedRunWriter(s.lastID)}
+	flush := &Flush{store: s, sealed: s.active, id: s.lastID, output: s.newSortedRunWriter(s.lastID), isFull: s.NeedsFlush()}
 	flush.planBaseFlush()
 	s.active = s.newBufferPair()
 	s.publishLayers([]*bufferPair{s.active, flush.sealed}, layers.sortedRuns)
@@ -53,7 +55,8 @@ func (f *Flush) Write() (err error) {
 	}
 	defer func() { err = cmp.Or(err, older.Close()) }()
 	versions, unversioned := f.sealed.versions.getLayer(), f.sealed.unversioned.getLayer()
-	older.layers = append(appendSortedRuns(nil, layers.sortedRuns), tableLayer{baseFormat{}})
+	olderLayers := append(appendSortedRuns(nil, layers.sortedRuns), baseLayer)
+	older.layers = olderLayers
 	fences := older.selectHidingFences(versions.cut.fences)
 	ingestion := f.store.storage.NewIngestion()
 	defer ingestion.Discard()
@@ -81,6 +84,8 @@ func (f *Flush) Write() (err error) {
 	for c := versions.openRun(remaining); c.IsValid; c.MoveToNextVersion() {
 		output.addVersion(c.Key, c.Version)
 	}
+	older.layers = olderLayers
+	output.isBulkLoad = f.isBulkLoad(older, &output.samples.values)
 	summaries := ingestion.NewTableWriter()
 	if f.written, err = output.finishSortedRun(summaries, f.id.makeRank()); err != nil || older.err != nil {
 		return err

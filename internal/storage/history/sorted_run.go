@@ -70,6 +70,8 @@ type sortedRun struct {
 	tombstones *tombstoneTree
 	// samples is nil if the sorted run was loaded by Open, or is incomplete.
 	samples *versionSamples
+	// isBulkLoad is true only for the result of a flush since Open.
+	isBulkLoad bool
 }
 
 type keyInterval struct{ first, last []byte }

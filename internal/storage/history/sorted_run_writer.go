@@ -125,7 +125,7 @@ func (w *sortedRunWriter) finishSortedRun(summaries engine.TableWriter, r rank) 
 	}
 	finished, err := w.saveSummary(summaries, r)
 	if finished != nil {
-		finished.samples = w.samples
+		finished.samples, finished.isBulkLoad = w.samples, w.isBulkLoad
 	}
 	return finished, err
 }

@@ -1,0 +1,42 @@
+package history
+
+import (
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+)
+
+// Many clients that load rows at once leave sorted runs of new keys, each of which spans the whole key space.
+// Their merge frees nothing. One merge of all writes each row to the base once, but several overlap, and are then compacted.
+// So an expiry waits for the end of such a load. journal/bulk-loads.md has the measurements.
+
+// A sorted run is part of a load if it has filled a write buffer, and at most maxReplacingCount of loadSampleCount values replace another.
+const loadSampleCount, maxReplacingCount = 16, 1
+
+// isBulkLoad reads a few rows of older, which has the layers below the flush.
+func (f *Flush) isBulkLoad(older *Cursor, sample *versionSample) bool {
+	if !f.isFull || len(sample.versions) < loadSampleCount {
+		return false
+	}
+	replacingCount := 0
+	for index := 0; index < loadSampleCount && replacingCount <= maxReplacingCount; index++ {
+		sampled := sample.versions[index*len(sample.versions)/loadSampleCount]
+		previous := f.sealed.versions.getLayer().findVersion(&older.view, sampled.key, sampled.timestamp-1)
+		if previous.Timestamp != 0 || older.SeekVersion(sampled.key, hlc.MaxTimestamp) {
+			replacingCount++
+		}
+	}
+	return replacingCount <= maxReplacingCount
+}
+
+// measureBulkLoad returns the size of the sorted runs of a load. It is zero if all have expired, or they are the smaller part.
+func measureBulkLoad(sortedRuns []*sortedRun, threshold hlc.Timestamp) (sizeBytes int64) {
+	var newest hlc.Timestamp
+	for _, g := range sortedRuns {
+		if g.isBulkLoad {
+			sizeBytes, newest = sizeBytes+g.sizeBytes, max(newest, g.newest)
+		}
+	}
+	if newest <= threshold || sizeBytes < sumSizes(sortedRuns)/2 {
+		return 0
+	}
+	return sizeBytes
+}
