@@ -32,7 +32,9 @@ type releasedVersion struct {
 func TestDataOfEachReleaseOpensWhole(t *testing.T) {
 	testkit.SkipIfShort(t)
 	t.Parallel()
-	for _, name := range []string{"8f6abe5-killed", "8f6abe5-stopped", "697212c-killed", "5fbf26e-killed"} {
+	for _, name := range []string{
+		"8f6abe5-killed", "8f6abe5-stopped", "697212c-killed", "5fbf26e-killed", "2d09ae0-killed", "27f54bb-killed", "9720c0a-killed",
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			archive, err := filepath.Abs(filepath.Join("testdata", "releases", name+".tar.gz"))
