@@ -190,6 +190,23 @@ func TestDecommission(t *testing.T) {
 	}
 }
 
+func TestStoppingNodeSavesALongLogInACheckpoint(t *testing.T) {
+	const valueCount = 20
+	n := startCluster(t, 1)[0]
+	value := strings.Repeat("x", meta.MaxValueBytes)
+	for range valueCount {
+		n.putValue("key", value)
+	}
+	countFiles := func() int {
+		return len(requireValue(filepath.Glob(filepath.Join(n.config.DataDirectory, "store", "engine", "*.run"))))
+	}
+	countBefore := countFiles()
+	if stopNodes(n); countFiles() <= countBefore {
+		t.Errorf("the node has %d block files after its stop, expected more than %d", countFiles(), countBefore)
+	}
+	n.startNode().waitForLocalValue("key", value)
+}
+
 func TestLostManifestDeletesNoTable(t *testing.T) {
 	n := startCluster(t, 1)[0]
 	stopNodes(n)

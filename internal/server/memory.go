@@ -50,8 +50,9 @@ const minBacklogBytes = 8 << 20
 // minBaseFlushBufferBytes is the write buffer from which store.Config.FlushesToBase is set. A smaller one fills no table.
 const minBaseFlushBufferBytes = 16 << 20
 
-// maxBufferBytes bounds the log that a restart replays, to about 4 s. A larger buffer would save joins (journal/write-amplification.md).
-const maxBufferBytes = 512 << 20
+// maxBufferBytes bounds the log that a restart replays, to about 5 s after a crash. A smaller buffer needs smaller merges,
+// and so more compactions (journal/write-amplification.md).
+const maxBufferBytes = 1 << 30
 
 // The log, the ballast and a merge's slice are each a multiple of the write buffer.
 // So it exceeds smallDiskBufferBytes only up to a diskShareDivisor-th of the disk.

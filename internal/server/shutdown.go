@@ -50,6 +50,7 @@ func (p *process) shutDown(ctx context.Context, front *frontend, r *runningNode)
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { r.cache.saveWorkingSet(graceContext, 0) })
+	group.Go(func() { r.shortenReplay(graceContext) })
 	context.AfterFunc(graceContext, func() { close(front.streamsEnded) })
 	front.finishRequests(ctx)
 	front.waitForInlineGets(ctx)
@@ -105,6 +106,13 @@ func (r *runningNode) waitForHandover(ctx context.Context) bool {
 func (r *runningNode) tryDisableLeading(ctx context.Context) bool {
 	isDisabled, err := eventloop.Query(ctx, r.storeLoop, r.node.Store.TryDisableLeading)
 	return isDisabled && err == nil
+}
+
+// shortenReplay waits for a checkpoint. If ctx ends first, the next start replays the log as after a crash.
+func (r *runningNode) shortenReplay(ctx context.Context) {
+	_, _ = eventloop.Await(ctx, func(done func(struct{}, error)) {
+		r.storeLoop.Post(func() { r.node.Store.ShortenReplay(func() { done(struct{}{}, nil) }) })
+	})
 }
 
 // hasSuccessor reports whether any other node could take a lease.

@@ -27,6 +27,8 @@ type checkpointer struct {
 	startedAt hlc.Instant
 	// isFlushRequested is true if the maintenance of the history waits for a checkpoint.
 	isFlushRequested bool
+	// onNextFlush is nil, or the callback of ShortenReplay. The next checkpoint takes it.
+	onNextFlush func()
 	// adoptions holds the staged snapshots that wait for a checkpoint. The running one has logged the first loggedAdoptionCount.
 	adoptions           []adoption
 	loggedAdoptionCount int
@@ -35,7 +37,7 @@ type checkpointer struct {
 // startCheckpoint starts a new segment, and copies into it the entries that are not yet applied, the streams' timestamps and the exclusions.
 func (cp *checkpointer) startCheckpoint() {
 	isDue := cp.log.SizeBytes >= cp.config.CheckpointBytes || cp.storage.versions.NeedsFlush() || cp.isFlushRequested || len(cp.adoptions) > 0
-	isDue = isDue || cp.log.hasUnsavedSize && cp.now.Sub(cp.startedAt) >= sizeCheckpointInterval
+	isDue = isDue || cp.onNextFlush != nil || cp.log.hasUnsavedSize && cp.now.Sub(cp.startedAt) >= sizeCheckpointInterval
 	if cp.isRunning || !isDue || !cp.health.isVerified() {
 		return
 	}
@@ -52,11 +54,24 @@ func (cp *checkpointer) startCheckpoint() {
 	cp.log.logAcknowledgedCounter()
 	cp.log.logIncarnations()
 	cp.isRunning, cp.log.SizeBytes = true, 0
-	cp.log.AfterSync(func() { cp.sealCheckpoint(segment) })
+	onFlush := cp.onNextFlush
+	cp.onNextFlush = nil
+	cp.log.AfterSync(func() { cp.sealCheckpoint(segment, onFlush) })
+}
+
+// ShortenReplay calls done once a restart would replay little of the log so far. A stopping node calls it once.
+func (s *Store) ShortenReplay(done func()) {
+	// A replay takes about twice as long as a checkpoint, which is not worth its sorted run for a short log.
+	const minLogShareDivisor = 8
+	if cp := &s.checkpoints; cp.isRunning || cp.log.SizeBytes >= cp.config.CheckpointBytes/minLogShareDivisor {
+		cp.onNextFlush = done
+	} else {
+		done()
+	}
 }
 
 // sealCheckpoint saves everything else that the earlier segments hold, and removes them once that is durable.
-func (cp *checkpointer) sealCheckpoint(segment uint64) {
+func (cp *checkpointer) sealCheckpoint(segment uint64, onFlush func()) {
 	var plan *history.ExpiryPlan
 	if cp.isFlushRequested = false; cp.merges.maintainer.TryBeginExpiry() {
 		plan = cp.merges.planExpiry()
@@ -68,7 +83,9 @@ func (cp *checkpointer) sealCheckpoint(segment uint64) {
 	}
 	flush := cp.storage.versions.Seal()
 	cp.runInBackground("flushing the write buffer", flush.Write, func() {
-		flush.Publish()
+		if flush.Publish(); onFlush != nil {
+			onFlush()
+		}
 		cp.merges.maintainer.StartWork(plan)
 		cp.finishAdoptions(func() {
 			cp.runInBackground("removing log segments", func() error { return cp.deps.Log.RemoveBefore(segment) }, func() { cp.isRunning = false })
