@@ -4,12 +4,14 @@ import { Call, encodeRequest, type Request } from "./call.js";
 import { requireTidemarkError, TidemarkError } from "./errors.js";
 import { Freshness } from "./freshness.js";
 import type { Reply } from "./generated/tidemark/v1/kv.js";
+import { createHold, releaseHold, renewHold } from "./holds.js";
 import {
   checkBoolean,
   checkDelta,
   checkOptionNames,
   checkTimestamp,
   encodeCommit,
+  encodeData,
   encodeDeleteRange,
   encodeInterval,
   encodeKey,
@@ -26,6 +28,8 @@ import { Reservation } from "./reservation.js";
 import { Router } from "./router.js";
 import { Transaction, type TransactionHistory } from "./transaction.js";
 import type {
+  AggregateOptions,
+  AggregateResult,
   ClientOptions,
   CommitOptions,
   CommitWrite,
@@ -34,6 +38,8 @@ import type {
   Data,
   DeleteRangeOptions,
   GetResult,
+  Hold,
+  HoldOptions,
   IncrementResult,
   Item,
   Page,
@@ -131,6 +137,44 @@ export abstract class Operations {
     const key = count.prefix.length > 0 ? count.prefix : count.start;
     const response = (await this.#runRead(key, { count }, plan, options.timeoutMs)).count!;
     return { count: Number(response.count), readTimestamp: response.readTimestamp };
+  }
+
+  /** Returns the totals of up to 100,000 groups of keys at one timestamp, which the replicas compute. */
+  async aggregate(options: AggregateOptions = {}): Promise<AggregateResult> {
+    checkOptionNames(options, ["prefix", "start", "end", "groupSegments", "separator", "values", ...readOptionNames]);
+    const { prefix, start = "", end = "", groupSegments = 0, separator = "/", values, ...readOptions } = options;
+    if (!Number.isInteger(groupSegments) || groupSegments < 0 || groupSegments > maxKeyBytes) {
+      refuseArgument("groupSegments", groupSegments, `an integer from 0 to ${maxKeyBytes}`);
+    }
+    const plan = planRead(readOptions, this.sessionTimestamp);
+    const aggregate = {
+      ...encodeInterval("prefix" in options ? { prefix, start, end } : { start, end }),
+      groupSegments,
+      separator: encodeData("separator", separator, 1),
+      values: checkBoolean("values", values),
+      options: plan.options,
+    };
+    const firstKey = aggregate.prefix.length > 0 ? aggregate.prefix : aggregate.start;
+    const response = (await this.#runRead(firstKey, { aggregate }, plan, options.timeoutMs)).aggregate!;
+    const groups = response.groups.map(({ key, count, sum, min, max }) =>
+      aggregate.values ? { key, count: Number(count), sum, min, max } : { key, count: Number(count) },
+    );
+    return { groups, readTimestamp: response.readTimestamp };
+  }
+
+  /** Keeps timestamp readable for ttlMs, beyond the retention period. The hold does not renew itself. */
+  createHold(timestamp: bigint, options: HoldOptions = {}): Promise<Hold> {
+    return createHold(this.router, timestamp, options);
+  }
+
+  /** Makes a hold last at least ttlMs from now. Throws ConditionFailedError if it has ended. */
+  renewHold(holdId: bigint, ttlMs: number): Promise<Hold> {
+    return renewHold(this.router, holdId, ttlMs);
+  }
+
+  /** Ends a hold, which may have ended already. */
+  releaseHold(holdId: bigint): Promise<void> {
+    return releaseHold(this.router, holdId);
   }
 
   /** Sets a key, and returns the commit timestamp. */

@@ -163,13 +163,18 @@ export function encodeWriteOptions(options: WriteOptions, names = writeOptionNam
   return encoded;
 }
 
-function encodeTtl(options: object): Duration | undefined {
-  return "ttlMs" in options ? encodeDuration(checkDuration("ttlMs", options.ttlMs)) : undefined;
+export const expiryOptionNames = ["ttlMs", "expiresAt"];
+
+/** Refuses an expiresAt of 0n, which would mean that the row never expires. */
+function encodeExpiry(options: object): { ttl: Duration | undefined; expiresAt: bigint } {
+  const ttl = "ttlMs" in options ? encodeDuration(checkDuration("ttlMs", options.ttlMs)) : undefined;
+  if (!("expiresAt" in options)) return { ttl, expiresAt: 0n };
+  return { ttl, expiresAt: checkTimestamp("expiresAt", options.expiresAt) || refuseArgument("expiresAt", 0n, "a positive bigint") };
 }
 
 export function encodePut(key: unknown, value: unknown, options: PutOptions): kv.PutRequest & { options: kv.WriteOptions } {
-  const encoded = encodeWriteOptions(options, [...writeOptionNames, "ttlMs"]);
-  return { key: encodeKey(key), value: encodeData("value", value), options: encoded, ttl: encodeTtl(options), expiresAt: 0n };
+  const encoded = encodeWriteOptions(options, [...writeOptionNames, ...expiryOptionNames]);
+  return { key: encodeKey(key), value: encodeData("value", value), options: encoded, ...encodeExpiry(options) };
 }
 
 /** Refuses an empty or undefined bound, which would widen the interval. */
@@ -192,10 +197,10 @@ function encodeCheck({ key, ifTimestamp }: Partial<Check>): kv.Check {
 }
 
 function encodeCommitWrite(write: CommitWrite): kv.CommitWrite {
-  checkOptionNames(write, ["key", "value", "isDelete", "ifTimestamp", "ttlMs"]);
+  checkOptionNames(write, ["key", "value", "isDelete", "ifTimestamp", ...expiryOptionNames]);
   const isDeleted = checkBoolean("isDelete", write.isDelete);
   const value = encodeData("value", isDeleted ? (write.value ?? "") : write.value);
-  return { key: encodeKey(write.key), value, isDeleted, ttl: encodeTtl(write), expiresAt: 0n };
+  return { key: encodeKey(write.key), value, isDeleted, ...encodeExpiry(write) };
 }
 
 export function encodeCommit(writes: readonly CommitWrite[], options: CommitOptions): kv.KVCommitRequest {

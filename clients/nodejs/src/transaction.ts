@@ -4,9 +4,9 @@ import type { Operations } from "./client.js";
 import { ConditionFailedError, TidemarkError } from "./errors.js";
 import { containsKey, convertToKey, convertToText, type Freshness, getMaximum, SnapshotRead } from "./freshness.js";
 import { RunGeneration } from "./generation.js";
-import { checkOptionNames, encodeCommit, encodeData, encodeInterval, encodeKey, encodeKeys, refuseArgument } from "./messages.js";
+import { checkOptionNames, encodeCommit, encodeData, encodeInterval, encodeKey, encodeKeys, expiryOptionNames, refuseArgument } from "./messages.js";
 import { minReservingConflicts, type Reservation } from "./reservation.js";
-import type { CommitWrite, Data, Interval, Item, PutOptions, ReadOptions, ReadResult, TransactionScanOptions } from "./types.js";
+import type { CommitWrite, Data, ExpiryOptions, Interval, Item, ReadOptions, ReadResult, TransactionScanOptions } from "./types.js";
 
 /** @internal What the runs of one transaction share. */
 export interface TransactionHistory {
@@ -37,7 +37,7 @@ export class Transaction {
   #firstRead: Promise<unknown> | undefined;
   /** By Latin-1 key. The value of a delete is undefined. */
   readonly #writes = new Map<string, Buffer | undefined>();
-  readonly #putOptions = new Map<string, Pick<PutOptions, "ttlMs">>();
+  readonly #putOptions = new Map<string, ExpiryOptions>();
   readonly #readKeys = new Set<string>();
   readonly #readIntervals = new Map<object, Interval>();
   readonly #reads = new Set<SnapshotRead>();
@@ -53,8 +53,8 @@ export class Transaction {
   }
 
   /** Sets a key when the transaction commits. */
-  put(key: Data, value: Data, options: Pick<PutOptions, "ttlMs"> = {}): void {
-    checkOptionNames(options, ["ttlMs"]);
+  put(key: Data, value: Data, options: ExpiryOptions = {}): void {
+    checkOptionNames(options, expiryOptionNames);
     this.#addWrite(key, encodeData("value", value));
     this.#putOptions.set(convertToText(encodeKey(key)), { ...options });
   }

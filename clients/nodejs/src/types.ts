@@ -64,6 +64,50 @@ export interface CountResult {
   readTimestamp: bigint;
 }
 
+export interface AggregateOptions extends CountOptions {
+  /** A key's group is this many of its first segments, or the whole of a shorter key. The default gives one group. */
+  groupSegments?: number;
+  /** Divides a key into segments. The default is a slash. */
+  separator?: Data;
+  /** Also read each value as a decimal int64, for the sum, min and max of its group. */
+  values?: boolean;
+}
+
+/** The totals of the keys that start with the same segments. Only an aggregate with values has sum, min and max. */
+export interface Group {
+  /** Those segments, without a final separator. */
+  key: Buffer;
+  count: number;
+  sum?: bigint;
+  min?: bigint;
+  max?: bigint;
+}
+
+export interface AggregateResult {
+  /** In key order. Each has at least one key, so an empty interval has no group. */
+  groups: Group[];
+  readTimestamp: bigint;
+}
+
+export interface HoldOptions {
+  /** How long the hold lasts without a renewal: by default a minute, at most 7 days. */
+  ttlMs?: number;
+  /** Tells an operator who owns the hold. */
+  label?: string;
+  /** Create the hold even if a replica may have collected the timestamp. */
+  allowPartial?: boolean;
+}
+
+export interface Hold {
+  id: bigint;
+  timestamp: bigint;
+  /** The remaining duration. */
+  ttlMs: number;
+  label: string;
+  /** A replica may have collected the timestamp, so the hold only stops further collection. */
+  isPartial: boolean;
+}
+
 export interface WriteOptions {
   /** Throw ConditionFailedError unless this is the key's version. 0n requires that the key is absent. */
   ifTimestamp?: bigint;
@@ -78,10 +122,15 @@ export interface WriteOptions {
   timeoutMs?: number;
 }
 
-export interface PutOptions extends WriteOptions {
-  /** The row is absent from its commit timestamp plus this duration. By default it does not expire. */
+/** By default a row does not expire. At most one of these may be set. */
+export interface ExpiryOptions {
+  /** The row is absent from its commit timestamp plus this duration. */
   ttlMs?: number;
+  /** The row is absent from this timestamp. */
+  expiresAt?: bigint;
 }
+
+export interface PutOptions extends WriteOptions, ExpiryOptions {}
 
 export interface DeleteRangeOptions extends Interval {
   /** Select every key. Without it, prefix, start or end is required. */
@@ -91,11 +140,11 @@ export interface DeleteRangeOptions extends Interval {
 
 /** A put or delete in writeBatch. */
 export type Write = WriteOptions &
-  ({ key: Data; value: Data; ttlMs?: number; isDelete?: false } | { key: Data; value?: never; isDelete: true });
+  ((ExpiryOptions & { key: Data; value: Data; isDelete?: false }) | { key: Data; value?: never; isDelete: true });
 
 /** A put or delete in commit. */
 export type CommitWrite = Pick<WriteOptions, "ifTimestamp"> &
-  ({ key: Data; value: Data; ttlMs?: number; isDelete?: false } | { key: Data; value?: never; isDelete: true });
+  ((ExpiryOptions & { key: Data; value: Data; isDelete?: false }) | { key: Data; value?: never; isDelete: true });
 
 /** The version that a key must have. 0n requires that it is absent. */
 export interface Check {

@@ -129,6 +129,45 @@ await test("count, reverse and keysOnly", async () => {
   assert.deepEqual(rows, ["query/3", "query/2", "query/0"]);
 });
 
+await test("aggregate", async () => {
+  const rows = { "lane/a:1": `${2n ** 62n}`, "lane/a:2": "-3", "lane/b:1": "5" };
+  const timestamp = await client.commit(Object.entries(rows).map(([key, value]) => ({ key, value })));
+  await client.put("lane/b:2", "text");
+  assert.deepEqual(await client.aggregate({ prefix: "lane/", groupSegments: 1, separator: ":", values: true, timestamp }), {
+    groups: [
+      { key: Buffer.from("lane/a"), count: 2, sum: 2n ** 62n - 3n, min: -3n, max: 2n ** 62n },
+      { key: Buffer.from("lane/b"), count: 1, sum: 5n, min: 5n, max: 5n },
+    ],
+    readTimestamp: timestamp,
+  });
+  assert.deepEqual((await client.aggregate({ prefix: "lane/", groupSegments: 1 })).groups, [{ key: Buffer.from("lane"), count: 4 }]);
+  await assert.rejects(client.aggregate({ prefix: "lane/", values: true }), /lane\/b:2/);
+  await assert.rejects(client.aggregate({ separator: "" }), /separator/);
+});
+
+await test("expiresAt", async () => {
+  const expiresAt = (await client.put("until/0", "")) + 3600n * 10n ** 9n;
+  await client.put("until/0", "", { expiresAt });
+  await client.commit([{ key: "until/1", value: "", expiresAt: expiresAt + 1n }]);
+  await client.writeBatch([{ key: "until/2", value: "", expiresAt: expiresAt + 2n }]);
+  await client.transact((transaction) => transaction.put("until/3", "", { expiresAt: expiresAt + 3n }));
+  const { items } = await client.scanPage({ prefix: "until/" });
+  assert.equal(items.map((item) => item.expiresAt - expiresAt).join(), "0,1,2,3");
+  await assert.rejects(client.put("until/0", "", { expiresAt: 0n }), /expiresAt/);
+  await assert.rejects(client.put("until/0", "", { expiresAt: expiresAt / 10n ** 9n }), /expires_at/);
+});
+
+await test("holds", async () => {
+  const timestamp = await client.put("held", "1");
+  const hold = await client.createHold(timestamp, { ttlMs: 600_000, label: "report" });
+  assert.deepEqual([hold.timestamp, hold.isPartial, hold.label.endsWith("report")], [timestamp, false, true]);
+  assert.ok(hold.ttlMs > 60_000 && hold.ttlMs < 1_000_000);
+  assert.ok((await client.renewHold(hold.id, 7_200_000)).ttlMs > 3_600_000);
+  await client.releaseHold(hold.id);
+  await assert.rejects(client.renewHold(hold.id, 60_000), ConditionFailedError);
+  await assert.rejects(client.createHold(timestamp, { ttlMs: 0 }), /ttlMs is 0/);
+});
+
 await test("large values", async () => {
   const writes = Array.from({ length: 5 }, (_, index) => ({ key: `large/${index}`, value: randomBytes(1 << 20) }));
   await client.writeBatch(writes);

@@ -41,3 +41,16 @@ def test_write_commits_above_an_unsettled_deletion(monkeypatch: pytest.MonkeyPat
         with pytest.raises(OutcomeUnknownError):
             client.delete_range(prefix="unsettled/", timeout=6)
         assert client.put("unsettled/1", "") > bounds[0] > 0
+
+
+def test_expires_at() -> None:
+    with Client.connect(ADDRESSES, tls=TLS, timeout=30) as client:
+        expires_at = client.put("until/0", "") + 3600 * 10**9
+        client.put("until/0", "", expires_at=expires_at)
+        client.commit([Put("until/1", "", expires_at=expires_at + 1)])
+        client.write_batch([Put("until/2", "", expires_at=expires_at + 2)])
+        client.transact(lambda transaction: transaction.put("until/3", "", expires_at=expires_at + 3))
+        assert [item.expires_at - expires_at for item in client.scan(prefix="until/")] == [0, 1, 2, 3]
+        for invalid in (0, expires_at // 10**9):
+            with pytest.raises(TidemarkError, match="expires_at"):
+                client.put("until/0", "", expires_at=invalid)

@@ -6,6 +6,8 @@ from ._errors import ConditionFailedError, OutcomeUnknownError, TidemarkError
 from ._transaction import AsyncTransaction
 from ._types import (
     TLS,
+    AggregateOptions,
+    AggregateResult,
     ClientOptions,
     CommitOptions,
     CountOptions,
@@ -13,6 +15,8 @@ from ._types import (
     Delete,
     DeleteRangeOptions,
     GetResult,
+    Group,
+    Hold,
     IncrementResult,
     Interval,
     Item,
@@ -30,6 +34,8 @@ from ._watch import Change, WatchBatch, WatchOptions
 
 __all__ = [
     "TLS",
+    "AggregateOptions",
+    "AggregateResult",
     "AsyncClient",
     "AsyncSession",
     "AsyncTransaction",
@@ -43,6 +49,8 @@ __all__ = [
     "Delete",
     "DeleteRangeOptions",
     "GetResult",
+    "Group",
+    "Hold",
     "IncrementResult",
     "Interval",
     "Item",

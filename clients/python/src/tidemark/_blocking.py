@@ -90,9 +90,9 @@ class Transaction:
     def __init__(self, transaction: AsyncTransaction) -> None:
         self._transaction = transaction
 
-    def put(self, key: Data, value: Data, *, ttl: float | None = None) -> None:
-        """Sets a key when the transaction commits. ttl is that of PutOptions."""
-        self._transaction.put(key, value, ttl=ttl)
+    def put(self, key: Data, value: Data, *, ttl: float | None = None, expires_at: int | None = None) -> None:
+        """Sets a key when the transaction commits. ttl and expires_at are those of PutOptions."""
+        self._transaction.put(key, value, ttl=ttl, expires_at=expires_at)
 
     def delete(self, key: Data) -> None:
         """Removes a key when the transaction commits."""
@@ -127,6 +127,10 @@ class Operations:
     get_many = _make_blocking(AsyncOperations.get_many)
     scan_page = _make_blocking(AsyncOperations.scan_page)
     count = _make_blocking(AsyncOperations.count)
+    aggregate = _make_blocking(AsyncOperations.aggregate)
+    create_hold = _make_blocking(AsyncOperations.create_hold)
+    renew_hold = _make_blocking(AsyncOperations.renew_hold)
+    release_hold = _make_blocking(AsyncOperations.release_hold)
     put = _make_blocking(AsyncOperations.put)
     delete = _make_blocking(AsyncOperations.delete)
     write_batch = _make_blocking(AsyncOperations.write_batch)

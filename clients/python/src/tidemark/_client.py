@@ -5,6 +5,7 @@ from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, 
 from time import monotonic
 from typing import Self, Unpack
 
+from . import _holds
 from ._call import Call
 from ._errors import TidemarkError
 from ._messages import (
@@ -30,6 +31,8 @@ from ._reservation import Reservation
 from ._router import Router
 from ._transaction import AsyncTransaction, TransactionHistory
 from ._types import (
+    AggregateOptions,
+    AggregateResult,
     ClientOptions,
     CommitOptions,
     CountOptions,
@@ -38,6 +41,8 @@ from ._types import (
     Delete,
     DeleteRangeOptions,
     GetResult,
+    Group,
+    Hold,
     IncrementResult,
     Item,
     Put,
@@ -122,6 +127,39 @@ class AsyncOperations:
         request.options.CopyFrom(plan.options)
         response = (await self._run_read(request.prefix or request.start, kv_pb2.Call(count=request), plan)).count
         return CountResult(response.count, response.read_timestamp)
+
+    async def aggregate(self, **options: Unpack[AggregateOptions]) -> AggregateResult:
+        """Returns the totals of up to 100,000 groups of keys at one timestamp, which the replicas compute."""
+        request = kv_pb2.AggregateRequest(
+            prefix=encode_data("prefix", options.pop("prefix", b"")),
+            start=encode_data("start", options.pop("start", b"")),
+            end=encode_data("end", options.pop("end", b"")),
+            group_segments=check_integer("group_segments", options.pop("group_segments", 0), MAX_KEY_BYTES),
+            separator=encode_data("separator", options.pop("separator", "/"), 1),
+            values=check_boolean("values", options.pop("values", False)),
+        )
+        plan = plan_read(self._router.timeout, self._session_timestamp, **options)
+        request.options.CopyFrom(plan.options)
+        reply = await self._run_read(request.prefix or request.start, kv_pb2.Call(aggregate=request), plan)
+        if request.values:
+            groups = [Group(each.key, each.count, each.sum, each.min, each.max) for each in reply.aggregate.groups]
+        else:
+            groups = [Group(each.key, each.count) for each in reply.aggregate.groups]
+        return AggregateResult(groups, reply.aggregate.read_timestamp)
+
+    async def create_hold(
+        self, timestamp: int, *, ttl: float = 60, label: str = "", allow_partial: bool = False
+    ) -> Hold:
+        """Keeps timestamp readable for ttl, beyond the retention period. The hold does not renew itself."""
+        return await _holds.create_hold(self._router, timestamp, ttl, label, allow_partial)
+
+    async def renew_hold(self, hold_id: int, ttl: float) -> Hold:
+        """Makes a hold last at least ttl from now. Raises ConditionFailedError if it has ended."""
+        return await _holds.renew_hold(self._router, hold_id, ttl)
+
+    async def release_hold(self, hold_id: int) -> None:
+        """Ends a hold, which may have ended already."""
+        await _holds.release_hold(self._router, hold_id)
 
     async def put(self, key: Data, value: Data, **options: Unpack[PutOptions]) -> int:
         """Sets a key, and returns the commit timestamp."""

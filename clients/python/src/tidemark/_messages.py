@@ -20,6 +20,7 @@ MAX_REQUEST_BYTES = 16 << 20
 MAX_INT64 = 2**63 - 1
 MAX_SECONDS = MAX_INT64 // 10**9
 
+_EXPIRY_NAMES = ("ttl", "expires_at")
 _ROUTES: dict[object, kv_pb2.Route] = {
     "nearest": kv_pb2.ROUTE_NEAREST,
     "nearest_only": kv_pb2.ROUTE_NEAREST_ONLY,
@@ -160,16 +161,22 @@ def encode_write_options(options: Mapping[str, object]) -> kv_pb2.WriteOptions:
     return encoded
 
 
-def _encode_ttl(options: Mapping[str, object]) -> Duration | None:
-    return encode_duration(check_duration("ttl", options["ttl"])) if "ttl" in options else None
+def _encode_expiry(options: Mapping[str, object]) -> dict[str, Any]:
+    """Returns the fields of a put. Refuses an expires_at of zero, which would mean that the row never expires."""
+    fields: dict[str, Any] = {}
+    if "ttl" in options:
+        fields["ttl"] = encode_duration(check_duration("ttl", options["ttl"]))
+    if "expires_at" in options:
+        fields["expires_at"] = check_integer("expires_at", options["expires_at"], minimum=1)
+    return fields
 
 
 def encode_put(key: object, value: object, options: Mapping[str, object]) -> kv_pb2.PutRequest:
     return kv_pb2.PutRequest(
         key=encode_key(key),
         value=encode_data("value", value),
-        options=encode_write_options({name: option for name, option in options.items() if name != "ttl"}),
-        ttl=_encode_ttl(options),
+        options=encode_write_options({name: option for name, option in options.items() if name not in _EXPIRY_NAMES}),
+        **_encode_expiry(options),
     )
 
 
@@ -203,12 +210,14 @@ def encode_commit(writes: object, options: dict[str, object]) -> kv_pb2.KVCommit
     )
     versions = list(checks.items())
     for write in check_list("writes", writes):
-        option_names = {"if_timestamp", "ttl"} if isinstance(write, Put) else {"if_timestamp"}
+        option_names = {"if_timestamp", *_EXPIRY_NAMES} if isinstance(write, Put) else {"if_timestamp"}
         if not isinstance(write, Put | Delete) or not write.options.keys() <= option_names:
-            raise create_argument_error("a write", write, "a Put or Delete with only if_timestamp, or a Put with ttl")
+            raise create_argument_error(
+                "a write", write, "a Put or Delete with only if_timestamp, or a Put with ttl or expires_at"
+            )
         if isinstance(write, Put):
             value = encode_data("value", write.value)
-            request.writes.add(key=encode_key(write.key), value=value, ttl=_encode_ttl(write.options))
+            request.writes.add(key=encode_key(write.key), value=value, **_encode_expiry(write.options))
         else:
             request.writes.add(key=encode_key(write.key), is_deleted=True)
         if "if_timestamp" in write.options:

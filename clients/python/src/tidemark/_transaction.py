@@ -19,7 +19,18 @@ from ._messages import (
     encode_keys,
 )
 from ._reservation import MIN_RESERVING_CONFLICTS, Reservation
-from ._types import CommitOptions, Data, Delete, Interval, Item, Put, ReadOptions, ReadResult, TransactionScanOptions
+from ._types import (
+    CommitOptions,
+    Data,
+    Delete,
+    Interval,
+    Item,
+    Put,
+    PutOptions,
+    ReadOptions,
+    ReadResult,
+    TransactionScanOptions,
+)
 
 if TYPE_CHECKING:
     from ._client import AsyncOperations
@@ -68,7 +79,7 @@ class AsyncTransaction:
         self._snapshot_lock = asyncio.Lock()
         self._read_timestamp = 0
         self._writes: dict[bytes, bytes | None] = {}
-        self._ttls: dict[bytes, float | None] = {}
+        self._put_options: dict[bytes, PutOptions] = {}
         self._read_keys: set[bytes] = set()
         self._read_intervals: dict[object, Interval] = {}
         self._reads: list[SnapshotRead] = []
@@ -78,10 +89,13 @@ class AsyncTransaction:
         """The unfinished scans with a row that expires in this run. The next run reaches rows that expire in turn."""
         self._is_finished = False
 
-    def put(self, key: Data, value: Data, *, ttl: float | None = None) -> None:
-        """Sets a key when the transaction commits. ttl is that of PutOptions."""
+    def put(self, key: Data, value: Data, *, ttl: float | None = None, expires_at: int | None = None) -> None:
+        """Sets a key when the transaction commits. ttl and expires_at are those of PutOptions."""
         self._add_write(key, encode_data("value", value))
-        self._ttls[encode_key(key)] = ttl
+        options: PutOptions = {} if ttl is None else {"ttl": ttl}
+        if expires_at is not None:
+            options["expires_at"] = expires_at
+        self._put_options[encode_key(key)] = options
 
     def delete(self, key: Data) -> None:
         """Removes a key when the transaction commits."""
@@ -158,7 +172,7 @@ class AsyncTransaction:
     def _build_write(self, key: bytes) -> Put | Delete:
         if (value := self._writes[key]) is None:
             return Delete(key)
-        return Put(key, value) if (ttl := self._ttls[key]) is None else Put(key, value, ttl=ttl)
+        return Put(key, value, **self._put_options[key])
 
     async def _read_snapshot(self, record: SnapshotRead, read: _ReadFunction) -> ReadResult:
         result = self._generation.check_result(await self._read_at_timestamp(record, read))

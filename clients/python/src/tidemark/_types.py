@@ -71,6 +71,15 @@ class CountOptions(Interval, ReadOptions, total=False):
     """The keys to count, and the timestamp."""
 
 
+class AggregateOptions(CountOptions, total=False):
+    group_segments: int
+    """A key's group is this many of its first segments, or the whole of a shorter key. The default gives one group."""
+    separator: Data
+    """Divides a key into segments. The default is a slash."""
+    values: bool
+    """Also read each value as a decimal int64, for the sum, min and max of its group."""
+
+
 class _CommonWriteOptions(TypedDict, total=False):
     min_timestamp: int
     """Commit at or above this timestamp."""
@@ -91,6 +100,8 @@ class WriteOptions(_CommonWriteOptions, total=False):
 class PutOptions(WriteOptions, total=False):
     ttl: float
     """The row is absent from its commit timestamp plus this duration. By default it does not expire."""
+    expires_at: int
+    """The row is absent from this timestamp. It excludes ttl."""
 
 
 class DeleteRangeOptions(Interval, total=False):
@@ -114,7 +125,7 @@ class CommitOptions(_CommonWriteOptions, total=False):
 
 
 class Put:
-    """A put in write_batch, or in commit, where its only options are if_timestamp and ttl."""
+    """A put in write_batch, or in commit, where its only options are if_timestamp, ttl and expires_at."""
 
     def __init__(self, key: Data, value: Data, **options: Unpack[PutOptions]) -> None:
         self.key, self.value, self.options = key, value, options
@@ -140,6 +151,36 @@ class Item:
 class CountResult:
     count: int
     read_timestamp: int
+
+
+@dataclass(slots=True)
+class Group:
+    """The totals of the keys that start with the same segments. Without values, sum, min and max are None."""
+
+    key: bytes
+    """Those segments, without a final separator."""
+    count: int
+    sum: int | None = None
+    min: int | None = None
+    max: int | None = None
+
+
+@dataclass(slots=True)
+class AggregateResult:
+    groups: list[Group]
+    """In key order. Each has at least one key, so an empty interval has no group."""
+    read_timestamp: int
+
+
+@dataclass(slots=True)
+class Hold:
+    id: int
+    timestamp: int
+    ttl: float
+    """The remaining duration."""
+    label: str
+    is_partial: bool
+    """A replica may have collected the timestamp, so the hold only stops further collection."""
 
 
 @dataclass(slots=True)
