@@ -26,7 +26,7 @@ func TestWatch(t *testing.T) {
 	checkWatchOverHTTP(t, cluster)
 	checkWatchCommand(t, newCLI(t, cluster.GetManifest().Nodes[0]))
 	goTool := newProgram(t, clustertest.FindProgram(t, "go")).withDirectory(clustertest.GetModuleRoot(t))
-	requireContains(t, goTool.requireSuccess("run", "./examples/dashboard", "--frames", "1", "--host", cluster.GetManifest().Nodes[0].Address), "2502 shipments")
+	requireContains(t, goTool.requireSuccess("run", "./examples/watch", "--frames", "1", "--host", cluster.GetManifest().Nodes[0].Address), "2502 shipments")
 	checkWatchAcrossFailures(t, cluster)
 }
 

@@ -25,7 +25,13 @@ import java.util.concurrent.Future;
  */
 final class Dashboard {
     /** A shipment's events have rising sequence numbers. */
-    record Event(int shipmentId, int sequence, String status) {}
+    record Event(int shipmentId, int sequence, String status, long weightGrams) {}
+
+    record Totals(long count, long weightGrams) {
+        Totals addTotals(Totals other) {
+            return new Totals(count + other.count, weightGrams + other.weightGrams);
+        }
+    }
 
     private static final List<String> STATUSES = List.of("booked", "in_transit", "at_depot", "delivered");
     private static final Set<String> TRANSIENT_CODES = Set.of("condition_failed", "unavailable", "overloaded", "outcome_unknown", "not_closed");
@@ -42,27 +48,29 @@ final class Dashboard {
 
     public static void main(String[] arguments) throws Exception {
         Dashboard dashboard = new Dashboard(new Tidemark(arguments.length > 0 ? List.of(arguments) : List.of("http://127.0.0.1:7500")));
-        Map<String, Long> expectedTotals = new TreeMap<>();
+        Map<String, Totals> expectedTotals = new TreeMap<>();
         List<Event> events = generateEvents(expectedTotals);
         long lastTimestamp = dashboard.ingestEvents(events);
         // A live dashboard passes staleness=3s instead.
-        Map<String, Long> totals = repeatCall(() -> dashboard.readTotals("min_timestamp", Long.toString(lastTimestamp)));
+        Map<String, Totals> totals = repeatCall(() -> dashboard.readTotals("min_timestamp", Long.toString(lastTimestamp)));
         System.out.println(events.size() + " events; shipments by status: " + totals);
         if (!totals.equals(expectedTotals)) {
             throw new IllegalStateException("expected " + expectedTotals);
         }
     }
 
-    /** Returns shuffled events, a tenth of them twice, and counts each shipment's last status in totals. */
-    private static List<Event> generateEvents(Map<String, Long> totals) {
+    /** Returns shuffled events, a tenth of them twice, and adds each shipment to the totals of its last status. */
+    private static List<Event> generateEvents(Map<String, Totals> totals) {
         Random random = new Random(1);
         List<Event> events = new ArrayList<>();
         for (int shipmentId = 0; shipmentId < SHIPMENT_COUNT; shipmentId++) {
             int lastSequence = random.nextInt(STATUSES.size());
+            long weightGrams = 1 + random.nextInt(30_000);
             for (int sequence = 0; sequence <= lastSequence; sequence++) {
-                events.addAll(Collections.nCopies(random.nextInt(10) == 0 ? 2 : 1, new Event(shipmentId, sequence, STATUSES.get(sequence))));
+                Event event = new Event(shipmentId, sequence, STATUSES.get(sequence), weightGrams);
+                events.addAll(Collections.nCopies(random.nextInt(10) == 0 ? 2 : 1, event));
             }
-            totals.merge(STATUSES.get(lastSequence), 1L, Long::sum);
+            totals.merge(STATUSES.get(lastSequence), new Totals(1, weightGrams), Totals::addTotals);
         }
         Collections.shuffle(events, random);
         return events;
@@ -105,7 +113,7 @@ final class Dashboard {
                 writes.add(Map.of("key", formatIndexKey((String) stored.get("status"), event), "is_deleted", true));
             }
         }
-        writes.add(Map.of("key", formatIndexKey(event.status(), event), "value", ""));
+        writes.add(Map.of("key", formatIndexKey(event.status(), event), "value", Long.toString(event.weightGrams())));
         writes.add(Map.of("key", shipmentKey, "value", Json.encodeValue(Map.of("sequence", event.sequence(), "status", event.status()))));
         Map<String, ?> commit = Map.of("checks", List.of(Map.of("key", shipmentKey, "if_timestamp", version)), "writes", writes);
         return Long.parseLong((String) database.sendPost("/v1/commit", commit).get("timestamp"));
@@ -115,14 +123,15 @@ final class Dashboard {
         return "%sstatus/%s/%010d".formatted(prefix, status, event.shipmentId());
     }
 
-    /** Counts the index of each status. The first count chooses the timestamp by the given read option, and the others use that. */
-    private Map<String, Long> readTotals(String option, String value) throws IOException, InterruptedException {
-        Map<String, Long> totals = new TreeMap<>();
-        Map.Entry<String, String> time = Map.entry(option, value);
-        for (String status : STATUSES) {
-            Map<?, ?> reply = database.sendGet("/v1/count", Map.ofEntries(Map.entry("prefix", prefix + "status/" + status + "/"), time));
-            totals.put(status, ((Number) reply.get("count")).longValue());
-            time = Map.entry("timestamp", (String) reply.get("read_timestamp"));
+    /** Reads the totals of all statuses in one request, at the timestamp that the given read option chooses. */
+    private Map<String, Totals> readTotals(String option, String value) throws IOException, InterruptedException {
+        // The first four segments of an index key are java-example/RUN/status/STATUS.
+        Map<String, String> query = Map.of("prefix", prefix + "status/", "group_segments", "4", "values", "true", option, value);
+        Map<String, Totals> totals = new TreeMap<>();
+        for (Object element : (List<?>) database.sendGet("/v1/aggregate", query).get("groups")) {
+            Map<?, ?> group = (Map<?, ?>) element;
+            String status = ((String) group.get("key")).substring(query.get("prefix").length());
+            totals.put(status, new Totals(((Number) group.get("count")).longValue(), ((Number) group.get("sum")).longValue()));
         }
         return totals;
     }
