@@ -84,6 +84,7 @@ func (s *Store) Process() (hlc.Instant, error) {
 		s.admission.UpdateLimit(s.now, s.config.PendingBytes)
 		s.flow.window.UpdateCapacity(s.now)
 		s.retention.runMaintenance()
+		s.storage.data.GetCache().SetRetention(s.getRetention())
 		s.sweeper.runSweeps()
 		s.mergeReports.runReviews()
 		s.locks.window.UpdateSize(s.now)

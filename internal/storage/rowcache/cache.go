@@ -12,6 +12,7 @@ package rowcache
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -47,7 +48,9 @@ type Cache struct {
 	startTask StartTaskFunc
 	// hasCapacity is true while a new row evicts none.
 	hasCapacity atomic.Bool
-	_           [128]byte // keeps the writer's fields out of the readers' cache lines
+	// retention is the time.Duration of SetRetention.
+	retention atomic.Int64
+	_         [128]byte // keeps the writer's fields out of the readers' cache lines
 
 	// commitCount changes under mutex.
 	commitCount atomic.Uint64
@@ -86,6 +89,7 @@ func New(maxBytes int64, startTask StartTaskFunc) (*Cache, error) {
 	}
 	c.segments = segmentSet{memory: c.memory, segmentBytes: segmentBytes, limit: segmentCount, all: make([]segment, segmentCount)}
 	c.hasCapacity.Store(true)
+	c.SetRetention(math.MaxInt64)
 	c.runs.initializeIndex(c.memory)
 	return c, c.table.initializeTable(c.memory, tableBytes)
 }

@@ -1,13 +1,15 @@
 package rowcache
 
 import (
+	"time"
+
 	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 	"github.com/tidemark-db/tidemark/internal/storage/rowcache/arena"
 )
 
 const (
-	// drainDuration is how long a superseded version stays readable at least, unless memory is short.
-	drainDuration = 2 * recentAge
+	// maxDrainDuration is how long a superseded version stays readable at least, unless memory is short or the retention is shorter.
+	maxDrainDuration = 2 * recentAge
 	// A cache that has capacity keeps superseded versions up to minGarbageBytes, or up to 1/garbageShareDivisor of its live bytes.
 	// More would cost page faults and serve few reads.
 	minGarbageBytes, garbageShareDivisor = 256 << 20, 8
@@ -30,6 +32,9 @@ type cleaner struct {
 	// keptBytes is what evictions have relocated beyond their share. It is at most one segment.
 	keptBytes int
 }
+
+// SetRetention says how long reads can see a superseded version. Until then the cache assumes that they always can.
+func (c *Cache) SetRetention(retention time.Duration) { c.retention.Store(int64(retention)) }
 
 // maintainSegmentsLocked follows each new row or version, and takes time in proportion to its size.
 func (c *Cache) maintainSegmentsLocked() {
@@ -65,7 +70,7 @@ func (c *Cache) cleanSegmentsLocked(budgetBytes int) {
 
 func (c *Cache) freeDrainedLocked() {
 	c.runs.publishChanges() // no reader that pins later may get an index that points into a freed segment
-	c.segments.freeDrained(c.newestWrite)
+	c.segments.freeDrained(c.newestWrite, min(time.Duration(c.retention.Load()), maxDrainDuration))
 }
 
 // chooseVictimLocked prefers to compact the segment with the best ratio of benefit to cost, as a log-structured
@@ -99,8 +104,10 @@ func (c *Cache) chooseVictimLocked() bool {
 	}
 	// Segments drain for recentAge if as many are left to them as are opened in that time. That is worth cheap compactions.
 	needsDrainCapacity := s.activeCount+recentCount > s.getActiveLimit()
+	// If the drain outlasts the retention, no read could use the garbage that a later compaction would keep.
+	isGarbageUseless := time.Duration(c.retention.Load()) <= maxDrainDuration
 	switch {
-	case best != nil && (isFull || needsDrainCapacity || garbageBytes > max(minGarbageBytes, s.liveBytes/garbageShareDivisor)):
+	case best != nil && (isFull || needsDrainCapacity || isGarbageUseless || garbageBytes > max(minGarbageBytes, s.liveBytes/garbageShareDivisor)):
 		c.cleaner = cleaner{victim: best, keptBytes: c.cleaner.keptBytes}
 	case isFull:
 		c.cleaner = cleaner{victim: oldest, isEvicting: true, keptBytes: max(c.cleaner.keptBytes, 0) - s.segmentBytes + s.segmentBytes/evictionDivisor}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -139,7 +140,7 @@ func (s *segmentSet) startDraining(cleaned *segment, now hlc.Timestamp) {
 
 // freeDrained frees the segments that have been draining for drainDuration, and as many more as the next allocations need.
 // Of those it takes the oldest first, whose superseded versions belong to keys that are seldom written.
-func (s *segmentSet) freeDrained(now hlc.Timestamp) {
+func (s *segmentSet) freeDrained(now hlc.Timestamp, drainDuration time.Duration) {
 	for len(s.draining) > 0 && now.Sub(s.draining[0].drainingSince) > drainDuration {
 		s.freeSegment(s.draining[0])
 	}
