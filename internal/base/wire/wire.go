@@ -6,10 +6,13 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"math/bits"
 )
 
 // ErrMalformed reports input that is truncated, has trailing bytes or holds a value out of range.
 var ErrMalformed = errors.New("malformed encoding")
+
+const continuationBits = 0x8080808080808080
 
 // Integer is any integer type that is encoded as a varint. A negative value takes ten bytes.
 type Integer interface {
@@ -51,13 +54,30 @@ func ReadInt[T Integer](d *Decoder) T {
 		d.remaining = d.remaining[1:]
 		return value
 	}
-	value, size := binary.Uvarint(d.remaining)
+	value, size := decodeUvarint(d.remaining)
 	if size <= 0 || uint64(T(value)) != value {
 		d.Fail()
 		return 0
 	}
 	d.remaining = d.remaining[size:]
 	return T(value)
+}
+
+// decodeUvarint is binary.Uvarint without a loop for up to nine bytes, which every timestamp takes.
+func decodeUvarint(encoded []byte) (value uint64, size int) {
+	if len(encoded) < 9 || encoded[8] >= 0x80 && binary.LittleEndian.Uint64(encoded)&continuationBits == continuationBits {
+		return binary.Uvarint(encoded)
+	}
+	word := binary.LittleEndian.Uint64(encoded)
+	endBits := ^word & continuationBits
+	word &= (endBits - 1) ^ endBits // This keeps the bytes through the last, or all if the ninth is the last.
+	word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+	word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+	word = word&0x000000000fffffff | word&0x0fffffff00000000>>4
+	if endBits == 0 {
+		word |= uint64(encoded[8]) << 56
+	}
+	return word, bits.TrailingZeros64(endBits)/8 + 1
 }
 
 // ReadBool consumes a boolean.

@@ -104,7 +104,8 @@ func (c *Command) decodeWrites(body []byte) error {
 	// Each write's position depends on the previous one, so without this each is a cache miss of its own.
 	prefetch.LoadWholeSlice(body[min(len(body), prefetchedBytes):min(len(body), maxPrefetchedBytes)])
 	for count := decoder.ReadCount(); count > 0 && decoder.Err() == nil; count-- {
-		c.Writes = append(c.Writes, decodeWrite(decoder))
+		c.Writes = append(c.Writes, StampedWrite{})
+		c.Writes[len(c.Writes)-1].decodeFrom(decoder)
 	}
 	return decoder.Finish()
 }
@@ -169,7 +170,8 @@ func (w *StampedWrite) appendTo(buffer []byte) []byte {
 	return buffer
 }
 
-func decodeWrite(decoder *wire.Decoder) (w StampedWrite) {
+// decodeFrom requires that w is zero.
+func (w *StampedWrite) decodeFrom(decoder *wire.Decoder) {
 	flags := wire.ReadInt[uint16](decoder)
 	if flags >= firstUnknownFlag {
 		decoder.Fail()
@@ -203,7 +205,6 @@ func decodeWrite(decoder *wire.Decoder) (w StampedWrite) {
 		w.Step = &ValidatedStep{Step: meta.DecodeStep(decoder), ValidUntil: wire.ReadInt[hlc.Timestamp](decoder)}
 		w.Step.RecordsConflictKey = flags&flagRecordsConflictKey != 0
 	}
-	return w
 }
 
 func (m *Machine) applyWriteCommand(command *Command, data Data, effect *Effect) (err error) {

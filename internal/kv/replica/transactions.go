@@ -237,7 +237,8 @@ func DecodeTransactions(encoded []byte) (*Transactions, error) {
 // decodePreparedPart takes ownership of encoded.
 func decodePreparedPart(encoded []byte) (*PreparedPart, error) {
 	decoder := wire.NewDecoder(encoded)
-	part := &PreparedPart{StampedWrite: decodeWrite(decoder), encoded: encoded}
+	part := &PreparedPart{encoded: encoded}
+	part.decodeFrom(decoder)
 	if part.Step == nil {
 		decoder.Fail()
 	}

@@ -2,7 +2,9 @@ package store
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"reflect"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -136,6 +138,20 @@ func TestInboxKeepsEveryFieldOfAPlainWrite(t *testing.T) {
 		inbox.addPlainWrite(&call, 0)
 		if inbox.writes[0].convertToPending(&restored); isPlainWrite(&call.Write) && !reflect.DeepEqual(restored, call.Write) {
 			t.Errorf("the inbox changes a write with the field %s to %+v", field.Name, restored)
+		}
+	}
+}
+
+func TestRoundsOfAnySizeAreSorted(t *testing.T) {
+	var rounds writeRounds
+	for _, rangeCount := range []uint64{1, 1000, 1 << 20, 1 << 32} {
+		rounds.order = rounds.order[:0]
+		for index := range uint64(maxWritesPerRound) {
+			rounds.order = append(rounds.order, rand.N(rangeCount)<<32|index)
+		}
+		expected := slices.Sorted(slices.Values(rounds.order))
+		if rounds.sortOrder(); !slices.Equal(rounds.order, expected) {
+			t.Errorf("the writes of %d ranges are not sorted", rangeCount)
 		}
 	}
 }
