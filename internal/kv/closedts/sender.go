@@ -1,36 +1,33 @@
 package closedts
 
 import (
-	"maps"
+	"math"
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
+const withdrawnIndex meta.LogIndex = math.MaxUint64
+
 // Sender builds the updates of one epoch for one peer. The zero value starts with a full update.
 type Sender struct {
-	indexes map[meta.RangeID]meta.LogIndex
-	// changed lists the ranges announced or withdrawn since the last update, possibly repeated.
-	changed []meta.RangeID
+	announced indexList
+	// changed lists the announcements since the last update, and the withdrawals with withdrawnIndex. A range's last one counts.
+	changed []RangeIndex
 	// previous is the last update's sequence, or zero if the next update must be full.
 	previous Sequence
 }
 
-// Announce puts a range on the stream with its last appended index.
+// Announce puts a range on the stream with its last appended index. Calls in ascending order of rangeID are the fastest.
 func (s *Sender) Announce(rangeID meta.RangeID, index meta.LogIndex) {
-	if s.indexes == nil {
-		s.indexes = map[meta.RangeID]meta.LogIndex{}
-	}
-	s.indexes[rangeID] = index
-	s.changed = append(s.changed, rangeID)
+	s.changed = append(s.changed, RangeIndex{RangeID: rangeID, Index: index})
 }
 
 // Withdraw takes a range off the stream. Without it, the peer would keep joining the range's last
 // index to new timestamps.
 func (s *Sender) Withdraw(rangeID meta.RangeID) {
-	delete(s.indexes, rangeID)
-	s.changed = append(s.changed, rangeID)
+	s.changed = append(s.changed, RangeIndex{RangeID: rangeID, Index: withdrawnIndex})
 }
 
 // RequestFull makes the next update full.
@@ -43,17 +40,19 @@ func (s *Sender) HasChanges() bool { return len(s.changed) > 0 }
 // closed from its clock. An incremental update costs O(changed ranges).
 func (s *Sender) BuildUpdate(epoch meta.Epoch, sequence Sequence, closed hlc.Timestamp) Update {
 	update := Update{Epoch: epoch, Sequence: sequence, Previous: s.previous, Closed: closed}
-	if update.IsFull() {
-		s.changed = slices.Collect(maps.Keys(s.indexes))
-	}
-	slices.Sort(s.changed)
+	slices.SortStableFunc(s.changed, compareRangeIDs)
 	update.Indexes = make([]RangeIndex, 0, len(s.changed))
-	for _, rangeID := range slices.Compact(s.changed) {
-		if index, isAnnounced := s.indexes[rangeID]; isAnnounced {
-			update.Indexes = append(update.Indexes, RangeIndex{RangeID: rangeID, Index: index})
-		} else {
-			update.Removed = append(update.Removed, rangeID)
+	for i, change := range s.changed {
+		switch {
+		case i+1 < len(s.changed) && s.changed[i+1].RangeID == change.RangeID:
+		case change.Index == withdrawnIndex:
+			update.Removed = append(update.Removed, change.RangeID)
+		default:
+			update.Indexes = append(update.Indexes, change)
 		}
+	}
+	if s.announced.applyChanges(update.Removed, update.Indexes); update.IsFull() {
+		update.Indexes, update.Removed = append(update.Indexes[:0], s.announced.entries...), nil
 	}
 	s.changed, s.previous = s.changed[:0], sequence
 	return update

@@ -1,8 +1,6 @@
 package closedts
 
 import (
-	"iter"
-	"maps"
 	"slices"
 	"sync/atomic"
 
@@ -22,14 +20,12 @@ type Stream struct {
 	closed   atomic.Int64
 	id       StreamID
 	sequence Sequence
-	indexes  map[meta.RangeID]meta.LogIndex
+	indexes  indexList
 	hasGap   bool
 }
 
 // NewStream returns an empty stream, which waits for a full update.
-func NewStream(id StreamID) *Stream {
-	return &Stream{id: id, indexes: map[meta.RangeID]meta.LogIndex{}}
-}
+func NewStream(id StreamID) *Stream { return &Stream{id: id} }
 
 // GetID returns the sender and its epoch.
 func (s *Stream) GetID() StreamID { return s.id }
@@ -42,15 +38,22 @@ func (s *Stream) GetClosed() hlc.Timestamp { return hlc.Timestamp(s.closed.Load(
 
 // GetIndex returns a range's announced index.
 func (s *Stream) GetIndex(rangeID meta.RangeID) (meta.LogIndex, bool) {
-	index, isAnnounced := s.indexes[rangeID]
-	return index, isAnnounced
+	if position, isAnnounced := s.indexes.findRange(rangeID); isAnnounced {
+		return s.indexes.entries[position].Index, true
+	}
+	return 0, false
 }
 
 // ListRanges returns the announced ranges in ascending order.
-func (s *Stream) ListRanges() []meta.RangeID { return slices.Sorted(maps.Keys(s.indexes)) }
+func (s *Stream) ListRanges() []meta.RangeID { return appendRangeIDs(nil, s.indexes.entries) }
 
-// VisitRanges yields the announced ranges in any order.
-func (s *Stream) VisitRanges() iter.Seq[meta.RangeID] { return maps.Keys(s.indexes) }
+func appendRangeIDs(rangeIDs []meta.RangeID, entries []RangeIndex) []meta.RangeID {
+	rangeIDs = slices.Grow(slices.Clip(rangeIDs), len(entries))
+	for _, entry := range entries {
+		rangeIDs = append(rangeIDs, entry.RangeID)
+	}
+	return rangeIDs
+}
 
 // HasGap reports whether an update was lost. The stream does not advance until a full update arrives.
 func (s *Stream) HasGap() bool { return s.hasGap }
@@ -70,24 +73,17 @@ func (s *Stream) Receive(update *Update, onChange func([]meta.RangeID)) {
 	if update.IsFull() {
 		removed = s.listOmitted(update.Indexes)
 	}
-	for _, rangeID := range removed {
-		delete(s.indexes, rangeID)
-	}
-	changed := append(make([]meta.RangeID, 0, len(removed)+len(update.Indexes)), removed...)
-	for _, entry := range update.Indexes {
-		s.indexes[entry.RangeID] = entry.Index
-		changed = append(changed, entry.RangeID)
-	}
-	onChange(changed)
+	s.indexes.applyChanges(removed, update.Indexes)
+	onChange(appendRangeIDs(removed, update.Indexes))
 	s.sequence = update.Sequence
 	s.closed.Store(int64(update.Closed))
 }
 
 // listOmitted returns the announced ranges that are not in listed.
 func (s *Stream) listOmitted(listed []RangeIndex) []meta.RangeID {
-	omitted := maps.Clone(s.indexes)
-	for _, entry := range listed {
-		delete(omitted, entry.RangeID)
-	}
-	return slices.Sorted(maps.Keys(omitted))
+	kept := indexList{entries: listed}
+	return slices.DeleteFunc(s.ListRanges(), func(rangeID meta.RangeID) bool {
+		_, isListed := kept.findRange(rangeID)
+		return isListed
+	})
 }

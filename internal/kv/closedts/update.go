@@ -9,6 +9,8 @@
 package closedts
 
 import (
+	"slices"
+
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
@@ -69,11 +71,17 @@ func DecodeUpdate(decoder *wire.Decoder) Update {
 	}
 	var lastID meta.RangeID
 	for i := range u.Indexes {
-		lastID += wire.ReadInt[meta.RangeID](decoder)
-		u.Indexes[i] = RangeIndex{RangeID: lastID, Index: wire.ReadInt[meta.LogIndex](decoder)}
+		rangeID := lastID + wire.ReadInt[meta.RangeID](decoder)
+		if i > 0 && rangeID <= lastID {
+			decoder.Fail()
+		}
+		u.Indexes[i], lastID = RangeIndex{RangeID: rangeID, Index: wire.ReadInt[meta.LogIndex](decoder)}, rangeID
 	}
 	for range decoder.ReadCount() {
 		u.Removed = append(u.Removed, wire.ReadInt[meta.RangeID](decoder))
+	}
+	if !slices.IsSorted(u.Removed) {
+		decoder.Fail()
 	}
 	return u
 }

@@ -22,7 +22,7 @@ func (s *Store) GetCatchUpStatus(maxLag time.Duration) (status CatchUpStatus) {
 		if p.Stream == nil || !p.IsServing() {
 			continue
 		}
-		for rangeID := range p.Stream.VisitRanges() {
+		for _, rangeID := range p.Stream.ListRanges() {
 			if r := dg.replicas.GetReplica(rangeID); r == nil || !r.isInstalled() {
 				status.MissingRanges = append(status.MissingRanges, rangeID)
 			}

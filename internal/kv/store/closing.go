@@ -1,6 +1,9 @@
 package store
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/closedts"
@@ -22,14 +25,21 @@ type closer struct {
 	nextAt   hlc.Instant
 	sequence closedts.Sequence
 	// changed lists the replicas that have appended, or started or ceased to serve, since the last interval.
-	changed []*localReplica
+	changed []changedReplica
+}
+
+// changedReplica can be sorted without a visit of the replica. order keeps two replicas of one range in the order of their changes.
+type changedReplica struct {
+	rangeID meta.RangeID
+	order   int
+	replica *localReplica
 }
 
 // markChanged puts the replica in the next update.
 func (cl *closer) markChanged(r *localReplica) {
 	if !r.isChanged {
 		r.isChanged = true
-		cl.changed = append(cl.changed, r)
+		cl.changed = append(cl.changed, changedReplica{r.getRangeID(), len(cl.changed), r})
 	}
 }
 
@@ -38,9 +48,10 @@ func (cl *closer) markChanged(r *localReplica) {
 // on this thread, so every write at or below the closed timestamp is at or below its range's last index.
 func (cl *closer) closeInterval() {
 	closed := cl.clock.Close(cl.health.liveness.Expiration)
-	for r := range visitReplicasPrefetched(cl.changed, partDescriptor|partLeadership) {
-		r.isChanged = false
-		cl.announceLastIndex(r)
+	slices.SortFunc(cl.changed, func(a, b changedReplica) int { return cmp.Or(cmp.Compare(a.rangeID, b.rangeID), a.order-b.order) })
+	for changed := range visitPrefetched(cl.changed, partDescriptor|partLeadership, func(c *changedReplica) *localReplica { return c.replica }) {
+		changed.replica.isChanged = false
+		cl.announceLastIndex(changed.replica)
 	}
 	clear(cl.changed)
 	cl.changed = cl.changed[:0]

@@ -39,7 +39,7 @@ var ruleMutations = []Mutation{
 
 	// Updates and history.
 	newMutation("A range that is no longer served stays on its streams", randomSeeds,
-		newEdit("kv/closedts/sender.go", "\tdelete(s.indexes, rangeID)\n", "")),
+		newEdit("kv/closedts/sender.go", "\ts.changed = append(s.changed, RangeIndex{RangeID: rangeID, Index: withdrawnIndex})\n", "")),
 	newMutation("A peer that leaves a range keeps it on its stream", randomSeeds,
 		newEdit("kv/store/closing.go", "current == nil || !hasNode(current, member.NodeID)", "current == nil")),
 	newMutation("A full update does not replace the receiver's state", inPackage("kv/closedts", "TestFullUpdateRemovesWhatItOmits"),
