@@ -118,7 +118,7 @@ func (p *parts) connectWriteParts(env *environment) {
 	p.writer = writer{
 		environment: env, replicas: &p.replicas, scheduler: &p.scheduler, health: &p.health, peers: &p.peers,
 		availability: &p.availability, results: &p.results, proposer: &p.proposer, waiting: &p.waiting, load: &p.load,
-		mover: &p.mover, flow: &p.flow, locks: &p.locks, pacer: &p.pacer, admission: &p.admission,
+		mover: &p.mover, flow: &p.flow, locks: &p.locks, pacer: &p.pacer, log: &p.log, admission: &p.admission,
 	}
 }
 

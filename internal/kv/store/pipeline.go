@@ -102,7 +102,7 @@ func (pl *pipeline) runStages() {
 		pl.finishDurable()
 		pl.results.deliverResults()
 		pl.resumeWrites()
-		pl.writer.runRound(pl.log.IsReady(), pl.processNow)
+		pl.writer.runRound(pl.processNow)
 		count := min(len(pl.scheduler.queue), budget)
 		if count == 0 {
 			break

@@ -34,6 +34,7 @@ type writer struct {
 	flow         *flowControl
 	locks        *lockManager
 	pacer        *pacer
+	log          *logWriter
 	admission    *flowcontrol.Admission
 
 	command replica.Command

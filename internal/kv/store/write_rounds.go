@@ -9,7 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 )
 
-// maxRoundDelay bounds how long a round waits for the sync in progress, so that a stalled disk still refuses writes.
+// maxRoundDelay bounds the wait of a round, and the age of the sync that it waits for, so that a slow disk refuses writes as promptly as ever.
 const maxRoundDelay = 20 * time.Millisecond
 
 // writeRounds takes the inbox's writes to their ranges. A round sorts them by range, and then stamps and logs those of a range
@@ -39,13 +39,13 @@ func (wt *writer) getRoundDeadline() hlc.Instant {
 	if wt.rounds.dueAt == 0 {
 		return hlc.Never
 	}
-	return wt.rounds.dueAt.Add(maxRoundDelay)
+	return min(wt.rounds.dueAt, wt.now.Add(-wt.log.GetSyncAge(wt.now))).Add(maxRoundDelay)
 }
 
 // runRound runs a round if one is due. No entry could be synced before the log is ready, so until then the writes collect into fewer entries.
-func (wt *writer) runRound(isLogReady bool, process func(*localReplica)) {
+func (wt *writer) runRound(process func(*localReplica)) {
 	rounds := &wt.rounds
-	if rounds.dueAt == 0 || !isLogReady && wt.now < wt.getRoundDeadline() {
+	if rounds.dueAt == 0 || !wt.log.IsReady() && wt.now < wt.getRoundDeadline() {
 		return
 	}
 	writes, hasMore := wt.inbox.takeWrites()
