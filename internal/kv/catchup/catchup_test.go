@@ -36,10 +36,12 @@ type testPair struct {
 	tasks    []func()
 	messages [][]byte
 	limits   Limits
+	disk     *memengine.Engine
 
-	isLive, hasCapacity, corruptsReads bool
-	lastID                             snapshot.TransferID
-	openFileCount, sentBytes           int
+	isLive, hasCapacity          bool
+	corruptsReads, isSyncStalled bool
+	lastID                       snapshot.TransferID
+	sentBytes                    int
 	// queued and applied hold each range's last index on the two nodes, and results the last call of FinishRange.
 	queued, applied map[meta.RangeID]meta.LogIndex
 	results         map[meta.RangeID]bool
@@ -65,9 +67,26 @@ func newTestPair(t rapid.TB) *testPair {
 		},
 	}
 	logger := slog.New(slog.DiscardHandler)
-	p.sender = Sender{Environment: environment, Source: p, Disk: p, Logger: logger, GetLimits: func() Limits { return p.limits }}
-	p.receiver = Receiver{Environment: environment, Destination: p, Logger: logger}
+	p.receiver, p.disk = Receiver{Environment: environment, Destination: p, Logger: logger}, memengine.New()
+	p.startSender(1)
 	return p
+}
+
+// startSender replaces the sender's process.
+func (p *testPair) startSender(generation meta.ClusterGeneration) {
+	p.tasks, p.sender = nil, Sender{
+		Environment: p.receiver.Environment, Source: p, Disk: p, Logger: p.receiver.Logger, Generation: generation,
+		GetLimits: func() Limits { return p.limits },
+		AfterSync: func(done func()) {
+			if !p.isSyncStalled {
+				done()
+			}
+		},
+	}
+	p.sender.RecoverQueues()
+	for rangeID, index := range p.queued {
+		p.sender.AssumeRange(rangeID, follower, index)
+	}
 }
 
 func (*testPair) PrepareBatch(meta.NodeID, Batch) (Leader, Action) {
@@ -118,23 +137,26 @@ type testFile struct {
 	pair *testPair
 }
 
-func (p *testPair) CreateScratchFile() (engine.ScratchFile, error) {
-	file, err := memengine.New().CreateScratchFile()
-	p.openFileCount++
+func (p *testPair) CreateScratchFile(name string) (engine.ScratchFile, error) {
+	file, err := p.disk.CreateScratchFile(name)
 	return testFile{file, p}, err
+}
+
+func (p *testPair) OpenScratchFiles() (map[string]engine.ScratchFile, error) {
+	return p.disk.OpenScratchFiles()
+}
+
+func (p *testPair) countFiles() int {
+	files, _ := p.OpenScratchFiles() // It cannot fail in memory.
+	return len(files)
 }
 
 func (f testFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	count, err := f.ScratchFile.ReadAt(buffer, offset)
-	if f.pair.corruptsReads {
+	if f.pair.corruptsReads && len(buffer) > blockHeaderBytes {
 		buffer[len(buffer)-1]++
 	}
 	return count, err
-}
-
-func (f testFile) Remove() error {
-	f.pair.openFileCount--
-	return f.ScratchFile.Remove()
 }
 
 func makeEntry(rangeID meta.RangeID, index uint64, sizeBytes int) raftpb.Entry {
@@ -197,8 +219,8 @@ func (p *testPair) requireEnd(isDelivered bool) {
 			p.t.Fatalf("range %d has isFinished %t and isDelivered %t, expected true and %t", rangeID, isFinished, result, isDelivered)
 		}
 	}
-	if count := len(p.sender.queues) + len(p.sender.discarded) + len(p.receiver.streams); count > 0 || p.openFileCount != 0 {
-		p.t.Fatalf("%d queues or streams and %d files are left", count, p.openFileCount)
+	if count := len(p.sender.queues) + len(p.sender.discarded) + len(p.receiver.streams); count > 0 || p.countFiles() != 0 {
+		p.t.Fatalf("%d queues or streams and %d files are left", count, p.countFiles())
 	}
 }
 
@@ -267,12 +289,12 @@ func TestFilesAreRemovedAsTheyAreSent(t *testing.T) {
 		p.addEntries(1, 16, 64<<10)
 		p.runPass(0)
 	}
-	initialCount := p.openFileCount
+	initialCount := p.countFiles()
 	for p.isLive = true; p.applied[1] < p.queued[1]*2/3; {
 		p.runFor(time.Millisecond)
 	}
-	if initialCount != 3 || p.openFileCount != 2 {
-		t.Fatalf("there were %d files, and are %d after two thirds of the stream; expected 3 and 2", initialCount, p.openFileCount)
+	if initialCount != 3 || p.countFiles() != 2 {
+		t.Fatalf("there were %d files, and are %d after two thirds of the stream; expected 3 and 2", initialCount, p.countFiles())
 	}
 	p.requireEnd(true)
 }
@@ -291,6 +313,52 @@ func TestFailedQueueIsDiscarded(t *testing.T) {
 				t.Errorf("%d bytes were sent", p.sentBytes)
 			}
 		})
+	}
+}
+
+func TestQueueContinuesAfterRestartsOfItsSender(t *testing.T) {
+	p := newTestPair(t)
+	p.isLive = false
+	for range 3 {
+		p.addEntries(1, 300, 10_000)
+		p.addEntries(2, 1, 10)
+		p.runFor(time.Second)
+		p.startSender(1)
+	}
+	p.isLive = true
+	if p.requireEnd(true); p.sentBytes > 9_200_000 {
+		t.Errorf("%d bytes were sent for 9 MB of entries", p.sentBytes)
+	}
+}
+
+func TestRangesLeaveARecoveredQueueThatLacksTheirEntries(t *testing.T) {
+	p := newTestPair(t)
+	p.isLive = false
+	p.addEntries(1, 300, 10_000)
+	p.runFor(time.Second)
+	p.disk.TruncateScratchFiles(func(sizeBytes int) int { return sizeBytes - 1 })
+	p.queued[2] = 5
+	p.startSender(1)
+	p.isLive = true
+	if p.requireEnd(false); p.applied[1] < 200 {
+		t.Errorf("index %d is applied, expected the entries of the two intact blocks", p.applied[1])
+	}
+}
+
+func TestRestartSendsNoEntryThatTheLogMayReplace(t *testing.T) {
+	for name, test := range map[string]struct {
+		isSyncStalled bool
+		generation    meta.ClusterGeneration
+	}{"unsynced commit index": {true, 1}, "new generation": {false, 2}} {
+		p := newTestPair(t)
+		p.isLive, p.isSyncStalled = false, test.isSyncStalled
+		p.addEntries(1, 10, 100)
+		p.runFor(time.Second)
+		p.startSender(test.generation)
+		p.isLive = true
+		if p.runFor(time.Second); p.sentBytes > 0 || p.countFiles() > 0 {
+			t.Errorf("%s: %d bytes were sent and %d files are left, expected none", name, p.sentBytes, p.countFiles())
+		}
 	}
 }
 

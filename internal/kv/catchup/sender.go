@@ -1,17 +1,18 @@
 package catchup
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark-db/tidemark/internal/base/fifo"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
+	"github.com/tidemark-db/tidemark/internal/storage/engine"
 )
 
 const (
@@ -47,6 +48,7 @@ type Source interface {
 	FinishRange(rangeID meta.RangeID, follower meta.ReplicaID, isDelivered bool)
 	// NewTransferID returns ascending IDs, also across restarts.
 	NewTransferID() snapshot.TransferID
+	// IsLive is false until NewTransferID may be called.
 	IsLive(nodeID meta.NodeID) bool
 	// CanQueue reports whether this node may keep a queue for another.
 	CanQueue(nodeID meta.NodeID) bool
@@ -69,6 +71,13 @@ type Sender struct {
 	Logger *slog.Logger
 	// GetLimits may return other values over time.
 	GetLimits func() Limits
+	// AfterSync calls done once the node's log has synced the commit index of all applied entries. Only then may they reach a file:
+	// if all nodes were restored to earlier states, the range could otherwise commit other entries at their indexes.
+	AfterSync  func(done func())
+	Generation meta.ClusterGeneration
+
+	// lastFileNumber is shared with the background tasks.
+	lastFileNumber atomic.Uint64
 
 	queues []*queue
 	// discarded holds the queues whose files have yet to be removed.
@@ -96,6 +105,8 @@ type queuedRange struct {
 	follower                 meta.ReplicaID
 	previousIndex, lastIndex meta.LogIndex
 	sizeBytes                int64
+	// readIndex is the last that has been read from the spool.
+	readIndex meta.LogIndex
 }
 
 // Position describes the entries of one range that have been queued since it was last absent from the queue.
@@ -111,6 +122,16 @@ func (s *Sender) findQueue(target meta.NodeID) *queue {
 		}
 	}
 	return nil
+}
+
+func (s *Sender) getOrCreateQueue(target meta.NodeID) *queue {
+	q := s.findQueue(target)
+	if q == nil {
+		q = &queue{target: target, ranges: map[meta.RangeID]queuedRange{}}
+		q.spool.createFile = func() (engine.ScratchFile, error) { return s.createFile(target) }
+		s.queues = append(s.queues, q)
+	}
+	return q
 }
 
 // FindRange reports whether entries of the range are queued for follower, or are on their way to it.
@@ -129,12 +150,7 @@ func (s *Sender) AddEntries(rangeID meta.RangeID, follower meta.Replica, previou
 	if len(entries) == 0 {
 		return
 	}
-	q := s.findQueue(follower.NodeID)
-	if q == nil {
-		q = &queue{target: follower.NodeID, ranges: map[meta.RangeID]queuedRange{}, spool: spool{disk: s.Disk}}
-		q.restartStream(s.Source.NewTransferID())
-		s.queues = append(s.queues, q)
-	}
+	q := s.getOrCreateQueue(follower.NodeID)
 	queued, previousIndex := q.ranges[rangeID], meta.LogIndex(entries[0].Index-1)
 	if queued.follower != follower.ID || queued.lastIndex != previousIndex {
 		queued = queuedRange{follower: follower.ID, previousIndex: previousIndex}
@@ -195,7 +211,7 @@ func (s *Sender) AdvanceQueues() {
 	limits := s.GetLimits()
 	for _, q := range slices.Clone(s.queues) {
 		switch {
-		case len(q.ranges) == 0 || !s.Source.CanQueue(q.target):
+		case len(q.ranges) == 0 || s.GetRemainingBytes(q.target) == 0 || !s.Source.CanQueue(q.target):
 			s.discardQueue(q, nil)
 		case q.unwrittenBytes > limits.UnwrittenBytes:
 			s.discardQueue(q, fmt.Errorf("%d bytes wait for the disk, and the limit is %d", q.unwrittenBytes, limits.UnwrittenBytes))
@@ -205,7 +221,7 @@ func (s *Sender) AdvanceQueues() {
 		}
 	}
 	s.discarded = slices.DeleteFunc(s.discarded, func(q *queue) bool {
-		if !q.isBusy && q.spooledBytes > 0 {
+		if !q.isBusy && q.spool.files.GetLength() > 0 {
 			s.runDiskTask(q, q.spool.removeFiles, func() {})
 		}
 		return !q.isBusy
@@ -225,7 +241,7 @@ func (s *Sender) startDiskTask(q *queue, limits Limits) {
 	q.spooledBytes, q.unwritten, q.unwrittenBytes = q.spooledBytes+q.unwrittenBytes, nil, 0
 	totalBytes := s.GetDiskBytes()
 	var taken []encodedBatch
-	s.runDiskTask(q, func() (err error) {
+	work := func() (err error) {
 		if len(added) > 0 {
 			if maxBytes := min(limits.DiskBytes, s.Disk.GetFreeBytes()/freeSpaceDivisor); totalBytes > maxBytes {
 				return fmt.Errorf("the queues have %d bytes, and the limit is %d", totalBytes, maxBytes)
@@ -236,7 +252,13 @@ func (s *Sender) startDiskTask(q *queue, limits Limits) {
 		}
 		taken, err = q.spool.takeBatches(readBytes)
 		return err
-	}, func() { q.addUnsent(taken) })
+	}
+	startTask := func() { s.runDiskTask(q, work, func() { q.addUnsent(slices.DeleteFunc(taken, q.detectDuplicate)) }) }
+	if q.isBusy = true; len(added) > 0 {
+		s.AfterSync(startTask)
+	} else {
+		startTask()
+	}
 }
 
 // runDiskTask discards the queue if work fails. That only costs snapshots, so it never stops the node.
@@ -253,6 +275,17 @@ func (s *Sender) runDiskTask(q *queue, work func() error, finish func()) {
 			finish()
 		}
 	})
+}
+
+// detectDuplicate takes the batches of the spool in order. A replay of the log repeats those that were queued after its checkpoint.
+func (q *queue) detectDuplicate(batch encodedBatch) bool {
+	queued := q.ranges[batch.RangeID]
+	isDuplicate := batch.LastIndex <= queued.readIndex
+	if !isDuplicate && q.isCurrent(batch.Batch) {
+		queued.readIndex = batch.LastIndex
+		q.ranges[batch.RangeID] = queued
+	}
+	return isDuplicate
 }
 
 func (q *queue) addUnsent(batches []encodedBatch) {
@@ -279,13 +312,4 @@ func (s *Sender) finishRange(q *queue, rangeID meta.RangeID, isDelivered bool) {
 	follower := q.ranges[rangeID].follower
 	delete(q.ranges, rangeID)
 	s.Source.FinishRange(rangeID, follower, isDelivered)
-}
-
-// Close removes all files. No background task may be running.
-func (s *Sender) Close() (err error) {
-	for _, q := range slices.Concat(s.queues, s.discarded) {
-		err = errors.Join(err, q.spool.removeFiles())
-	}
-	s.queues, s.discarded = nil, nil
-	return err
 }

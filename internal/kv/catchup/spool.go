@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -14,8 +15,9 @@ import (
 )
 
 const (
-	// blockBytes is the size of one write or read.
-	blockBytes = 1 << 20
+	// blockBytes is the size of one write or read. A block ends with the batch that reaches it, and so stays far below maxBlockBytes.
+	blockBytes, maxBlockBytes = 1 << 20, 64 << 20
+	blockHeaderBytes          = 8
 	// A file is removed once it is read. It takes minFileBytes, or 1/fileShareDivisor of a larger spool, so few are open.
 	minFileBytes     = 64 << 20
 	fileShareDivisor = 8
@@ -25,7 +27,7 @@ var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // Disk is the part of engine.Engine that holds the queues. It is safe for concurrent use.
 type Disk interface {
-	CreateScratchFile() (engine.ScratchFile, error)
+	engine.ScratchSpace
 	GetFreeBytes() int64
 }
 
@@ -36,92 +38,125 @@ type plainBatch struct {
 }
 
 // spool is a first-in, first-out queue of batches on disk. Its methods block, and one goroutine at a time may call them.
-// It does not survive the process: the entries are committed, and a snapshot can replace them.
+// Nothing syncs it: the entries are committed, and a snapshot can replace them.
+//
+// A file is a sequence of blocks. A block is the length and the checksum of its encoded batches, and then those.
 type spool struct {
-	disk   Disk
-	blocks fifo.Queue[block]
-	// sizeBytes is the sum over blocks.
-	sizeBytes int64
-	// file takes the next block at fileBytes, unless it is nil.
-	file      engine.ScratchFile
-	fileBytes int64
+	createFile func() (engine.ScratchFile, error)
+	files      fifo.Queue[engine.ScratchFile]
+	// The first recoveredCount files are those of earlier processes.
+	recoveredCount int
+	// readOffset is that of the next block in the first file, and sizeBytes covers all that follows it.
+	readOffset, sizeBytes int64
 }
 
-// block locates a sequence of encoded batches.
-type block struct {
-	file      engine.ScratchFile
-	offset    int64
-	sizeBytes int
-	checksum  uint32
+// errDamagedBlock is expected at the end of a file after a crash.
+var errDamagedBlock = errors.New("the block is truncated, or has a wrong checksum")
+
+func (s *spool) addRecoveredFile(file engine.ScratchFile) {
+	s.files.Append(file)
+	s.recoveredCount, s.sizeBytes = s.recoveredCount+1, s.sizeBytes+file.GetSizeBytes()
 }
 
-// appendBatches leaves the spool unusable after an error, except for removeFiles.
+// appendBatches leaves the spool unusable after an error, except for removeFiles and closeFiles.
 func (s *spool) appendBatches(batches []plainBatch) error {
-	var data []byte
+	block := make([]byte, blockHeaderBytes)
 	var encoded encodedBatch
 	for index, batch := range batches {
 		encoded = encodedBatch{Batch: batch.Batch, entries: raftutil.AppendEntries(encoded.entries[:0], batch.entries)}
-		if data = encoded.appendTo(data); len(data) >= blockBytes || index == len(batches)-1 {
-			if err := s.appendBlock(data); err != nil {
+		if block = encoded.appendTo(block); len(block) >= blockBytes || index == len(batches)-1 {
+			if err := s.appendBlock(block); err != nil {
 				return err
 			}
-			data = data[:0]
+			block = block[:blockHeaderBytes]
 		}
 	}
 	return nil
 }
 
-func (s *spool) appendBlock(data []byte) error {
-	if s.file == nil || s.fileBytes >= max(minFileBytes, s.sizeBytes/fileShareDivisor) {
-		file, err := s.disk.CreateScratchFile()
+// appendBlock fills in the header.
+func (s *spool) appendBlock(block []byte) error {
+	files := s.files.GetAll()
+	if len(files) == s.recoveredCount || files[len(files)-1].GetSizeBytes() >= max(minFileBytes, s.sizeBytes/fileShareDivisor) {
+		file, err := s.createFile()
 		if err != nil {
 			return err
 		}
-		s.file, s.fileBytes = file, 0
+		s.files.Append(file)
+		files = s.files.GetAll()
 	}
-	s.blocks.Append(block{file: s.file, offset: s.fileBytes, sizeBytes: len(data), checksum: crc32.Checksum(data, checksumTable)})
-	s.fileBytes += int64(len(data))
-	s.sizeBytes += int64(len(data))
-	return s.file.Append(data)
+	data := block[blockHeaderBytes:]
+	binary.LittleEndian.PutUint32(block, uint32(len(data)))
+	binary.LittleEndian.PutUint32(block[4:], crc32.Checksum(data, checksumTable))
+	s.sizeBytes += int64(len(block))
+	return files[len(files)-1].Append(block)
 }
 
-// takeBatches removes the first blocks, until they have minBytes or none is left.
+// takeBatches removes the first blocks, until they have minBytes or none is left. It skips the rest of a recovered file after a damaged block.
 func (s *spool) takeBatches(minBytes int) (batches []encodedBatch, _ error) {
-	for minBytes > 0 && s.blocks.GetLength() > 0 {
-		first := s.blocks.GetAll()[0]
-		data := make([]byte, first.sizeBytes)
-		if _, err := first.file.ReadAt(data, first.offset); err != nil {
-			return nil, err
-		}
-		if crc32.Checksum(data, checksumTable) != first.checksum {
-			return nil, fmt.Errorf("the block of %d bytes at offset %d has a wrong checksum", first.sizeBytes, first.offset)
+	for minBytes > 0 && s.files.GetLength() > 0 {
+		file := s.files.GetAll()[0]
+		data, err := readBlock(file, s.readOffset)
+		takenBytes := int64(blockHeaderBytes + len(data))
+		if errors.Is(err, errDamagedBlock) && s.recoveredCount > 0 {
+			takenBytes = file.GetSizeBytes() - s.readOffset
+		} else if err != nil {
+			return nil, fmt.Errorf("reading the block at offset %d: %w", s.readOffset, err)
 		}
 		for decoder := wire.NewDecoder(data); decoder.HasMore(); {
 			batches = append(batches, decodeBatch(decoder))
 		}
-		if err := s.removeFirstBlock(); err != nil {
-			return nil, err
+		s.readOffset, s.sizeBytes, minBytes = s.readOffset+takenBytes, s.sizeBytes-takenBytes, minBytes-len(data)
+		if s.readOffset == file.GetSizeBytes() {
+			if err := s.removeFirstFile(); err != nil {
+				return nil, err
+			}
 		}
-		minBytes -= first.sizeBytes
 	}
 	return batches, nil
 }
 
-// removeFirstBlock removes the file with its last block.
-func (s *spool) removeFirstBlock() error {
-	first := s.blocks.GetAll()[0]
-	s.blocks.RemoveFirst(1)
-	if s.sizeBytes -= int64(first.sizeBytes); s.blocks.GetLength() == 0 {
-		s.file = nil
-	} else if s.blocks.GetAll()[0].file == first.file {
-		return nil
+// readBlock returns the encoded batches of the block at offset.
+func readBlock(file engine.ScratchFile, offset int64) ([]byte, error) {
+	var header [blockHeaderBytes]byte
+	maxBytes := min(file.GetSizeBytes()-offset-blockHeaderBytes, maxBlockBytes)
+	if maxBytes <= 0 {
+		return nil, errDamagedBlock
 	}
-	return first.file.Remove()
+	if _, err := file.ReadAt(header[:], offset); err != nil {
+		return nil, err
+	}
+	sizeBytes := int64(binary.LittleEndian.Uint32(header[:]))
+	if sizeBytes == 0 || sizeBytes > maxBytes {
+		return nil, errDamagedBlock
+	}
+	data := make([]byte, sizeBytes)
+	if _, err := file.ReadAt(data, offset+blockHeaderBytes); err != nil {
+		return nil, err
+	}
+	if crc32.Checksum(data, checksumTable) != binary.LittleEndian.Uint32(header[4:]) {
+		return nil, errDamagedBlock
+	}
+	return data, nil
+}
+
+func (s *spool) removeFirstFile() error {
+	file := s.files.GetAll()[0]
+	s.files.RemoveFirst(1)
+	s.readOffset, s.recoveredCount = 0, max(s.recoveredCount-1, 0)
+	return file.Remove()
 }
 
 func (s *spool) removeFiles() (err error) {
-	for s.blocks.GetLength() > 0 {
-		err = errors.Join(err, s.removeFirstBlock())
+	for s.sizeBytes = 0; s.files.GetLength() > 0; {
+		err = errors.Join(err, s.removeFirstFile())
+	}
+	return err
+}
+
+func (s *spool) closeFiles() (err error) {
+	for _, file := range s.files.GetAll() {
+		err = errors.Join(err, file.Close())
 	}
 	return err
 }

@@ -15,6 +15,7 @@ const minReplyTimeout, maxReplyTimeout = time.Second, 8 * time.Second
 
 // stream sends the batches of a queue in numbered chunks. After a loss, a new stream repeats all that are unacknowledged.
 type stream struct {
+	// id is zero until the target is first live.
 	id     snapshot.TransferID
 	window snapshot.Window
 	// inflight follows acknowledgedCount chunks.
@@ -44,13 +45,16 @@ func (q *queue) restartStream(id snapshot.TransferID) {
 
 // RestartStream repeats at once what is on its way to a peer that has restarted.
 func (s *Sender) RestartStream(target meta.NodeID) {
-	if q := s.findQueue(target); q != nil {
+	if q := s.findQueue(target); q != nil && q.stream.id != 0 {
 		q.restartStream(s.Source.NewTransferID())
 	}
 }
 
 func (s *Sender) advanceStream(q *queue, limits Limits) {
 	isLive := s.Source.IsLive(q.target)
+	if isLive && q.stream.id == 0 {
+		q.restartStream(s.Source.NewTransferID())
+	}
 	if timeout := q.stream.timeout; len(q.stream.inflight) > 0 && s.GetTime().Sub(q.stream.waitingSince) > timeout {
 		if q.restartStream(s.Source.NewTransferID()); isLive {
 			q.stream.timeout = min(2*timeout, maxReplyTimeout)
@@ -105,7 +109,7 @@ func (s *Sender) sendChunk(q *queue, maxBytes int) (mustWait bool) {
 
 func (q *queue) isCurrent(batch Batch) bool {
 	queued, isQueued := q.ranges[batch.RangeID]
-	return isQueued && queued.follower == batch.To && batch.LastIndex > queued.previousIndex
+	return isQueued && queued.follower == batch.To && batch.LastIndex > queued.previousIndex && batch.LastIndex <= queued.lastIndex
 }
 
 // finishBatch takes a batch that the follower has.

@@ -1,11 +1,13 @@
 package store
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/catchup"
+	"github.com/tidemark-db/tidemark/internal/kv/peers"
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
 )
@@ -33,7 +35,7 @@ func (lc *logCompactor) isQueued(r *localReplica, member meta.Replica) bool {
 // queueEntries gives the applied entries through index to the catch-up queues of the members that get no appends.
 // A follower queues them too, because it may lead the range when that member returns.
 func (lc *logCompactor) queueEntries(r *localReplica, index meta.LogIndex) {
-	if !lc.health.isVerified() || r.isRemoved() || r.group.Log.GetCompactedIndex() >= index {
+	if r.isRemoved() || r.group.Log.GetCompactedIndex() >= index {
 		return
 	}
 	self, _ := r.state.Descriptor.FindReplica(r.group.GetID())
@@ -42,6 +44,9 @@ func (lc *logCompactor) queueEntries(r *localReplica, index meta.LogIndex) {
 		queued, isQueued := lc.queues.FindRange(r.getRangeID(), member)
 		if member == self || !self.IsVoter() || !lc.isMissingEntries(r, member, index, isQueued) {
 			continue
+		}
+		if !lc.health.isVerified() && !lc.queues.HasQueue(member.NodeID) {
+			continue // No peer is live during the replay of the log.
 		}
 		switch hasLaggingMember = true; {
 		case queued.SizeBytes > 2*r.getSnapshotBytes()+minQueueBytes:
@@ -53,6 +58,37 @@ func (lc *logCompactor) queueEntries(r *localReplica, index meta.LogIndex) {
 		}
 	}
 	r.hasLaggingMember = hasLaggingMember
+}
+
+// queueRetainedEntries moves all that absent peers lack to their queues. It runs at each checkpoint, whose entries no restart replays.
+func (lc *logCompactor) queueRetainedEntries() {
+	isAbsent := func(p *peers.Peer) bool {
+		return p != nil && p != lc.peers.Self && (lc.queues.HasQueue(p.ID) || p.LiveSince != 0 && !lc.peers.IsReachable(p.ID))
+	}
+	if !slices.ContainsFunc(lc.peers.All, isAbsent) {
+		return
+	}
+	for _, r := range lc.retaining {
+		members := r.state.Descriptor.Replicas
+		if !slices.ContainsFunc(members, func(member meta.Replica) bool { return isAbsent(lc.peers.GetPeer(member.NodeID)) }) || lc.mustKeepLog(r) {
+			continue
+		}
+		lc.queueEntries(r, r.state.AppliedIndex)
+		if slices.ContainsFunc(members, func(member meta.Replica) bool { return lc.isQueued(r, member) }) {
+			lc.dropEntries(r, r.findReplicatedIndex()) // The follower would otherwise get them twice.
+		}
+	}
+}
+
+// recoverQueues follows the loading of the checkpoint, and precedes the replay.
+func (lc *logCompactor) recoverQueues(replicas *replicaIndex) {
+	if lc.queues.RecoverQueues(); lc.queues.GetDiskBytes() > 0 {
+		replicas.visitAll(func(r *localReplica) {
+			for _, member := range r.state.Descriptor.Replicas {
+				lc.queues.AssumeRange(r.getRangeID(), member, r.state.AppliedIndex)
+			}
+		})
+	}
 }
 
 // isMissingEntries reports whether member lacks entries through index, and has not been sent them.
@@ -100,7 +136,7 @@ func (cs *catchUpSource) findFollower(rangeID meta.RangeID, id meta.ReplicaID) (
 func (cs *catchUpSource) PrepareBatch(target meta.NodeID, batch catchup.Batch) (leader catchup.Leader, action catchup.Action) {
 	r, follower := cs.findFollower(batch.RangeID, batch.To)
 	switch {
-	case r != nil && r.search.IsActive() && cs.now.Sub(cs.peers.GetPeer(target).LiveSince) < maxElectionDelay:
+	case r != nil && r.mayBecomeLeader() && cs.now.Sub(max(cs.peers.GetPeer(target).LiveSince, cs.compactor.health.verifiedAt)) < maxElectionDelay:
 		return leader, catchup.ActionWait // The range may have lacked a majority, and this replica has the longer log.
 	case follower == nil:
 		return leader, catchup.ActionAbandon
@@ -118,6 +154,11 @@ func (cs *catchUpSource) PrepareBatch(target meta.NodeID, batch catchup.Batch) (
 	return leader, catchup.ActionSend
 }
 
+// mayBecomeLeader reports whether the range is unserved, or the replica has yet to find that out.
+func (r *localReplica) mayBecomeLeader() bool {
+	return r.search.IsActive() || r.leader == nil && (r.needsReconcile || r.isAwaitingVerifiers())
+}
+
 // FinishRange leaves the rest to the leader's heartbeats, unless the follower's reply has already resumed the replication.
 func (cs *catchUpSource) FinishRange(rangeID meta.RangeID, id meta.ReplicaID, isDelivered bool) {
 	r, follower := cs.findFollower(rangeID, id)
@@ -133,7 +174,9 @@ func (cs *catchUpSource) FinishRange(rangeID meta.RangeID, id meta.ReplicaID, is
 
 func (cs *catchUpSource) NewTransferID() snapshot.TransferID { return cs.sources.NewTransferID() }
 
-func (cs *catchUpSource) IsLive(nodeID meta.NodeID) bool { return cs.sources.IsLive(nodeID) }
+func (cs *catchUpSource) IsLive(nodeID meta.NodeID) bool {
+	return cs.compactor.health.isVerified() && cs.sources.IsLive(nodeID)
+}
 
 func (cs *catchUpSource) CanQueue(nodeID meta.NodeID) bool { return cs.compactor.canQueue(nodeID) }
 

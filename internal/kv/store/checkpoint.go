@@ -20,6 +20,7 @@ type checkpointer struct {
 	storage    *storage
 	log        *logWriter
 	watermarks *watermarkSaver
+	compactor  *logCompactor
 	pipeline   *pipeline
 	merges     *historyCompactor
 
@@ -76,6 +77,7 @@ func (cp *checkpointer) sealCheckpoint(segment uint64, onFlush func()) {
 	if cp.isFlushRequested = false; cp.merges.maintainer.TryBeginExpiry() {
 		plan = cp.merges.planExpiry()
 	}
+	cp.compactor.queueRetainedEntries()
 	cp.saveDirtyReplicas()
 	cp.storage.local.SaveFirstSegment(segment)
 	if cp.storage.commitBatch(); cp.err != nil {

@@ -71,7 +71,10 @@ func (s *Store) initializeTransfers() {
 		Environment: environment, Destination: &s.destination,
 		Versions: s.storage.versions, MemoryBytes: s.config.IncomingSnapshotBytes, Logger: s.deps.Logger,
 	}
-	s.queues = catchup.Sender{Environment: environment, Source: &s.queueSource, Disk: s.deps.Engine, Logger: s.deps.Logger, GetLimits: s.getCatchUpLimits}
+	s.queues = catchup.Sender{
+		Environment: environment, Source: &s.queueSource, Disk: s.deps.Engine, Logger: s.deps.Logger,
+		GetLimits: s.getCatchUpLimits, AfterSync: s.log.AfterSync, Generation: s.config.Generation,
+	}
 	s.streams = catchup.Receiver{
 		Environment: environment, Destination: &s.streamDestination, Logger: s.deps.Logger, MemoryBytes: s.config.IncomingSnapshotBytes,
 	}

@@ -59,7 +59,7 @@ func (p *parts) connectPersistenceParts(env *environment) {
 	}
 	p.checkpoints = checkpointer{
 		environment: env, health: &p.health, storage: &p.storage, log: &p.log, watermarks: &p.watermarks, pipeline: &p.pipeline,
-		merges: &p.merges,
+		merges: &p.merges, compactor: &p.compactor,
 	}
 	p.destination = snapshotDestination{
 		environment: env, replicas: &p.replicas, health: &p.health, storage: &p.storage, watermarks: &p.watermarks, roles: &p.roles,
@@ -86,7 +86,7 @@ func (p *parts) connectSupervisionParts(env *environment) {
 	}
 	p.recovery = recovery{
 		environment: env, replicas: &p.replicas, exclusions: &p.exclusions, storage: &p.storage, log: &p.log,
-		watermarks: &p.watermarks, views: &p.views, retention: &p.retention, lifecycle: &p.lifecycle, applier: &p.applier,
+		watermarks: &p.watermarks, views: &p.views, retention: &p.retention, compactor: &p.compactor, lifecycle: &p.lifecycle, applier: &p.applier,
 	}
 	p.diagnostics = diagnostics{
 		environment: env, merges: &p.merges, replicas: &p.replicas, scheduler: &p.scheduler, admission: &p.admission, health: &p.health,

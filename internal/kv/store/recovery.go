@@ -28,6 +28,7 @@ type recovery struct {
 	watermarks *watermarkSaver
 	views      *viewPublisher
 	retention  *retainer
+	compactor  *logCompactor
 	lifecycle  *lifecycle
 	applier    *applier
 }
@@ -49,6 +50,7 @@ func (rv *recovery) recoverReplicas() error {
 	if err != nil {
 		return err
 	}
+	rv.compactor.recoverQueues(rv.replicas)
 	err = rv.storage.data.RunWithoutCache(func() error {
 		defer rv.storage.commitBatch()
 		return rv.deps.Log.Replay(firstSegment, rv.replayRecord)
@@ -131,7 +133,8 @@ func (rv *recovery) replayRecord(encoded []byte) error {
 		}
 		rv.log.markDirty(r)
 		rv.applier.applyThrough(r, meta.LogIndex(record.HardState.Commit))
-		r.group.Log.Compact(r.state.AppliedIndex)
+		rv.compactor.compactLog(r) // It keeps the entries, which a peer may lack.
+		rv.compactor.limitRetainedLog()
 	case nodelog.KindSnapshot:
 		rv.recordFatalError(rv.replaySnapshot(r, &record))
 	case nodelog.KindDestroy:

@@ -75,8 +75,7 @@ type Engine interface {
 	NewIngestion() Ingestion
 	// NewOptionalIngestion returns one that fails with ErrNoSpace instead, while there is still space for the other kind.
 	NewOptionalIngestion() Ingestion
-	// CreateScratchFile returns an empty file that does not survive a restart. Its errors leave the engine usable.
-	CreateScratchFile() (ScratchFile, error)
+	ScratchSpace
 	// GetFreeBytes returns the free space of the disk.
 	GetFreeBytes() int64
 	// EstimateTableBytes returns the size on disk of the blocks that may hold keys in [first, last]. It reads only indexes.

@@ -360,3 +360,36 @@ func TestCatchUpQueueKeepsOnlyTheSplitsWhoseRetryRecordsFit(t *testing.T) {
 		oracle.Require(s.requireCatchUp() > 0, "%v has caught up without a snapshot", s.follower)
 	})
 }
+
+func TestCatchUpSurvivesRestartsOfBothSenders(t *testing.T) {
+	t.Parallel()
+	for name, logBytes := range map[string]struct{ retained, checkpoint int64 }{
+		"from the checkpoints": {1 << 20, 4 * streamedValueBytes},
+		"from the replay":      {streamedValueBytes / 2, 1 << 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newStreamParameters(4)
+			p.node.Store.RetainedLogBytes, p.node.Store.CheckpointBytes = logBytes.retained, logBytes.checkpoint
+			runScenario(t, p, func(s *scenario) {
+				s.stopMachine(s.follower)
+				missedBytes := s.writeAllKeys(2)
+				for index, m := range []*machine{s.holder, s.otherFollower} {
+					s.getLeaseholder(oracle.KeyIndex(2*index + 1)).startSplit(oracle.KeyIndex(2*index + 1))
+					s.runFor(time.Second)
+					missedBytes += s.writeAllKeys(1)
+					s.runFor(time.Second)
+					m.crashProcess()
+					m.startProcess()
+					s.requireWritable(progressTimeout, s.listRanges())
+					missedBytes += s.writeAllKeys(1)
+				}
+				initialBytes := s.sentBytes[meta.ChannelSnapshot]
+				s.follower.startProcess()
+				s.requireCatchUpWithoutSnapshots()
+				sentBytes := s.sentBytes[meta.ChannelSnapshot] - initialBytes
+				oracle.Require(sentBytes < missedBytes*13/10, "the catch-up has sent %d bytes for %d missed ones", sentBytes, missedBytes)
+			})
+		})
+	}
+}

@@ -203,6 +203,9 @@ func (m *machine) crashProcess() {
 	m.clock.stopFor(0)
 	m.disk.engine.SetOverloaded(false)
 	m.disk.losePower(m.simulation.random)
+	if r := m.simulation.random; m.simulation.isInjectingFaults {
+		m.disk.engine.TruncateScratchFiles(func(sizeBytes int) int { return drawElement(r, sizeBytes, sizeBytes, r.IntN(sizeBytes+1)) })
+	}
 }
 
 func (m *machine) restartAfter(downtime time.Duration) {

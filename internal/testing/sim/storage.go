@@ -85,11 +85,11 @@ func (o *observedStorage) NewOptionalIngestion() engine.Ingestion {
 	return o.NewIngestion()
 }
 
-func (o *observedStorage) CreateScratchFile() (engine.ScratchFile, error) {
+func (o *observedStorage) CreateScratchFile(name string) (engine.ScratchFile, error) {
 	if o.lacksScratchSpace || o.isDiskFull() {
 		return nil, engine.ErrNoSpace
 	}
-	return o.Engine.CreateScratchFile()
+	return o.Engine.CreateScratchFile(name)
 }
 
 // failedIngestion has found no space.

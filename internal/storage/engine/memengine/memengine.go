@@ -29,6 +29,8 @@ type Engine struct {
 	current      atomic.Pointer[tree]
 	mutex        sync.Mutex
 	isOverloaded atomic.Bool
+	// scratchFiles maps names to *scratchFile.
+	scratchFiles sync.Map
 }
 
 // New returns an empty engine.
@@ -100,6 +102,7 @@ func (e *Engine) Close() error { return nil }
 // Clone returns an independent copy.
 func (e *Engine) Clone() *Engine {
 	clone := &Engine{}
+	e.copyScratchFiles(clone)
 	e.changeTree(func(next *tree) { clone.current.Store(next.Clone()) })
 	clone.lastFileID.Store(e.lastFileID.Load())
 	return clone

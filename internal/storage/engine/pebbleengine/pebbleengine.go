@@ -89,7 +89,7 @@ func Open(config Config) (*Engine, error) {
 	defer e.options.Cache.Unref() // The database holds its own reference until Close.
 	// Pebble needs space to open, which these files may hold.
 	staging := config.FS.PathJoin(config.Directory, stagingName)
-	err := config.FS.RemoveAll(staging)
+	err := errors.Join(config.FS.RemoveAll(staging), e.freeScratchSpace())
 	if err == nil {
 		err = e.checkManifest()
 	}
