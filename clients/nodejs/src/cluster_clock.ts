@@ -67,7 +67,7 @@ export class ClusterClock {
   /** Returns a failure if the read that began at startTime is older than its staleness allows. */
   checkReply(reply: Reply, stalenessMs: number | undefined, startTime: number): Failure | undefined {
     if (stalenessMs === undefined) return undefined;
-    const { readTimestamp } = (reply.get ?? reply.scan ?? reply.count)!;
+    const { readTimestamp } = (reply.get ?? reply.scan ?? reply.count ?? reply.aggregate)!;
     const ageMs = this.#computeBound(startTime) - Number(readTimestamp) / 1e6;
     if (ageMs <= stalenessMs + toleranceMs) return undefined;
     const message = `a node answered with data from ${Math.round(ageMs)} ms ago, expected at most ${stalenessMs} ms`;

@@ -141,6 +141,8 @@ await test("aggregate", async () => {
     readTimestamp: timestamp,
   });
   assert.deepEqual((await client.aggregate({ prefix: "lane/", groupSegments: 1 })).groups, [{ key: Buffer.from("lane"), count: 4 }]);
+  assert.deepEqual((await client.aggregate({ prefix: "no-lane/", stalenessMs: 500 })).groups, []);
+  assert.deepEqual((await client.aggregate({ prefix: "no-lane/", maxStalenessMs: 10_000 })).groups, []);
   await assert.rejects(client.aggregate({ prefix: "lane/", values: true }), /lane\/b:2/);
   await assert.rejects(client.aggregate({ separator: "" }), /separator/);
 });

@@ -74,7 +74,8 @@ class ClusterClock:
 
     def check_reply(self, reply: kv_pb2.Reply, staleness_seconds: float, start_time: float) -> types_pb2.Error | None:
         """Returns an error if the read that began at start_time is older than its staleness allows."""
-        read_timestamp = reply.get.read_timestamp or reply.scan.read_timestamp or reply.count.read_timestamp
+        read_timestamp = reply.get.read_timestamp or reply.scan.read_timestamp
+        read_timestamp = read_timestamp or reply.count.read_timestamp or reply.aggregate.read_timestamp
         age = self._compute_bound(start_time) - read_timestamp / 1e9
         if age <= staleness_seconds + _TOLERANCE_SECONDS:
             return None
