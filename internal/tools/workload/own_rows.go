@@ -2,11 +2,16 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"iter"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/retry"
 	"github.com/tidemark-db/tidemark/internal/tools/sample"
 )
 
@@ -71,6 +76,9 @@ func (c *Connection) checkRows(ctx context.Context, shape sample.KeyShape, inter
 	options := client.ReadOptions{Timestamp: c.GetClient().ReadClock()}
 	scans, ctx := errgroup.WithContext(ctx)
 	scans.SetLimit(concurrentScanCount)
+	scan := func(request client.ScanRequest) iter.Seq2[client.Item, error] {
+		return c.GetClient().Scan(ctx, request, options)
+	}
 	for index := 0; index < len(intervals); {
 		start := intervals[index].firstKey
 		end := start
@@ -79,20 +87,29 @@ func (c *Connection) checkRows(ctx context.Context, shape sample.KeyShape, inter
 		}
 		if start < end {
 			request := client.ScanRequest{Start: shape.AppendKey(nil, start), End: append(shape.AppendKey(nil, end-1), 0)}
-			scans.Go(func() error { return c.checkInterval(ctx, request, options) })
+			scans.Go(func() error { return checkInterval(ctx, request, scan) })
 		}
 	}
 	return scans.Wait()
 }
 
-func (c *Connection) checkInterval(ctx context.Context, request client.ScanRequest, options client.ReadOptions) error {
-	for item, err := range c.GetClient().Scan(ctx, request, options) {
-		if err != nil {
-			return fmt.Errorf("look for the rows of other programs: %w", err)
+// checkInterval continues after the last row if the cluster is busy, as it is when other loaders have begun to write.
+func checkInterval(ctx context.Context, request client.ScanRequest, scan func(client.ScanRequest) iter.Seq2[client.Item, error]) error {
+	return retry.RepeatAttempt(ctx, isTransientReadError, func() error {
+		for item, err := range scan(request) {
+			if err != nil {
+				return fmt.Errorf("look for the rows of other programs: %w", err)
+			}
+			if _, isOwn := sample.ParseValue(item.Key, item.Value); !isOwn {
+				return &ForeignRowError{Key: item.Key}
+			}
+			request.Start = append(slices.Clip(item.Key), 0)
 		}
-		if _, isOwn := sample.ParseValue(item.Key, item.Value); !isOwn {
-			return &ForeignRowError{Key: item.Key}
-		}
-	}
-	return nil
+		return nil
+	})
+}
+
+func isTransientReadError(err error) bool {
+	cause, isRequestError := errors.AsType[*meta.Error](err)
+	return isRequestError && (cause.Code == meta.CodeNotClosed || cause.Code == meta.CodeOverloaded || cause.Code == meta.CodeUnavailable)
 }
