@@ -145,7 +145,7 @@ It exits with 1 on a wrong answer. Ctrl-C ends the load early and still reports.
 	flags.StringVar(&f.config.HistoryPath, "history", "", "keep the history in this `file`, for bench check")
 	flags.BoolVar(&f.config.IsLoaded, "expect-loaded", false, "assert that bench has loaded every key: an absent or foreign row is then a violation, and is overwritten")
 	flags.StringVar((*string)(&f.cluster.options.Interface), "interface", string(workload.InterfaceClient), "`API` to use: client, pipeline, grpc or http")
-	flags.StringVar(&f.startTime, "start-at", "", "begin the warm-up at this `time`, in RFC 3339 or Unix nanoseconds")
+	flags.StringVar(&f.startTime, "start-at", "", "begin the warm-up at this `time`, in RFC 3339 or Unix nanoseconds. Each time selects other requests")
 	flags.DurationVar(&f.config.PacingInterval, "pacing-interval", workload.DefaultPacingInterval, "time between the ticks at which due requests are sent")
 	flags.StringVar(&f.cpuProfilePath, "cpu-profile", "", "write the generator's CPU profile to this `file`")
 	f.cluster.registerFlags(command)

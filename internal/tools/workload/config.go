@@ -53,7 +53,7 @@ type Config struct {
 	Timeout time.Duration
 	// PacingInterval is the time between the ticks at which due requests are sent.
 	PacingInterval time.Duration
-	// StartTime is when the warm-up begins.
+	// StartTime is when the warm-up begins. Together with Seed, it selects the requests.
 	StartTime time.Time
 	// Generator is this generator's position among those of the run. With several,
 	// Run leaves the check to CheckHistories, and only the first one measures the nodes.
@@ -120,3 +120,12 @@ func (s Shard) String() string { return fmt.Sprintf("%d/%d", s.Index, max(s.Coun
 
 // Type names the value in a command's help.
 func (Shard) Type() string { return "index/count" }
+
+// getRequestSeed gives the consecutive runs of a benchmark different requests for the same distribution of keys.
+// A run that repeated an earlier one's requests would find even its rarest keys in the nodes' caches.
+func (c Config) getRequestSeed() uint64 {
+	if c.StartTime.IsZero() {
+		return c.Seed
+	}
+	return c.Seed ^ uint64(c.StartTime.UnixNano())
+}

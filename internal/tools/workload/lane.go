@@ -173,7 +173,7 @@ func (r *run) appendLanes(lanes []*lane, rate Rate, isWrite bool) []*lane {
 	}
 	for i := range laneCount {
 		l := &lane{run: r, region: regions[i%len(regions)], index: len(lanes), regionIndex: i % len(regions), isWrite: isWrite, rate: rate, laneCount: laneCount}
-		l.source.Seed(r.config.Seed, uint64(r.config.Generator.Index)<<32|uint64(1+l.index))
+		l.source.Seed(r.config.getRequestSeed(), uint64(r.config.Generator.Index)<<32|uint64(1+l.index))
 		l.random = rand.New(&l.source)
 		if hasBatches && !isWrite {
 			l.batches = make([]*readBatch, len(r.spec.Reads))
