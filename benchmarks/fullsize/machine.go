@@ -85,6 +85,13 @@ func (m *machine) startCluster(ctx context.Context) error {
 }
 
 func (m *machine) initializeCluster(ctx context.Context) error {
+	// The servers measure their disks before they start their nodes.
+	if err := retry.RepeatAttempt(ctx, func(error) bool { return true }, func() error {
+		_, err := m.describeServer(0).ReadMetric(ctx, "process_start_time_seconds")
+		return err
+	}); err != nil {
+		return err
+	}
 	splitKeys, err := m.runTidemark(ctx, nil, "bench", "split-keys", fmt.Sprint("--keys=", m.keyCount), fmt.Sprint("--ranges=", m.rangeCount))
 	if err != nil {
 		return err
