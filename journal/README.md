@@ -124,6 +124,7 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 - [Where the time goes](time-breakdown.md)
 - [Where the time goes on 30 machines: the baseline](thirty-machines.md)
 - [Where the time goes on the slice](slice.md)
+- [Where the time goes at full size](full-size.md)
 - [Untuned inputs](wide-inputs.md)
 
 ## Correctness
