@@ -322,7 +322,10 @@ func TestQueueContinuesAfterRestartsOfItsSender(t *testing.T) {
 	for range 3 {
 		p.addEntries(1, 300, 10_000)
 		p.addEntries(2, 1, 10)
-		p.runFor(time.Second)
+		isWritten := false
+		for p.sender.AfterWrites(func() { isWritten = true }); !isWritten; {
+			p.runPass(0)
+		}
 		p.startSender(1)
 	}
 	p.isLive = true

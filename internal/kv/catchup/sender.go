@@ -82,6 +82,8 @@ type Sender struct {
 	queues []*queue
 	// discarded holds the queues whose files have yet to be removed.
 	discarded []*queue
+	// writeCallbacks holds those of AfterWrites.
+	writeCallbacks []func()
 }
 
 // queue holds the batches for one peer. From the last to the first, they are in unwritten, spool, unsent and stream.
@@ -95,9 +97,11 @@ type queue struct {
 	spool        spool
 	spooledBytes int64
 	isBusy       bool
-	unsent       fifo.Queue[encodedBatch]
-	unsentBytes  int64
-	stream       stream
+	// isWriting means that this task has batches.
+	isWriting   bool
+	unsent      fifo.Queue[encodedBatch]
+	unsentBytes int64
+	stream      stream
 }
 
 // queuedRange describes the entries in (previousIndex, lastIndex]. Batches outside them are obsolete.
@@ -203,8 +207,17 @@ func (s *Sender) GetDiskBytes() (sizeBytes int64) {
 	return sizeBytes
 }
 
+// AfterWrites calls done once the files have all entries so far.
+func (s *Sender) AfterWrites(done func()) { s.writeCallbacks = append(s.writeCallbacks, done) }
+
 // AdvanceQueues starts the work that is possible. Call it after each other call or background task, and periodically.
 func (s *Sender) AdvanceQueues() {
+	if len(s.writeCallbacks) > 0 && !slices.ContainsFunc(s.queues, func(q *queue) bool { return q.isWriting || len(q.unwritten) > 0 }) {
+		for _, done := range s.writeCallbacks {
+			done()
+		}
+		s.writeCallbacks = nil
+	}
 	if len(s.queues)+len(s.discarded) == 0 {
 		return
 	}
@@ -254,7 +267,7 @@ func (s *Sender) startDiskTask(q *queue, limits Limits) {
 		return err
 	}
 	startTask := func() { s.runDiskTask(q, work, func() { q.addUnsent(slices.DeleteFunc(taken, q.detectDuplicate)) }) }
-	if q.isBusy = true; len(added) > 0 {
+	if q.isBusy, q.isWriting = true, len(added) > 0; q.isWriting {
 		s.AfterSync(startTask)
 	} else {
 		startTask()
@@ -269,7 +282,7 @@ func (s *Sender) runDiskTask(q *queue, work func() error, finish func()) {
 		err = work()
 		return nil
 	}, func() {
-		if q.isBusy, q.spooledBytes = false, q.spool.sizeBytes; err != nil {
+		if q.isBusy, q.isWriting, q.spooledBytes = false, false, q.spool.sizeBytes; err != nil {
 			s.discardQueue(q, err)
 		} else {
 			finish()

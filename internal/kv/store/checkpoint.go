@@ -28,8 +28,8 @@ type checkpointer struct {
 	startedAt hlc.Instant
 	// isFlushRequested is true if the maintenance of the history waits for a checkpoint.
 	isFlushRequested bool
-	// onNextFlush is nil, or the callback of ShortenReplay. The next checkpoint takes it.
-	onNextFlush func()
+	// onNextFlush holds the callbacks of ShortenReplay. The next checkpoint takes them.
+	onNextFlush []func()
 	// adoptions holds the staged snapshots that wait for a checkpoint. The running one has logged the first loggedAdoptionCount.
 	adoptions           []adoption
 	loggedAdoptionCount int
@@ -38,7 +38,7 @@ type checkpointer struct {
 // startCheckpoint starts a new segment, and copies into it the entries that are not yet applied, the streams' timestamps and the exclusions.
 func (cp *checkpointer) startCheckpoint() {
 	isDue := cp.log.SizeBytes >= cp.config.CheckpointBytes || cp.storage.versions.NeedsFlush() || cp.isFlushRequested || len(cp.adoptions) > 0
-	isDue = isDue || cp.onNextFlush != nil || cp.log.hasUnsavedSize && cp.now.Sub(cp.startedAt) >= sizeCheckpointInterval
+	isDue = isDue || len(cp.onNextFlush) > 0 || cp.log.hasUnsavedSize && cp.now.Sub(cp.startedAt) >= sizeCheckpointInterval
 	if cp.isRunning || !isDue || !cp.health.isVerified() {
 		return
 	}
@@ -65,14 +65,14 @@ func (s *Store) ShortenReplay(done func()) {
 	// A replay takes about twice as long as a checkpoint, which is not worth its sorted run for a short log.
 	const minLogShareDivisor = 8
 	if cp := &s.checkpoints; cp.isRunning || cp.log.SizeBytes >= cp.config.CheckpointBytes/minLogShareDivisor {
-		cp.onNextFlush = done
+		cp.onNextFlush = append(cp.onNextFlush, done)
 	} else {
 		done()
 	}
 }
 
 // sealCheckpoint saves everything else that the earlier segments hold, and removes them once that is durable.
-func (cp *checkpointer) sealCheckpoint(segment uint64, onFlush func()) {
+func (cp *checkpointer) sealCheckpoint(segment uint64, onFlush []func()) {
 	var plan *history.ExpiryPlan
 	if cp.isFlushRequested = false; cp.merges.maintainer.TryBeginExpiry() {
 		plan = cp.merges.planExpiry()
@@ -85,8 +85,9 @@ func (cp *checkpointer) sealCheckpoint(segment uint64, onFlush func()) {
 	}
 	flush := cp.storage.versions.Seal()
 	cp.runInBackground("flushing the write buffer", flush.Write, func() {
-		if flush.Publish(); onFlush != nil {
-			onFlush()
+		flush.Publish()
+		for _, done := range onFlush {
+			cp.compactor.queues.AfterWrites(done)
 		}
 		cp.merges.maintainer.StartWork(plan)
 		cp.finishAdoptions(func() {
