@@ -86,7 +86,9 @@ func (c *Client) WriteAsync(write Write, done func(WriteResult)) {
 }
 
 // NewSession returns a session that has written nothing.
-func (c *Client) NewSession() *Session { return &Session{c.router.NewSession()} }
+func (c *Client) NewSession() *Session {
+	return &Session{router: c.router, session: c.router.NewSession()}
+}
 
 // HoldHistory keeps timestamp from being garbage collected on every replica.
 // It fails with ErrHistoryCollected if any replica may have collected it, which none has within the retention period.

@@ -12,7 +12,10 @@ import (
 // A session remembers the highest timestamp of its writes. A bounded read takes that as a further bound.
 // A read with a Staleness that would be older reads at that timestamp instead. Strong reads, and reads with
 // a Timestamp or a cursor, are unchanged.
-type Session struct{ session *router.Session }
+type Session struct {
+	router  *router.Client
+	session *router.Session
+}
 
 // GetTimestamp returns the highest timestamp that the session has written or observed.
 func (s *Session) GetTimestamp() Timestamp { return s.session.GetTimestamp() }

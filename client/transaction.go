@@ -5,7 +5,7 @@ import (
 	"iter"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/kv/router"
+	"github.com/tidemark-db/tidemark/internal/kv/router/transaction"
 )
 
 // Commit applies request.Writes at one timestamp, and returns it. Every read sees all of them or none.
@@ -22,7 +22,7 @@ func (c *Client) Commit(ctx context.Context, request CommitRequest) (Timestamp, 
 // The result is the commit timestamp, or that of the snapshot if run has written nothing.
 // A deadline of ctx bounds all runs together. Without one, each read and commit has Config.Timeout.
 func (c *Client) Transact(ctx context.Context, run func(*Transaction) error) (Timestamp, error) {
-	return c.router.Transact(ctx, wrapTransaction(run))
+	return transaction.RunFunction(ctx, c.router, 0, wrapTransaction(run))
 }
 
 // Increment adds delta to a value that is a decimal int64. An absent key counts as 0.
@@ -38,7 +38,9 @@ func (s *Session) Commit(ctx context.Context, request CommitRequest) (Timestamp,
 
 // Transact is Client.Transact within the session.
 func (s *Session) Transact(ctx context.Context, run func(*Transaction) error) (Timestamp, error) {
-	return s.session.Transact(ctx, wrapTransaction(run))
+	timestamp, err := transaction.RunFunction(ctx, s.router, s.GetTimestamp(), wrapTransaction(run))
+	s.ObserveTimestamp(timestamp)
+	return timestamp, err
 }
 
 // Increment is Client.Increment within the session.
@@ -50,10 +52,10 @@ func (s *Session) Increment(ctx context.Context, key []byte, delta int64, option
 //
 // Its first read is strong, and fixes the timestamp of all reads. They also see the transaction's own writes,
 // as items whose Timestamp is zero. Writes stay in the client until the commit, which also checks their limits.
-type Transaction struct{ transaction *router.Transaction }
+type Transaction struct{ transaction *transaction.Transaction }
 
-func wrapTransaction(run func(*Transaction) error) func(*router.Transaction) error {
-	return func(transaction *router.Transaction) error { return run(&Transaction{transaction}) }
+func wrapTransaction(run func(*Transaction) error) func(*transaction.Transaction) error {
+	return func(current *transaction.Transaction) error { return run(&Transaction{current}) }
 }
 
 // Get reads one key. An absent key is not an error.

@@ -125,7 +125,7 @@ func DialWithDialer(ctx context.Context, config Config, dialer Dialer) (*Client,
 	}
 	if err != nil {
 		c.Close()
-		return nil, addContextError(ctx, err)
+		return nil, AddContextError(ctx, err)
 	}
 	c.pauses.recordFirstTopology(c.GetTopology(), c.time.ReadWall(), c.time.ReadMonotonic())
 	return c, nil
@@ -169,6 +169,12 @@ func (c *Client) GetTopology() *tidemarkv1.Topology { return c.nodes.GetTopology
 
 // ReplaceConnections makes further calls to a node open new connections. Only Tidemark's server uses it.
 func (c *Client) ReplaceConnections(nodeID NodeID) { c.nodes.ReplaceConnections(nodeID) }
+
+// GetLastCommit returns a timestamp at or above the client's acknowledged writes. Only package transaction uses it.
+func (c *Client) GetLastCommit() Timestamp { return c.lastCommit.Load() }
+
+// ReadMonotonic reads the clock of the client's timeouts. Only package transaction uses it.
+func (c *Client) ReadMonotonic() hlc.Instant { return c.time.ReadMonotonic() }
 
 // GetRegion implements client.Client.GetRegion.
 func (c *Client) GetRegion() Region { return c.config.Region }

@@ -55,7 +55,7 @@ func (c *Client) Commit(ctx context.Context, request CommitRequest) (Timestamp, 
 		// The end of the client's lifetime ends each wait like a timeout, but no retry can succeed.
 		err = cmp.Or(c.getStopError(), err)
 	}
-	return timestamp, addContextError(ctx, exportError(err))
+	return timestamp, AddContextError(ctx, exportError(err))
 }
 
 func (c *commitCall) runCommit(request *CommitRequest) (_ Timestamp, err *Error) {

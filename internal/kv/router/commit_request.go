@@ -100,7 +100,7 @@ func (r *CommitRequest) buildTransaction() (whole meta.Transaction, header meta.
 		whole.ReadKeys[i] = bytes.Clone(key)
 	}
 	for i, read := range r.ReadIntervals {
-		if whole.ReadSpans[i], err = (&ScanRequest{Prefix: read.Prefix, Start: read.Start, End: read.End}).getSpan(); err != nil {
+		if whole.ReadSpans[i], err = GetScanSpan(&ScanRequest{Prefix: read.Prefix, Start: read.Start, End: read.End}); err != nil {
 			return whole, header, err
 		}
 	}

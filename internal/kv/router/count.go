@@ -39,7 +39,7 @@ func (s *Session) Count(ctx context.Context, interval Interval, options ReadOpti
 
 // runSummary runs a count or an aggregate. It calls summarize again if the read has to start over at another timestamp.
 func (c *Client) runSummary(ctx context.Context, interval Interval, options ReadOptions, summarize func(*multiRead, meta.Span) *Error) error {
-	span, err := (&ScanRequest{Prefix: interval.Prefix, Start: interval.Start, End: interval.End}).getSpan()
+	span, err := GetScanSpan(&ScanRequest{Prefix: interval.Prefix, Start: interval.Start, End: interval.End})
 	if err != nil {
 		return exportError(err)
 	}
@@ -50,7 +50,7 @@ func (c *Client) runSummary(ctx context.Context, interval Interval, options Read
 		}
 		return ReadResult{}, err
 	})
-	return addContextError(ctx, exportError(err))
+	return AddContextError(ctx, exportError(err))
 }
 
 // summarizeSpan has the replicas count the rows of span in parallel, and compute their subtotals unless grouping is nil.

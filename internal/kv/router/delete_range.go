@@ -29,7 +29,7 @@ type DeleteRangeRequest struct {
 // getSpan returns a span whose Start is a valid key.
 func (r *DeleteRangeRequest) getSpan() (meta.Span, *Error) {
 	const lowestKey = "\x00"
-	span, err := (&ScanRequest{Prefix: r.Prefix, Start: r.Start, End: r.End}).getSpan()
+	span, err := GetScanSpan(&ScanRequest{Prefix: r.Prefix, Start: r.Start, End: r.End})
 	switch hasBound := len(span.Start)+len(span.End) > 0; {
 	case err != nil:
 		return span, err
@@ -92,7 +92,7 @@ func (c *Client) DeleteRange(ctx context.Context, request DeleteRangeRequest) (T
 			err = d.recordResults(writes, c.runWrites(withRemainingTime(), writes))
 		}
 		if err != nil {
-			return 0, addContextError(ctx, d.describeFailure(err))
+			return 0, AddContextError(ctx, d.describeFailure(err))
 		}
 	}
 	return d.lastCommit, nil

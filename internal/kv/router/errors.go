@@ -48,8 +48,8 @@ func exportError(requestErr *Error) error {
 	return &exported
 }
 
-// addContextError makes errors.Is also match the error of a context that has ended.
-func addContextError(ctx context.Context, err error) error {
+// AddContextError makes errors.Is also match the error of a context that has ended.
+func AddContextError(ctx context.Context, err error) error {
 	if err == nil {
 		return nil
 	}

@@ -24,30 +24,8 @@ func GetPointGeneration(result *GetResult) uint32 {
 // checkGeneration keeps a read from mixing rows from before and after a recovery, which may have dropped writes.
 func (r *readGeneration) checkGeneration(generation meta.ClusterGeneration) *Error {
 	if r.hasGeneration && generation != r.generation {
-		return meta.NewError(meta.CodeHistoryCollected,
-			"the read began in cluster generation %d, and a recovery has started generation %d; start it again", r.generation, generation)
+		return meta.NewGenerationChangeError(r.generation, generation)
 	}
 	r.generation, r.hasGeneration = generation, true
 	return nil
-}
-
-// checkResult takes the outcome of a read of the run. It fails that read and the run if an earlier one had another generation.
-func (t *Transaction) checkResult(result ReadResult, err error) (ReadResult, error) {
-	if err != nil || !result.source.hasGeneration {
-		return result, err
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if cause := t.source.checkGeneration(result.source.generation); cause != nil {
-		t.generationErr, t.nextGeneration = exportError(cause), max(t.source.generation, result.source.generation)
-		return ReadResult{}, t.generationErr
-	}
-	return result, nil
-}
-
-// getGenerationError returns nil unless checkResult has failed a read. nextGeneration is then the higher of the two generations.
-func (t *Transaction) getGenerationError() (nextGeneration meta.ClusterGeneration, _ error) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.nextGeneration, t.generationErr
 }

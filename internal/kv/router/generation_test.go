@@ -26,20 +26,20 @@ func setGeneration(cluster *fakecluster.Cluster, generation meta.ClusterGenerati
 }
 
 func TestReadOnlyTransactionRunsAgainAfterARecovery(t *testing.T) {
-	for name, readAfterRecovery := range map[string]func(context.Context, *router.Transaction) error{
-		"get": func(ctx context.Context, transaction *router.Transaction) error {
+	for name, readAfterRecovery := range map[string]func(context.Context, *transactionRun) error{
+		"get": func(ctx context.Context, transaction *transactionRun) error {
 			_, _, err := transaction.Get(ctx, []byte("z"))
 			return err
 		},
-		"get of two keys": func(ctx context.Context, transaction *router.Transaction) error {
+		"get of two keys": func(ctx context.Context, transaction *transactionRun) error {
 			_, err := transaction.GetMany(ctx, convertToBytes("b", "z"))
 			return err
 		},
-		"scan": func(ctx context.Context, transaction *router.Transaction) error {
+		"scan": func(ctx context.Context, transaction *transactionRun) error {
 			_, err := scanInTransaction(ctx, transaction, router.ScanRequest{Start: []byte("m")}, 10)
 			return err
 		},
-		"confirmation": func(context.Context, *router.Transaction) error { return nil },
+		"confirmation": func(context.Context, *transactionRun) error { return nil },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, fakecluster.Config{SplitKeys: []string{"m"}}, func(t *testing.T, cluster *fakecluster.Cluster) {
@@ -48,7 +48,7 @@ func TestReadOnlyTransactionRunsAgainAfterARecovery(t *testing.T) {
 				}
 				setGeneration(cluster, 1)
 				runCount := 0
-				_, err := dialNode(t, cluster, 1).Transact(newContext(t), func(transaction *router.Transaction) error {
+				_, err := runTransaction(newContext(t), dialNode(t, cluster, 1), func(transaction *transactionRun) error {
 					runCount++
 					readInTransaction(t, transaction, "a")
 					readInTransaction(t, transaction, "b")
@@ -68,7 +68,7 @@ func TestReadOnlyTransactionRunsAgainAfterARecovery(t *testing.T) {
 
 func TestTransactionFailsIfEachRunMixesTheSameGenerations(t *testing.T) {
 	runInVirtualTime(t, fakecluster.Config{SplitKeys: []string{"m"}}, func(t *testing.T, cluster *fakecluster.Cluster) {
-		_, err := dialNode(t, cluster, 1).Transact(newContext(t), func(transaction *router.Transaction) error {
+		_, err := runTransaction(newContext(t), dialNode(t, cluster, 1), func(transaction *transactionRun) error {
 			setGeneration(cluster, 0)
 			readInTransaction(t, transaction, "a")
 			setGeneration(cluster, 1)

@@ -27,7 +27,7 @@ type GetResult struct {
 // Get implements client.Client.Get.
 func (c *Client) Get(ctx context.Context, key []byte, options ReadOptions) (GetResult, error) {
 	if ctx.Err() != nil {
-		return GetResult{}, addContextError(ctx, exportError(errCanceled))
+		return GetResult{}, AddContextError(ctx, exportError(errCanceled))
 	}
 	now := c.time.ReadMonotonic()
 	get := c.readCalls.Get().(*getCall)
@@ -35,11 +35,11 @@ func (c *Client) Get(ctx context.Context, key []byte, options ReadOptions) (GetR
 	get.beginCall(c, key, &options, now, c.getDeadline(ctx, now), ctx.Done())
 	if !c.waitForCall(ctx, get.finished) {
 		// The call may still be in flight, so it does not return to the pool.
-		return GetResult{}, addContextError(ctx, exportError(errCanceled))
+		return GetResult{}, AddContextError(ctx, exportError(errCanceled))
 	}
 	result, err := get.result, get.err
 	get.releaseCall(c)
-	return result, addContextError(ctx, err)
+	return result, AddContextError(ctx, err)
 }
 
 // GetAsync implements client.Client.GetAsync.

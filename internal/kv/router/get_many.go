@@ -17,7 +17,7 @@ func (c *Client) GetMany(ctx context.Context, keys [][]byte, options ReadOptions
 	}
 	result, err := c.runMultiRead(ctx, &options, func(ctx context.Context) (ReadResult, *Error) { return c.readKeys(ctx, keys, &options) })
 	if err != nil {
-		return ReadResult{}, addContextError(ctx, exportError(err))
+		return ReadResult{}, AddContextError(ctx, exportError(err))
 	}
 	return result, nil
 }

@@ -69,7 +69,7 @@ func (c *Client) HoldHistory(ctx context.Context, timestamp Timestamp) (*Hold, e
 	callCtx, cancel := c.applyTimeout(ctx)
 	defer cancel()
 	if err := hold.acquireLease(callCtx, options.AllowsPartial); err != nil {
-		return nil, addContextError(ctx, err)
+		return nil, AddContextError(ctx, err)
 	}
 	var renewing context.Context
 	renewing, hold.stopRenewing = context.WithCancel(c.lifetime)
@@ -174,5 +174,5 @@ func (c *Client) releaseHold(ctx context.Context, id uint64) error {
 		return service.ReleaseHold(ctx, &tidemarkv1.ReleaseHoldRequest{HoldId: id})
 	}
 	_, requestErr := directory.CallMembers(callCtx, c.directory, release)
-	return addContextError(ctx, exportError(requestErr))
+	return AddContextError(ctx, exportError(requestErr))
 }

@@ -48,7 +48,7 @@ func (c *Client) WarmCache(ctx context.Context) error {
 }
 
 func (c *Client) visitRangePages(ctx context.Context, span meta.Span, limit int, visit func([]meta.RangeInfo)) error {
-	return addContextError(ctx, exportError(c.directory.VisitPages(ctx, c.applyTimeout, span, limit, visit)))
+	return AddContextError(ctx, exportError(c.directory.VisitPages(ctx, c.applyTimeout, span, limit, visit)))
 }
 
 // findRange returns what is known about the range of key. Its RangeID is zero if nothing is.

@@ -16,7 +16,7 @@ func TestKnownIssueReadOnlyTransactionRunsAgainAfterAConcurrentWrite(t *testing.
 	runWithClockAhead(t, func(t *testing.T, db, writer *router.Client) {
 		t.Helper()
 		runCount := 0
-		_, err := db.Transact(t.Context(), func(transaction *router.Transaction) error {
+		_, err := runTransaction(t.Context(), db, func(transaction *transactionRun) error {
 			readInTransaction(t, transaction, "a")
 			if runCount++; runCount == 1 {
 				putKey(t, writer, "z/1", "new")
@@ -42,7 +42,7 @@ func TestReadOnlyTransactionRunsAgainIfNoSnapshotHasItsFirstRead(t *testing.T) {
 		db, earlierWriter, laterWriter := dialNode(t, cluster, 3), dialNode(t, cluster, 3), dialNode(t, cluster, 3)
 		earlierTimestamp := putKey(t, earlierWriter, "z/1", "new")
 		var runs []string
-		_, err := db.Transact(t.Context(), func(transaction *router.Transaction) error {
+		_, err := runTransaction(t.Context(), db, func(transaction *transactionRun) error {
 			rows := readInTransaction(t, transaction, "a")
 			if len(runs) == 0 && putKey(t, laterWriter, "a", "new") >= earlierTimestamp {
 				t.Fatalf("the put of a is not below that of z/1, at %d", earlierTimestamp)

@@ -45,10 +45,11 @@ type ScanRequest struct {
 
 // Scan implements client.Client.Scan.
 func (c *Client) Scan(ctx context.Context, request ScanRequest, options ReadOptions) iter.Seq2[Item, error] {
-	return iterateItems(request, func(request ScanRequest) (ReadResult, error) { return c.ScanPage(ctx, request, options) })
+	return IterateItems(request, func(request ScanRequest) (ReadResult, error) { return c.ScanPage(ctx, request, options) })
 }
 
-func iterateItems(first ScanRequest, readPage func(ScanRequest) (ReadResult, error)) iter.Seq2[Item, error] {
+// IterateItems yields the items of first and of the pages that follow it.
+func IterateItems(first ScanRequest, readPage func(ScanRequest) (ReadResult, error)) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
 		for request := first; ; {
 			page, err := readPage(request)
@@ -80,13 +81,13 @@ func (c *Client) ScanPage(ctx context.Context, request ScanRequest, options Read
 		return page.result, err
 	})
 	if err != nil {
-		return ReadResult{}, addContextError(ctx, exportError(err))
+		return ReadResult{}, AddContextError(ctx, exportError(err))
 	}
 	return result, nil
 }
 
-// getSpan returns a copy of the selected interval.
-func (r *ScanRequest) getSpan() (meta.Span, *Error) {
+// GetScanSpan returns a copy of the interval that r selects.
+func GetScanSpan(r *ScanRequest) (meta.Span, *Error) {
 	span := meta.Span{Start: bytes.Clone(r.Start), End: bytes.Clone(r.End)}
 	if len(r.Prefix) > 0 {
 		if len(r.Start) > 0 || len(r.End) > 0 {
@@ -132,7 +133,7 @@ func (c *Client) beginPage(ctx context.Context, request *ScanRequest, options *R
 	if request.Limit < 0 || request.Limit > MaxScanLimit {
 		return nil, meta.NewError(meta.CodeInvalidArgument, "limit is %d, expected 1 to %d", request.Limit, MaxScanLimit)
 	}
-	span, err := request.getSpan()
+	span, err := GetScanSpan(request)
 	if err != nil {
 		return nil, err
 	}

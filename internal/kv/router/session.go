@@ -68,7 +68,7 @@ func (s *Session) ScanPage(ctx context.Context, request ScanRequest, options Rea
 
 // Scan is Client.Scan within the session.
 func (s *Session) Scan(ctx context.Context, request ScanRequest, options ReadOptions) iter.Seq2[Item, error] {
-	return iterateItems(request, func(request ScanRequest) (ReadResult, error) { return s.ScanPage(ctx, request, options) })
+	return IterateItems(request, func(request ScanRequest) (ReadResult, error) { return s.ScanPage(ctx, request, options) })
 }
 
 // Put is Client.Put within the session.
@@ -97,13 +97,6 @@ func (s *Session) WriteBatch(ctx context.Context, writes []Write) ([]WriteResult
 // Commit is Client.Commit within the session.
 func (s *Session) Commit(ctx context.Context, request CommitRequest) (Timestamp, error) {
 	timestamp, err := s.client.Commit(ctx, request)
-	s.ObserveTimestamp(timestamp)
-	return timestamp, err
-}
-
-// Transact is Client.Transact within the session.
-func (s *Session) Transact(ctx context.Context, run func(*Transaction) error) (Timestamp, error) {
-	timestamp, err := s.client.runTransaction(ctx, s.GetTimestamp(), run)
 	s.ObserveTimestamp(timestamp)
 	return timestamp, err
 }

@@ -42,7 +42,7 @@ func (c *Client) FetchTopology(ctx context.Context) (*tidemarkv1.Topology, error
 	defer cancel()
 	response, err := directory.CallAnyNode(callCtx, c.directory, directory.RequestTopology)
 	if err != nil {
-		return nil, addContextError(ctx, err)
+		return nil, AddContextError(ctx, err)
 	}
 	return response.GetTopology(), nil
 }

@@ -18,7 +18,7 @@ func TestReadBehindATransactionsFirstReadEndsAtItsOwnDeadline(t *testing.T) {
 		cluster.MoveLease("a", 1)
 		db := dialNode(t, cluster, 3)
 		cluster.GetNode(1).SetReadDelay(10 * timeout)
-		_, err := db.Transact(t.Context(), func(transaction *router.Transaction) error {
+		_, err := runTransaction(t.Context(), db, func(transaction *transactionRun) error {
 			var firstRead sync.WaitGroup
 			defer firstRead.Wait()
 			firstRead.Go(func() { _, _, _ = transaction.Get(t.Context(), []byte("a")) })

@@ -37,14 +37,14 @@ func deleteKey(t *testing.T, db *router.Client, key string) {
 	testkit.RequireNoError(t, err)
 }
 
-func readInTransaction(t *testing.T, transaction *router.Transaction, keys ...string) string {
+func readInTransaction(t *testing.T, transaction *transactionRun, keys ...string) string {
 	t.Helper()
 	items, err := transaction.GetMany(t.Context(), convertToBytes(keys...))
 	testkit.RequireNoError(t, err)
 	return formatItems(items)
 }
 
-func scanInTransaction(ctx context.Context, transaction *router.Transaction, request router.ScanRequest, maxRowCount int) (string, error) {
+func scanInTransaction(ctx context.Context, transaction *transactionRun, request router.ScanRequest, maxRowCount int) (string, error) {
 	var items []router.Item
 	for item, err := range transaction.Scan(ctx, request) {
 		if items = append(items, item); err != nil || len(items) == maxRowCount {
@@ -84,7 +84,7 @@ func TestReadOnlyTransactionSeesWritesOfALeaseholderThatIsAhead(t *testing.T) {
 					deleteKey(t, writer, test.deletedKey)
 				}
 				rows, runCount := "", 0
-				_, err := db.Transact(t.Context(), func(transaction *router.Transaction) (err error) {
+				_, err := runTransaction(t.Context(), db, func(transaction *transactionRun) (err error) {
 					runCount++
 					if readInTransaction(t, transaction, "a"); test.keys != nil {
 						rows = readInTransaction(t, transaction, test.keys...)
@@ -107,7 +107,7 @@ func TestTransactionReturnsNoErrorThatRestsOnAStaleSnapshot(t *testing.T) {
 		putKey(t, writer, "z/2", "new")
 		errAbsent := errors.New("the key is absent")
 		requireKey := func(key string) error {
-			_, err := db.Transact(t.Context(), func(transaction *router.Transaction) error {
+			_, err := runTransaction(t.Context(), db, func(transaction *transactionRun) error {
 				if readInTransaction(t, transaction, "a"); readInTransaction(t, transaction, key) == "[]" {
 					return errAbsent
 				}
@@ -125,7 +125,7 @@ func TestReadOnlyTransactionNoticesAKeyThatWasPutAndDeleted(t *testing.T) {
 	runWithClockAhead(t, func(t *testing.T, db, writer *router.Client) {
 		putKey(t, writer, "z/2", "new")
 		var rows string
-		_, err := db.Transact(t.Context(), func(transaction *router.Transaction) error {
+		_, err := runTransaction(t.Context(), db, func(transaction *transactionRun) error {
 			isFirstRun := rows == ""
 			if rows = readInTransaction(t, transaction, "b") + readInTransaction(t, transaction, "z/2"); isFirstRun {
 				putKey(t, writer, "b", "new")
@@ -143,7 +143,7 @@ func TestReadOnlyTransactionDoesNotStarve(t *testing.T) {
 		t.Run(fmt.Sprintf("%d keys", keyCount), func(t *testing.T) {
 			runWithClockAhead(t, func(t *testing.T, db, writer *router.Client) {
 				runCount := 0
-				_, err := db.Transact(t.Context(), func(transaction *router.Transaction) error {
+				_, err := runTransaction(t.Context(), db, func(transaction *transactionRun) error {
 					runCount++
 					key := fmt.Sprintf("z/queue/%d", runCount%keyCount)
 					readInTransaction(t, transaction, "a")
@@ -164,7 +164,7 @@ func TestTransactionConfirmsAnErrorThatWrapsAClientError(t *testing.T) {
 			runWithClockAhead(t, func(t *testing.T, db, writer *router.Client) {
 				putKey(t, writer, "z/2", "new")
 				runCount := 0
-				_, err := db.Transact(t.Context(), func(transaction *router.Transaction) error {
+				_, err := runTransaction(t.Context(), db, func(transaction *transactionRun) error {
 					runCount++
 					if readInTransaction(t, transaction, "a"); readInTransaction(t, transaction, "z/2") == "[]" {
 						return fmt.Errorf("the key is absent: %w", &router.Error{Code: code})
@@ -204,7 +204,7 @@ func TestReadOnlyTransactionDoesNotStarveBesideAnUnreadableRange(t *testing.T) {
 				time.Sleep(time.Second)
 				cluster.GetNode(3).InterceptReads(func() *meta.Error { return meta.NewError(meta.CodePermissionDenied, "the test denies the range") })
 				db, writer, runCount := dialNode(t, cluster, 1), dialNode(t, cluster, 1), 0
-				_, err := db.Transact(t.Context(), func(transaction *router.Transaction) error {
+				_, err := runTransaction(t.Context(), db, func(transaction *transactionRun) error {
 					if runCount++; runCount > 8 {
 						return nil
 					}

@@ -54,7 +54,7 @@ func (k *contendedKey) runTransaction(t *testing.T, runDurations ...time.Duratio
 	runInVirtualTime(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster) {
 		t.Helper()
 		k.handleClusterSteps(cluster)
-		_, err := dialNode(t, cluster, 1).Transact(t.Context(), func(transaction *router.Transaction) error {
+		_, err := runTransaction(t.Context(), dialNode(t, cluster, 1), func(transaction *transactionRun) error {
 			transaction.Put([]byte("a"), []byte(readInTransaction(t, transaction, "a")))
 			time.Sleep(runDurations[0])
 			runDurations = runDurations[1:]
@@ -107,12 +107,12 @@ func TestTransactAsksForALongReservationIfRenewalsFail(t *testing.T) {
 // Each run takes a second. The rows expire during the seventh to the tenth of eleven runs, so the commits before those reserve nothing.
 func TestTransactReservesNothingWhileItsRowsExpire(t *testing.T) {
 	keys := []string{"a/0", "a/1", "a/2", "a/3"}
-	for name, readRows := range map[string]func(*testing.T, *router.Transaction){
-		"get": func(t *testing.T, transaction *router.Transaction) {
+	for name, readRows := range map[string]func(*testing.T, *transactionRun){
+		"get": func(t *testing.T, transaction *transactionRun) {
 			t.Helper()
 			readInTransaction(t, transaction, keys...)
 		},
-		"scan": func(t *testing.T, transaction *router.Transaction) {
+		"scan": func(t *testing.T, transaction *transactionRun) {
 			t.Helper()
 			_, err := scanInTransaction(t.Context(), transaction, router.ScanRequest{Prefix: []byte("a/"), KeysOnly: true}, len(keys))
 			testkit.RequireNoError(t, err)
@@ -129,7 +129,7 @@ func TestTransactReservesNothingWhileItsRowsExpire(t *testing.T) {
 					_, err := db.Put(t.Context(), []byte(rowKey), nil, router.WriteOptions{ExpiresAt: expiresAt})
 					testkit.RequireNoError(t, err)
 				}
-				_, err := db.Transact(t.Context(), func(transaction *router.Transaction) error {
+				_, err := runTransaction(t.Context(), db, func(transaction *transactionRun) error {
 					readRows(t, transaction)
 					transaction.Put([]byte("a/count"), nil)
 					time.Sleep(time.Second)
@@ -158,7 +158,7 @@ func runPartialScans(t *testing.T, expiryInterval time.Duration) *contendedKey {
 			_, err := db.Put(t.Context(), []byte{'a', i}, nil, router.WriteOptions{ExpiresAt: expiresAt})
 			testkit.RequireNoError(t, err)
 		}
-		_, err := db.Transact(t.Context(), func(transaction *router.Transaction) error {
+		_, err := runTransaction(t.Context(), db, func(transaction *transactionRun) error {
 			_, scanErr := scanInTransaction(t.Context(), transaction, router.ScanRequest{Prefix: []byte("a")}, 1)
 			transaction.Put([]byte("b"), nil)
 			time.Sleep(time.Second)
@@ -189,7 +189,7 @@ func TestTransactReservesARowThatIsWrittenBeforeItsExpiry(t *testing.T) {
 		t.Helper()
 		key.handleClusterSteps(cluster)
 		writer := dialNode(t, cluster, 1)
-		_, err := dialNode(t, cluster, 1).Transact(t.Context(), func(transaction *router.Transaction) error {
+		_, err := runTransaction(t.Context(), dialNode(t, cluster, 1), func(transaction *transactionRun) error {
 			transaction.Put([]byte("b"), []byte(readInTransaction(t, transaction, "a")))
 			time.Sleep(time.Second)
 			_, putErr := writer.Put(t.Context(), []byte("a"), nil, router.WriteOptions{ExpiresAt: hlc.FromTime(time.Now().Add(1500 * time.Millisecond))})

@@ -84,7 +84,7 @@ func (c *Client) Watch(ctx context.Context, request WatchRequest) iter.Seq2[Watc
 			Timestamp: int64(request.Timestamp), Cursor: request.Cursor, Snapshot: request.Snapshot,
 		}}
 		if err := w.runWatch(watchCtx); err != nil {
-			yield(WatchBatch{}, addContextError(ctx, exportError(err)))
+			yield(WatchBatch{}, AddContextError(ctx, exportError(err)))
 		}
 	}
 }

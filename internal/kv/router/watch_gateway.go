@@ -81,7 +81,7 @@ func sendWithKeepalives[Message any](
 
 // findWatchPosition returns a position whose timestamp is zero for a watch from now on. After a cursor, it corrects request.Snapshot.
 func (c *Client) findWatchPosition(ctx context.Context, request *WatchRequest) (watchCursor, *Error) {
-	span, requestErr := (&ScanRequest{Prefix: request.Prefix, Start: request.Start, End: request.End}).getSpan()
+	span, requestErr := GetScanSpan(&ScanRequest{Prefix: request.Prefix, Start: request.Start, End: request.End})
 	if requestErr == nil && c.GetTopology() == nil {
 		requestErr = c.directory.LoadTopology(ctx)
 	}

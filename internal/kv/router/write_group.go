@@ -37,7 +37,7 @@ func (c *Client) runWrites(ctx context.Context, writes []Write) []WriteResult {
 		group.cancelWrites(&c.fences, writes)
 	}
 	for i := range results {
-		results[i].Err = addContextError(ctx, results[i].Err)
+		results[i].Err = AddContextError(ctx, results[i].Err)
 	}
 	return results
 }

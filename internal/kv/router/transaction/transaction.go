@@ -1,4 +1,4 @@
-package router
+package transaction
 
 import (
 	"bytes"
@@ -13,54 +13,52 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/kv/transaction"
+	"github.com/tidemark-db/tidemark/internal/kv/router"
+	protocol "github.com/tidemark-db/tidemark/internal/kv/transaction"
 )
 
 // Transaction implements client.Transaction.
 type Transaction struct {
-	client *Client
+	client Client
 	// minTimestamp is the lower bound of readTimestamp.
-	minTimestamp Timestamp
+	minTimestamp hlc.Timestamp
 	isRepeat     bool
 	// previousReadTimestamp is that of the last commit.
-	previousReadTimestamp Timestamp
+	previousReadTimestamp hlc.Timestamp
 
 	// snapshotMutex guards readTimestamp and freshness, which all runs share. The first read holds it until it has chosen the timestamp.
 	snapshotMutex *semaphore.Weighted
-	readTimestamp Timestamp
-	freshness     *transaction.Freshness
+	readTimestamp hlc.Timestamp
+	freshness     *protocol.Freshness
 
 	mutex    sync.Mutex
-	writes   map[string]CommitWrite
+	writes   map[string]router.CommitWrite
 	readKeys map[string]struct{}
-	scans    []*Interval
+	scans    []*router.Interval
 	// hasExpiringRow is true if a row that the function has received will expire during the next run. It does not change once isFinished.
 	hasExpiringRow bool
 	// reads and its elements do not change once isFinished.
-	reads      []*transaction.SnapshotRead
+	reads      []*protocol.SnapshotRead
 	isFinished bool
-	// source is the generation of the run's reads. generationErr and nextGeneration are the results of getGenerationError.
-	source         readGeneration
+	// generation is that of the run's reads, or nil. generationErr and nextGeneration are the results of getGenerationError.
+	generation     *uint32
 	generationErr  error
 	nextGeneration meta.ClusterGeneration
 }
 
-// Transact implements client.Client.Transact.
-func (c *Client) Transact(ctx context.Context, run func(*Transaction) error) (Timestamp, error) {
-	return c.runTransaction(ctx, 0, run)
-}
-
-func (c *Client) runTransaction(ctx context.Context, minTimestamp Timestamp, run func(*Transaction) error) (Timestamp, error) {
-	var firstReadTimestamp, previousReadTimestamp Timestamp
+// RunFunction implements client.Client.Transact. The snapshot of each run is at or above minTimestamp.
+func RunFunction(ctx context.Context, client Client, minTimestamp hlc.Timestamp, run func(*Transaction) error) (hlc.Timestamp, error) {
+	var firstReadTimestamp, previousReadTimestamp hlc.Timestamp
 	var generation meta.ClusterGeneration
-	freshness := &transaction.Freshness{}
-	committer := reservingCommitter{client: c, startedAt: c.time.ReadMonotonic()}
+	freshness := &protocol.Freshness{}
+	committer := reservingCommitter{client: client, startedAt: client.ReadMonotonic()}
 	defer committer.stopRenewal()
 	for conflictCount := 0; ; {
 		transaction := &Transaction{
-			client: c, minTimestamp: max(minTimestamp, c.lastCommit.Load(), freshness.Timestamp), isRepeat: firstReadTimestamp != 0,
-			freshness: freshness, writes: map[string]CommitWrite{}, readKeys: map[string]struct{}{}, snapshotMutex: semaphore.NewWeighted(1),
+			client: client, minTimestamp: max(minTimestamp, client.GetLastCommit(), freshness.Timestamp), isRepeat: firstReadTimestamp != 0,
+			freshness: freshness, writes: map[string]router.CommitWrite{}, readKeys: map[string]struct{}{}, snapshotMutex: semaphore.NewWeighted(1),
 			previousReadTimestamp: previousReadTimestamp,
 		}
 		runErr := run(transaction)
@@ -86,7 +84,7 @@ func (c *Client) runTransaction(ctx context.Context, minTimestamp Timestamp, run
 		}
 		request.ConflictCount, request.FirstReadTimestamp = conflictCount, firstReadTimestamp
 		timestamp, err := committer.sendCommit(ctx, request, transaction.hasExpiringRow)
-		conflict, _ := errors.AsType[*Error](err)
+		conflict, _ := errors.AsType[*meta.Error](err)
 		if conflict == nil || conflict.Code != meta.CodeConditionFailed {
 			return timestamp, err
 		}
@@ -96,13 +94,13 @@ func (c *Client) runTransaction(ctx context.Context, minTimestamp Timestamp, run
 	}
 }
 
-func (t *Transaction) finishRequest() CommitRequest {
+func (t *Transaction) finishRequest() router.CommitRequest {
 	_ = t.snapshotMutex.Acquire(context.Background(), 1) // Only the end of its context fails it.
 	defer t.snapshotMutex.Release(1)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.isFinished = true
-	request := CommitRequest{ReadTimestamp: t.readTimestamp, Writes: slices.Collect(maps.Values(t.writes))}
+	request := router.CommitRequest{ReadTimestamp: t.readTimestamp, Writes: slices.Collect(maps.Values(t.writes))}
 	for key := range t.readKeys {
 		request.ReadKeys = append(request.ReadKeys, []byte(key))
 	}
@@ -117,15 +115,15 @@ func (t *Transaction) Put(key, value []byte) { t.PutWithTTL(key, value, 0) }
 
 // PutWithTTL implements client.Transaction.PutWithTTL.
 func (t *Transaction) PutWithTTL(key, value []byte, ttl time.Duration) {
-	t.addWrite(CommitWrite{Key: bytes.Clone(key), Value: bytes.Clone(value), TTL: ttl})
+	t.addWrite(router.CommitWrite{Key: bytes.Clone(key), Value: bytes.Clone(value), TTL: ttl})
 }
 
 // Delete implements client.Transaction.Delete.
 func (t *Transaction) Delete(key []byte) {
-	t.addWrite(CommitWrite{Key: bytes.Clone(key), IsDelete: true})
+	t.addWrite(router.CommitWrite{Key: bytes.Clone(key), IsDelete: true})
 }
 
-func (t *Transaction) addWrite(write CommitWrite) {
+func (t *Transaction) addWrite(write router.CommitWrite) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.isFinished {
@@ -135,7 +133,7 @@ func (t *Transaction) addWrite(write CommitWrite) {
 }
 
 // recordRead adds result, which is a page if the read is a scan, to the reads that confirmSnapshot checks.
-func (t *Transaction) recordRead(record *transaction.SnapshotRead, result *ReadResult) {
+func (t *Transaction) recordRead(record *protocol.SnapshotRead, result *router.ReadResult) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.isFinished {
@@ -149,7 +147,7 @@ func (t *Transaction) recordRead(record *transaction.SnapshotRead, result *ReadR
 }
 
 // readSnapshot is readAtTimestamp with recordRead.
-func (t *Transaction) readSnapshot(ctx context.Context, record *transaction.SnapshotRead, read func(ReadOptions) (ReadResult, error)) (ReadResult, error) {
+func (t *Transaction) readSnapshot(ctx context.Context, record *protocol.SnapshotRead, read func(router.ReadOptions) (router.ReadResult, error)) (router.ReadResult, error) {
 	result, err := t.checkResult(t.readAtTimestamp(ctx, record, read))
 	if err == nil {
 		t.recordRead(record, &result)
@@ -159,12 +157,12 @@ func (t *Transaction) readSnapshot(ctx context.Context, record *transaction.Snap
 
 // readAtTimestamp runs read at the transaction's timestamp. The first read is strong, and chooses that timestamp.
 // A repeat may trust the lease, because its minTimestamp already covers the strong read of the first run.
-func (t *Transaction) readAtTimestamp(ctx context.Context, record *transaction.SnapshotRead, read func(ReadOptions) (ReadResult, error)) (ReadResult, error) {
+func (t *Transaction) readAtTimestamp(ctx context.Context, record *protocol.SnapshotRead, read func(router.ReadOptions) (router.ReadResult, error)) (router.ReadResult, error) {
 	if t.snapshotMutex.Acquire(ctx, 1) != nil {
-		return ReadResult{}, addContextError(ctx, meta.NewError(meta.CodeUnavailable, "the read has ended before the transaction's timestamp was known"))
+		return router.ReadResult{}, router.AddContextError(ctx, meta.NewError(meta.CodeUnavailable, "the read has ended before the transaction's timestamp was known"))
 	}
 	if t.readTimestamp == 0 {
-		result, err := read(ReadOptions{TrustLease: t.isRepeat})
+		result, err := read(router.ReadOptions{TrustLease: t.isRepeat})
 		if err == nil {
 			t.readTimestamp = max(result.ReadTimestamp, t.minTimestamp)
 		}
@@ -176,26 +174,28 @@ func (t *Transaction) readAtTimestamp(ctx context.Context, record *transaction.S
 			return result, err
 		}
 	}
-	options := ReadOptions{Timestamp: t.readTimestamp}
+	options := router.ReadOptions{Timestamp: t.readTimestamp}
 	t.snapshotMutex.Release(1)
 	return read(options)
 }
 
 // Get implements client.Transaction.Get.
-func (t *Transaction) Get(ctx context.Context, key []byte) (item Item, isFound bool, err error) {
+func (t *Transaction) Get(ctx context.Context, key []byte) (item router.Item, isFound bool, err error) {
 	items, err := t.GetMany(ctx, [][]byte{key})
 	if len(items) == 0 {
-		return Item{}, false, err
+		return router.Item{}, false, err
 	}
 	return items[0], true, nil
 }
 
 // GetMany implements client.Transaction.GetMany.
-func (t *Transaction) GetMany(ctx context.Context, keys [][]byte) ([]Item, error) {
+func (t *Transaction) GetMany(ctx context.Context, keys [][]byte) ([]router.Item, error) {
 	found, storedKeys := t.findWrites(keys)
 	if len(storedKeys) > 0 {
-		record := &transaction.SnapshotRead{Keys: storedKeys}
-		result, err := t.readSnapshot(ctx, record, func(options ReadOptions) (ReadResult, error) { return t.client.GetMany(ctx, storedKeys, options) })
+		record := &protocol.SnapshotRead{Keys: storedKeys}
+		result, err := t.readSnapshot(ctx, record, func(options router.ReadOptions) (router.ReadResult, error) {
+			return t.client.GetMany(ctx, storedKeys, options)
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -205,7 +205,7 @@ func (t *Transaction) GetMany(ctx context.Context, keys [][]byte) ([]Item, error
 			t.recordExpiry(&item)
 		}
 	}
-	var items []Item
+	var items []router.Item
 	for _, key := range keys {
 		if item, isFound := found[string(key)]; isFound {
 			items = append(items, item)
@@ -215,22 +215,22 @@ func (t *Transaction) GetMany(ctx context.Context, keys [][]byte) ([]Item, error
 }
 
 // findWrites returns the transaction's puts of keys, and the keys that it has not written.
-func (t *Transaction) findWrites(keys [][]byte) (found map[string]Item, storedKeys [][]byte) {
+func (t *Transaction) findWrites(keys [][]byte) (found map[string]router.Item, storedKeys [][]byte) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	found = make(map[string]Item, len(keys))
+	found = make(map[string]router.Item, len(keys))
 	for _, key := range keys {
 		if write, isWritten := t.writes[string(key)]; !isWritten {
 			storedKeys = append(storedKeys, bytes.Clone(key))
 		} else if !write.IsDelete {
-			found[string(key)] = write.copyItem()
+			found[string(key)] = copyItem(&write)
 		}
 	}
 	return found, storedKeys
 }
 
-func (w *CommitWrite) copyItem() Item {
-	return Item{Key: bytes.Clone(w.Key), Value: bytes.Clone(w.Value)}
+func copyItem(write *router.CommitWrite) router.Item {
+	return router.Item{Key: bytes.Clone(write.Key), Value: bytes.Clone(write.Value)}
 }
 
 func (t *Transaction) recordKeys(keys [][]byte) {
@@ -243,7 +243,7 @@ func (t *Transaction) recordKeys(keys [][]byte) {
 
 // recordExpiry reports whether item expires during this run. It assumes that this run and the next take as long as the previous one.
 // A row that was written since then will probably be written again before it expires. A stored row has fixed readTimestamp.
-func (t *Transaction) recordExpiry(item *Item) bool {
+func (t *Transaction) recordExpiry(item *router.Item) bool {
 	if item.ExpiresAt == 0 || !t.isRepeat {
 		return false
 	}
@@ -263,30 +263,32 @@ func (t *Transaction) recordExpiringRow() {
 }
 
 // Scan implements client.Transaction.Scan.
-func (t *Transaction) Scan(ctx context.Context, request ScanRequest) iter.Seq2[Item, error] {
-	return func(yield func(Item, error) bool) {
-		span, spanErr := request.getSpan()
+func (t *Transaction) Scan(ctx context.Context, request router.ScanRequest) iter.Seq2[router.Item, error] {
+	return func(yield func(router.Item, error) bool) {
+		span, spanErr := router.GetScanSpan(&request)
 		if request.Cursor != "" {
 			spanErr = meta.NewError(meta.CodeInvalidArgument, "a scan in a transaction takes no Cursor; use Start")
 		}
 		if spanErr != nil {
-			yield(Item{}, exportError(spanErr))
+			yield(router.Item{}, spanErr)
 			return
 		}
 		// Only the keys up to the last item that the caller has seen can conflict.
-		var scanned *Interval
+		var scanned *router.Interval
 		recordInterval := func(start, end []byte) {
 			t.mutex.Lock()
 			defer t.mutex.Unlock()
 			if scanned == nil {
-				scanned = &Interval{}
+				scanned = &router.Interval{}
 				t.scans = append(t.scans, scanned)
 			}
 			scanned.Start, scanned.End = start, end
 		}
-		record := &transaction.SnapshotRead{Span: span, IsReverse: request.Reverse}
-		stored := iterateItems(request, func(request ScanRequest) (ReadResult, error) {
-			return t.readSnapshot(ctx, record, func(options ReadOptions) (ReadResult, error) { return t.client.ScanPage(ctx, request, options) })
+		record := &protocol.SnapshotRead{Span: span, IsReverse: request.Reverse}
+		stored := router.IterateItems(request, func(request router.ScanRequest) (router.ReadResult, error) {
+			return t.readSnapshot(ctx, record, func(options router.ReadOptions) (router.ReadResult, error) {
+				return t.client.ScanPage(ctx, request, options)
+			})
 		})
 		hasExpiredRow := false
 		for item, err := range mergeWrites(stored, t.listWrites(span), request.Reverse) {
@@ -310,7 +312,7 @@ func (t *Transaction) Scan(ctx context.Context, request ScanRequest) iter.Seq2[I
 }
 
 // listWrites returns the writes in span, in key order.
-func (t *Transaction) listWrites(span meta.Span) (writes []CommitWrite) {
+func (t *Transaction) listWrites(span meta.Span) (writes []router.CommitWrite) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, write := range t.writes {
@@ -318,26 +320,26 @@ func (t *Transaction) listWrites(span meta.Span) (writes []CommitWrite) {
 			writes = append(writes, write)
 		}
 	}
-	slices.SortFunc(writes, func(a, b CommitWrite) int { return bytes.Compare(a.Key, b.Key) })
+	slices.SortFunc(writes, func(a, b router.CommitWrite) int { return bytes.Compare(a.Key, b.Key) })
 	return writes
 }
 
 // mergeWrites applies writes, which are in key order, to stored.
-func mergeWrites(stored iter.Seq2[Item, error], writes []CommitWrite, isReverse bool) iter.Seq2[Item, error] {
+func mergeWrites(stored iter.Seq2[router.Item, error], writes []router.CommitWrite, isReverse bool) iter.Seq2[router.Item, error] {
 	direction := 1
 	if isReverse {
 		direction = -1
 		slices.Reverse(writes)
 	}
-	return func(yield func(Item, error) bool) {
+	return func(yield func(router.Item, error) bool) {
 		for item, err := range stored {
 			if err != nil {
-				yield(Item{}, err)
+				yield(router.Item{}, err)
 				return
 			}
 			isReplaced := false
 			for ; len(writes) > 0 && direction*bytes.Compare(writes[0].Key, item.Key) <= 0; writes = writes[1:] {
-				if isReplaced = bytes.Equal(writes[0].Key, item.Key); !writes[0].IsDelete && !yield(writes[0].copyItem(), nil) {
+				if isReplaced = bytes.Equal(writes[0].Key, item.Key); !writes[0].IsDelete && !yield(copyItem(&writes[0]), nil) {
 					return
 				}
 			}
@@ -346,7 +348,7 @@ func mergeWrites(stored iter.Seq2[Item, error], writes []CommitWrite, isReverse 
 			}
 		}
 		for _, write := range writes {
-			if !write.IsDelete && !yield(write.copyItem(), nil) {
+			if !write.IsDelete && !yield(copyItem(&write), nil) {
 				return
 			}
 		}

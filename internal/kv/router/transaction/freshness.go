@@ -1,4 +1,4 @@
-package router
+package transaction
 
 import (
 	"context"
@@ -7,8 +7,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/kv/transaction"
+	"github.com/tidemark-db/tidemark/internal/kv/router"
+	protocol "github.com/tidemark-db/tidemark/internal/kv/transaction"
 )
 
 // maxConcurrentRepeats bounds the reads that confirmSnapshot has in flight.
@@ -17,7 +19,7 @@ const maxConcurrentRepeats = 16
 // needsConfirmation reports whether the error of a transaction's function may rest on the rows that it has read.
 // A timeout says nothing about them, and a function must not run again after a write of its own with an unknown outcome.
 func needsConfirmation(ctx context.Context, runErr error) bool {
-	if cause, isRequestError := errors.AsType[*Error](runErr); isRequestError {
+	if cause, isRequestError := errors.AsType[*meta.Error](runErr); isRequestError {
 		isWrapped := runErr != error(cause) //nolint:errorlint // A wrapper may add a conclusion from the rows.
 		if cause.Code == meta.CodeOutcomeUnknown || cause.Code == meta.CodeUnavailable && !isWrapped {
 			return false
@@ -28,7 +30,7 @@ func needsConfirmation(ctx context.Context, runErr error) bool {
 
 // confirmSnapshot follows a run that commits nothing. It returns a timestamp at which the run's reads hold, and which is
 // strong for all their keys. If the run is stale, the next one must read at or above freshness.Timestamp.
-func (t *Transaction) confirmSnapshot(ctx context.Context) (timestamp Timestamp, isStale bool, _ error) {
+func (t *Transaction) confirmSnapshot(ctx context.Context) (timestamp hlc.Timestamp, isStale bool, _ error) {
 	if _, err := t.getGenerationError(); err != nil {
 		return 0, false, err
 	}
@@ -51,15 +53,15 @@ func (t *Transaction) confirmSnapshot(ctx context.Context) (timestamp Timestamp,
 }
 
 // widenFreshness ignores errors, because its spans have keys that the transaction does not need, and may not be allowed to read.
-func (t *Transaction) widenFreshness(ctx context.Context, freshness *transaction.Freshness) {
+func (t *Transaction) widenFreshness(ctx context.Context, freshness *protocol.Freshness) {
 	spans := freshness.ListWideningSpans()
 	var mutex sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentRepeats)
 	for _, span := range spans {
 		group.Go(func() error {
-			read := &transaction.SnapshotRead{Span: span}
-			rows, err := t.repeatRead(WithTimeout(ctx, t.client.GetTimeout(ctx, 0)/2), read, 0)
+			read := &protocol.SnapshotRead{Span: span}
+			rows, err := t.repeatRead(router.WithTimeout(ctx, t.client.GetTimeout(ctx, 0)/2), read, 0)
 			if err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
@@ -71,8 +73,8 @@ func (t *Transaction) widenFreshness(ctx context.Context, freshness *transaction
 	_ = group.Wait()
 }
 
-func (t *Transaction) repeatReads(ctx context.Context, reads []*transaction.SnapshotRead, timestamp Timestamp) ([]transaction.RowSummary, error) {
-	repeats := make([]transaction.RowSummary, len(reads))
+func (t *Transaction) repeatReads(ctx context.Context, reads []*protocol.SnapshotRead, timestamp hlc.Timestamp) ([]protocol.RowSummary, error) {
+	repeats := make([]protocol.RowSummary, len(reads))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentRepeats)
 	for i, read := range reads {
@@ -85,17 +87,17 @@ func (t *Transaction) repeatReads(ctx context.Context, reads []*transaction.Snap
 }
 
 // repeatRead is strong if timestamp is zero. A scan then returns no rows.
-func (t *Transaction) repeatRead(ctx context.Context, read *transaction.SnapshotRead, timestamp Timestamp) (rows transaction.RowSummary, _ error) {
-	options := ReadOptions{Timestamp: timestamp}
+func (t *Transaction) repeatRead(ctx context.Context, read *protocol.SnapshotRead, timestamp hlc.Timestamp) (rows protocol.RowSummary, _ error) {
+	options := router.ReadOptions{Timestamp: timestamp}
 	if read.Keys != nil {
 		result, err := t.checkResult(t.client.GetMany(ctx, read.Keys, options))
 		addRows(&rows, &result)
 		return rows, err
 	}
-	request := ScanRequest{Start: read.Span.Start, End: read.Span.End, Reverse: read.IsReverse, KeysOnly: true, Limit: 1}
+	request := router.ScanRequest{Start: read.Span.Start, End: read.Span.End, Reverse: read.IsReverse, KeysOnly: true, Limit: 1}
 	if timestamp == 0 {
 		page, err := t.checkResult(t.client.ScanPage(ctx, request, options))
-		return transaction.RowSummary{ReadTimestamp: page.ReadTimestamp}, err
+		return protocol.RowSummary{ReadTimestamp: page.ReadTimestamp}, err
 	}
 	maxRowCount := read.Rows.RowCount
 	if !read.IsPartial {
@@ -112,7 +114,7 @@ func (t *Transaction) repeatRead(ctx context.Context, read *transaction.Snapshot
 	return rows, nil
 }
 
-func addRows(rows *transaction.RowSummary, result *ReadResult) {
+func addRows(rows *protocol.RowSummary, result *router.ReadResult) {
 	rows.ReadTimestamp = result.ReadTimestamp
 	for i := range result.Items {
 		rows.AddRow(result.Items[i].Key, result.Items[i].Timestamp)
