@@ -8,7 +8,7 @@ import "iter"
 // It never stays false: each complete merge permits one stage, whatever backlog the writes keep up,
 // and merges that lack space are not waited for.
 func (s *Store) CanAdoptMoreStages(pending iter.Seq[*Stage]) bool {
-	sortedRunCount, hasTurn := len(s.layers.Load().sortedRuns), !s.hasAdoptedSinceMerge
+	sortedRunCount, hasTurn := s.layers.Load().weightedRunCount, !s.hasAdoptedSinceMerge
 	for stage := range pending {
 		if hasTurn = false; stage.hasOwnSortedRun() {
 			sortedRunCount++

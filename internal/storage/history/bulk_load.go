@@ -2,18 +2,56 @@ package history
 
 import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
 // Many clients that load rows at once leave sorted runs of new keys, each of which spans the whole key space.
 // Their merge frees nothing. One merge of all writes each row to the base once, but several overlap, and are then compacted.
-// So an expiry waits for the end of such a load. journal/bulk-loads.md has the measurements.
+// So an expiry waits for the end of such a load. If each client writes ascending keys, a range is in few of those sorted runs,
+// and they need no join either. journal/bulk-loads.md has the measurements.
 
-// A sorted run is part of a load if it has filled a write buffer, and at most maxReplacingCount of loadSampleCount values replace another.
+// A sorted run is part of a load if its flush is large, and at most maxReplacingCount of loadSampleCount values replace another.
 const loadSampleCount, maxReplacingCount = 16, 1
+
+const (
+	// A sorted run of a load is sparse if its intervals overlap at most maxSparseDepth older sorted runs on average.
+	maxSparseDepth = 2
+	// sparseRunsPerRun of them count as one sorted run. Each costs a lookup one filter, and a scan one search of its intervals.
+	sparseRunsPerRun = 8
+)
+
+// isSparseAbove reads no file.
+func (g *sortedRun) isSparseAbove(older []*sortedRun) bool {
+	if len(g.intervals) < loadSampleCount {
+		return false
+	}
+	overlapCount := 0
+	for index := range loadSampleCount {
+		interval := g.intervals[index*len(g.intervals)/loadSampleCount]
+		span := meta.Span{Start: interval.first, End: getNextKey(interval.last)}
+		for _, other := range older {
+			if other.mayOverlap(span) {
+				overlapCount++
+			}
+		}
+	}
+	return overlapCount <= maxSparseDepth*loadSampleCount
+}
+
+// weighSortedRuns returns their number, as it counts toward Config.MaxSortedRunCount.
+func weighSortedRuns(sortedRuns []*sortedRun) int {
+	sparseCount := 0
+	for _, g := range sortedRuns {
+		if g.isSparse {
+			sparseCount++
+		}
+	}
+	return len(sortedRuns) - sparseCount + sparseCount/sparseRunsPerRun
+}
 
 // isBulkLoad reads a few rows of older, which has the layers below the flush.
 func (f *Flush) isBulkLoad(older *Cursor, sample *versionSample) bool {
-	if !f.isFull || len(sample.versions) < loadSampleCount {
+	if !f.isLarge || len(sample.versions) < loadSampleCount {
 		return false
 	}
 	replacingCount := 0

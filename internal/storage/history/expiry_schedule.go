@@ -106,7 +106,8 @@ func (s *expirySchedule) isExpiryWorthwhile(threshold hlc.Timestamp) bool {
 	}
 	for _, g := range layers.sortedRuns {
 		// Fences and range tombstones stay in memory, and may hide any amount. So may a sorted run from before Open.
-		if g.fences.tree != nil || g.oldest <= threshold && (g.tombstones != nil || g.samples == nil) {
+		// A load makes replicas lag, and does not end for the fences of their snapshots.
+		if g.fences.tree != nil && loadBytes == 0 || g.oldest <= threshold && (g.tombstones != nil || g.samples == nil) {
 			return true
 		}
 		if g.oldest <= threshold {
@@ -115,6 +116,6 @@ func (s *expirySchedule) isExpiryWorthwhile(threshold hlc.Timestamp) bool {
 	}
 	// The share varies by an eighth between nodes, because replicas fill at the same rate.
 	divisor := mergeShareDivisor - mergeShareDivisor/8 + int64(s.randomSeed%(mergeShareDivisor/4+1))
-	isJoinNear := len(layers.sortedRuns) >= config.MaxSortedRunCount*9/8
+	isJoinNear := layers.weightedRunCount >= config.MaxSortedRunCount*9/8
 	return loadBytes == 0 && expiredBytes >= baseBytes/divisor || isJoinNear && expiredBytes >= baseBytes/minMergeShareDivisor
 }

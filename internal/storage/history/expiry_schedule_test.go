@@ -241,3 +241,31 @@ func TestExpiryWaitsForTheEndOfABulkLoad(t *testing.T) {
 	s.changeRows(scheduleRowCount/50, Version{IsTombstone: true})
 	requireEqual(t, loadRows(s, int(2*scheduleRetention/scheduleTick/flushInterval), newKey) > 0, true)
 }
+
+func TestLoadOfAscendingKeysIntoManyRangesNeedsNoJoin(t *testing.T) {
+	const clientCount, rowsPerRange, flushCount, maxSortedRunCount = 20, 10, 40, 8
+	config := Config{BufferBytes: 128 << 10, MaxSortedRunCount: maxSortedRunCount, FindRangeEnd: func(key []byte) []byte {
+		return meta.NewPrefixSpan(key[:len(key)-1]).End
+	}}
+	for _, isAscending := range []bool{true, false} {
+		storage := memengine.New()
+		s, err := Open(storage, config)
+		testkit.RequireNoError(t, err)
+		for flush := range flushCount {
+			for index := range clientCount * rowsPerRange {
+				key := fmt.Appendf(nil, "%02d/%02d/%d", index/rowsPerRange, flush, index%rowsPerRange)
+				if !isAscending {
+					key = append(fmt.Appendf(nil, "%03d/", index/2), byte(flush+index%2*flushCount))
+				}
+				s.AddVersion(key, Version{Timestamp: hlc.Timestamp(flush + 1), Value: make([]byte, rowValueBytes/2)})
+			}
+			testkit.RequireNoError(t, s.FlushNow())
+		}
+		for range 2 {
+			requireEqual(t, s.newJoin(0) == nil, isAscending)
+			requireEqual(t, s.IsOverloaded(), !isAscending)
+			s, err = Open(storage, config)
+			testkit.RequireNoError(t, err)
+		}
+	}
+}

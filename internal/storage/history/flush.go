@@ -18,8 +18,8 @@ type Flush struct {
 	output  *sortedRunWriter
 	written *sortedRun // nil if the buffer held no version for it, range tombstone or fence
 	base    baseFlush
-	// isFull is true if the size of the buffer has caused the flush.
-	isFull bool
+	// isLarge is true from half of a write buffer on. The log is larger than the buffer, and so usually causes the flush.
+	isLarge bool
 }
 
 // Seal commits the pending changes, and directs later ones to a new write buffer.
@@ -30,7 +30,8 @@ func (s *Store) Seal() *Flush {
 		panic("history: Seal is called while a flush is in progress")
 	}
 	s.lastID++
-	flush := &Flush{store: s, sealed: s.active, id: s.lastID, output: s.newSortedRunWriter(s.lastID), isFull: s.NeedsFlush()}
+	flush := &Flush{store: s, sealed: s.active, id: s.lastID, output: s.newSortedRunWriter(s.lastID)}
+	flush.isLarge = s.active.getSizeBytes() >= s.flushBytes/2
 	flush.planBaseFlush()
 	s.active = s.newBufferPair()
 	s.publishLayers([]*bufferPair{s.active, flush.sealed}, layers.sortedRuns)
@@ -86,6 +87,7 @@ func (f *Flush) Write() (err error) {
 	}
 	older.layers = olderLayers
 	output.isBulkLoad = f.isBulkLoad(older, &output.samples.values)
+	output.isSparse = output.isBulkLoad && output.usesFiles && output.isSparseAbove(layers.sortedRuns)
 	summaries := ingestion.NewTableWriter()
 	if f.written, err = output.finishSortedRun(summaries, f.id.makeRank()); err != nil || older.err != nil {
 		return err

@@ -31,4 +31,6 @@ func TestGoldenFormats(t *testing.T) {
 	})
 	run := sortedRun{rank: sortedRunID(7).makeRank(), files: []blockfile.File{{Index: engine.Extent{File: 1, Start: 2, End: 3}, LastKey: key}}}
 	f.AddLine("summary with block files: %x", run.encodeSummary())
+	run.isSparse = true
+	f.AddLine("summary of a sparse sorted run: %x", run.encodeSummary())
 }

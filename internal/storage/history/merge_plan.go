@@ -96,7 +96,7 @@ func (s *Store) newExpiry(threshold hlc.Timestamp, limits []Limit) *Merge {
 // Those that have expired at threshold count only in a backlog, because the next expiry removes them without a rewrite.
 func (s *Store) newJoin(threshold hlc.Timestamp) *Merge {
 	sortedRuns := s.layers.Load().sortedRuns
-	if !s.hasMergeBacklog() && countUnexpired(sortedRuns, threshold) <= s.config.MaxSortedRunCount {
+	if !s.hasMergeBacklog() && weighSortedRuns(sortedRuns[:countUnexpired(sortedRuns, threshold)]) <= s.config.MaxSortedRunCount {
 		return nil
 	}
 	join := s.newJoinOf(sortedRuns, s.measureScratchSpace())
@@ -129,7 +129,7 @@ func (s *Store) newJoinOfSmallRuns(threshold hlc.Timestamp) *Merge {
 func (m *Merge) newFallbackJoin() *Merge {
 	s := m.store
 	sortedRuns := s.layers.Load().sortedRuns
-	if m.isFallback || len(sortedRuns) <= s.config.MaxSortedRunCount {
+	if m.isFallback || weighSortedRuns(sortedRuns) <= s.config.MaxSortedRunCount {
 		return nil
 	}
 	sizeBytes := min(s.storage.GetFreeBytes()/2, s.config.BufferBytes/fallbackShareDivisor)
@@ -174,7 +174,7 @@ func (s *Store) newJoinOf(sortedRuns []*sortedRun, space scratchSpace) *Merge {
 }
 
 // hasMergeBacklog reports whether merges have fallen a quarter of the way to an overload. It is safe for concurrent use.
-func (s *Store) hasMergeBacklog() bool { return s.isMergeBacklog(len(s.layers.Load().sortedRuns)) }
+func (s *Store) hasMergeBacklog() bool { return s.isMergeBacklog(s.layers.Load().weightedRunCount) }
 
 func (s *Store) isMergeBacklog(sortedRunCount int) bool {
 	return sortedRunCount > s.config.MaxSortedRunCount*5/4

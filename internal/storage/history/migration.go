@@ -40,7 +40,7 @@ func (s *Store) Migrate(listLimits func() (limits, savedStates []Limit)) error {
 		}
 	}
 	sortedRuns, err := s.loadSortedRuns()
-	s.layers.Store(&layerSet{buffers: []*bufferPair{s.active}, sortedRuns: sortedRuns})
+	s.layers.Store(newLayerSet([]*bufferPair{s.active}, sortedRuns))
 	return err
 }
 

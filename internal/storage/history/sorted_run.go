@@ -70,8 +70,8 @@ type sortedRun struct {
 	tombstones *tombstoneTree
 	// samples is nil if the sorted run was loaded by Open, or is incomplete.
 	samples *versionSamples
-	// isBulkLoad is true only for the result of a flush since Open.
-	isBulkLoad bool
+	// isBulkLoad is true only for the result of a flush since Open. isSparse is stored.
+	isBulkLoad, isSparse bool
 }
 
 type keyInterval struct{ first, last []byte }
@@ -165,6 +165,8 @@ func (g *sortedRun) cutBefore(key []byte, remainingShare float64) *sortedRun {
 const (
 	// filesMarker precedes the block files.
 	filesMarker = "\x01"
+	// sparseMarker stands for isSparse. It can only follow the files.
+	sparseMarker = "\x02"
 	// extensionMarker precedes the expiry bounds and the range tombstones.
 	extensionMarker = "\x00"
 )
@@ -176,6 +178,9 @@ func (g *sortedRun) encodeFiles() []byte {
 	buffer := wire.AppendInt([]byte(filesMarker), len(g.files))
 	for _, file := range g.files {
 		buffer = file.AppendTo(buffer)
+	}
+	if g.isSparse {
+		buffer = append(buffer, sparseMarker...)
 	}
 	return buffer
 }
@@ -230,11 +235,12 @@ func decodeSummary(id sortedRunID, encoded []byte) (*sortedRun, error) {
 	if decoder.SkipPrefix(filesMarker) {
 		files = decodeFiles(decoder)
 	}
+	isSparse := decoder.SkipPrefix(sparseMarker)
 	if decoder.SkipPrefix(extensionMarker) {
 		expiries, tombstones = decodeExtension(decoder)
 	}
 	g := &sortedRun{
-		files: files, expiries: expiries, tombstones: tombstones,
+		files: files, isSparse: isSparse, expiries: expiries, tombstones: tombstones,
 		tableLayer: tableLayer{id.getFormat()}, id: id, rank: rank(decoder.ReadBytes()),
 		oldest: wire.ReadInt[hlc.Timestamp](decoder), newest: wire.ReadInt[hlc.Timestamp](decoder),
 		sizeBytes: wire.ReadInt[int64](decoder), filter: decoder.ReadBytes(),

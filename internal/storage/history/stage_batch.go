@@ -92,9 +92,10 @@ func (s *Stage) Publish() {
 	store := s.store
 	store.sweepLimits.Delete(s)
 	store.pruner.removeWriter(s, 0)
-	next, gaps := *store.layers.Load(), &store.gaps
+	layers, gaps := store.layers.Load(), &store.gaps
+	sortedRuns := layers.sortedRuns
 	if s.written != nil {
-		next.sortedRuns = slices.Concat([]*sortedRun{s.written}, next.sortedRuns)
+		sortedRuns = slices.Concat([]*sortedRun{s.written}, sortedRuns)
 	}
 	store.lastBaseExpiry = max(store.lastBaseExpiry, s.expiries.last)
 	store.raiseNewestWrite(s.newest)
@@ -106,6 +107,6 @@ func (s *Stage) Publish() {
 			gaps.removeKeysLocked(s.keys.first, s.keys.last)
 		}
 		gaps.publishLocked()
-		store.layers.Store(&next)
+		store.layers.Store(newLayerSet(layers.buffers, sortedRuns))
 	})
 }

@@ -95,6 +95,12 @@ type layerSet struct {
 	// buffers holds the active one, and the sealed one while a flush is in progress.
 	buffers    []*bufferPair
 	sortedRuns []*sortedRun
+	// weightedRunCount is the result of weighSortedRuns.
+	weightedRunCount int
+}
+
+func newLayerSet(buffers []*bufferPair, sortedRuns []*sortedRun) *layerSet {
+	return &layerSet{buffers: buffers, sortedRuns: sortedRuns, weightedRunCount: weighSortedRuns(sortedRuns)}
 }
 
 // bufferPair is what one flush writes.
@@ -152,7 +158,7 @@ func Open(storage engine.Engine, config Config) (*Store, error) {
 		s.raiseNewestWrite(g.newest)
 	}
 	s.active = s.newBufferPair()
-	s.layers.Store(&layerSet{buffers: []*bufferPair{s.active}, sortedRuns: sortedRuns})
+	s.layers.Store(newLayerSet([]*bufferPair{s.active}, sortedRuns))
 	err = cmp.Or(s.removeOrphanedFiles(sortedRuns), s.removeOrphanedTables(sortedRuns), s.loadNextExpiry(), s.loadLastExpiry(), s.loadBaseBound(), s.loadSeriesBounds())
 	if s.getNextExpiry() != hlc.MaxTimestamp {
 		s.pruner.addOrphanBytes(unknownOrphanBytes)
@@ -323,7 +329,7 @@ func (s *Store) applyChange(apply func()) {
 // publishLayers must precede the removal of any table that the former layers name.
 func (s *Store) publishLayers(buffers []*bufferPair, sortedRuns []*sortedRun) {
 	s.observeRemoval()
-	s.applyChange(func() { s.layers.Store(&layerSet{buffers: buffers, sortedRuns: sortedRuns}) })
+	s.applyChange(func() { s.layers.Store(newLayerSet(buffers, sortedRuns)) })
 }
 
 // OpenCursor returns a cursor over the versions in span. A version that a range tombstone has ended
@@ -456,7 +462,7 @@ func (s *Store) NeedsFlush() bool { return s.active.getSizeBytes() >= s.flushByt
 // Merges that lack space do not count, because only the writes that delete rows can let them continue.
 func (s *Store) IsOverloaded() bool {
 	layers := s.layers.Load()
-	areMergesBehind := len(layers.sortedRuns) > 2*s.config.MaxSortedRunCount && !s.areMergesBlocked.Load()
+	areMergesBehind := layers.weightedRunCount > 2*s.config.MaxSortedRunCount && !s.areMergesBlocked.Load()
 	return len(layers.buffers) > 1 && s.NeedsFlush() || areMergesBehind || s.storage.IsOverloaded()
 }
 

@@ -21,6 +21,9 @@ const (
 	samplesPerTable = 32
 	// maxSampledTableCount bounds the reads of one check, to about 1,000 blocks.
 	maxSampledTableCount = 16
+	// A table probably has no hidden rows if the newer ones delete nothing, and their mean entry has minSimilarPercent of its own size.
+	// A check samples only one such table, because steady overwrites keep all samples outdated.
+	minSimilarPercent = 80
 )
 
 // tableSample is the last measurement of a table's hidden rows.
@@ -43,7 +46,7 @@ func (e *Engine) getHiddenBytes(table tableSpan) uint64 {
 func (e *Engine) updateSamples(tables []tableSpan) (isComplete bool, err error) {
 	overlapSequences := make([]pebble.SeqNum, len(tables))
 	newEntryCounts := make([]uint64, len(tables))
-	hasNewRangeDeletions := make([]bool, len(tables))
+	hasNewRangeDeletions, mayHaveHiddenRows := make([]bool, len(tables)), make([]bool, len(tables))
 	ingestedEntryCount := e.ingestedEntryCount.Load()
 	for index, otherIndex := range listOverlaps(tables) {
 		table, other := tables[index].info, tables[otherIndex].info
@@ -55,6 +58,7 @@ func (e *Engine) updateSamples(tables []tableSpan) (isComplete bool, err error) 
 			// The statistics of a new table may still be zero.
 			newEntryCounts[index] += max(other.TableStats.NumEntries, 1)
 			hasNewRangeDeletions[index] = hasNewRangeDeletions[index] || e.properties[other.FileNum].hasRangeDeletions
+			mayHaveHiddenRows[index] = mayHaveHiddenRows[index] || hasNewRangeDeletions[index] || tables[otherIndex].mayShrinkRowsOf(tables[index])
 		}
 	}
 	var outdated []int
@@ -77,7 +81,12 @@ func (e *Engine) updateSamples(tables []tableSpan) (isComplete bool, err error) 
 		return cmp.Compare(samples[tables[a].info.FileNum].overlapSequence, samples[tables[b].info.FileNum].overlapSequence)
 	})
 	defer e.pacer.chargeWork(time.Now(), priorityDeferrable)
-	for _, index := range outdated[:min(len(outdated), maxSampledTableCount)] {
+	sampledCount := 0
+	for _, index := range outdated {
+		if sampledCount == maxSampledTableCount || sampledCount > 0 && !mayHaveHiddenRows[index] {
+			continue
+		}
+		sampledCount++
 		sample, err := e.measureHiddenBytes(tables[index])
 		// A compaction may have removed the file since.
 		if err != nil && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, errUnsupportedTable) {
@@ -86,7 +95,14 @@ func (e *Engine) updateSamples(tables []tableSpan) (isComplete bool, err error) 
 		sample.overlapSequence, sample.ingestedEntryCount = overlapSequences[index], ingestedEntryCount
 		samples[tables[index].info.FileNum] = sample
 	}
-	return len(outdated) <= maxSampledTableCount, nil
+	return sampledCount == len(outdated), nil
+}
+
+// mayShrinkRowsOf compares mean sizes. It is true while the statistics of t are unknown.
+func (t tableSpan) mayShrinkRowsOf(older tableSpan) bool {
+	stats := &t.info.TableStats
+	meanBytes, olderMeanBytes := t.getRawBytes()/max(stats.NumEntries, 1), older.getRawBytes()/max(older.info.TableStats.NumEntries, 1)
+	return stats.NumEntries == 0 || stats.NumDeletions > 0 || 100*meanBytes < minSimilarPercent*olderMeanBytes
 }
 
 // measureHiddenBytes samples evenly spaced bytes, so that it finds a few large values among many small ones.
