@@ -344,6 +344,12 @@ func runStoreMachine(t *rapid.T, storage engine.Engine) {
 	if rapid.Bool().Draw(t, "isDiskFull") {
 		storage = fullEngine{storage}
 	}
+	if rapid.Bool().Draw(t, "skipsTinyBlocks") {
+		defer func(versionCount, itemCount int) {
+			versionsPerTimestampBlock, newerItemsPerSkip = versionCount, itemCount
+		}(versionsPerTimestampBlock, newerItemsPerSkip)
+		versionsPerTimestampBlock, newerItemsPerSkip = 2, 1
+	}
 	empty := model{map[string][]Version{}, map[string]string{}}
 	m := &storeMachine{storage: storage, pending: empty.cloneModel(), committed: empty, durable: empty, isRangeTimestamp: map[hlc.Timestamp]bool{}, config: Config{
 		MinGapKeyCount:  1,

@@ -9,7 +9,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
-const (
+// The model tests lower these, because they have few keys.
+var (
 	// versionsPerTimestampBlock is the smallest length of a timestampBlock.
 	versionsPerTimestampBlock = 64
 	// newerItemsPerSkip consecutive items must be newer than the read before a source looks for blocks to skip.
