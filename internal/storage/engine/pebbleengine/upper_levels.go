@@ -21,7 +21,7 @@ const (
 	firstLevel, lastLevel = 5, 6
 	// The upper levels may take maxUpperPercent of the last level's size, and a freeShareDivisor-th of the space
 	// that would be free without them. They may always take a minUpperShareDivisor-th, or minUpperTableCount tables.
-	maxUpperPercent, freeShareDivisor, minUpperShareDivisor = 36, 3, 16
+	maxUpperPercent, freeShareDivisor, minUpperShareDivisor = 32, 3, 16
 	minUpperTableCount                                      = 4
 	// A compaction that the engine requests reads at most maxCompactedTableCount tables of one level,
 	// and needs space for at least minScratchTableCount.
