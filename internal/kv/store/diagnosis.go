@@ -130,6 +130,9 @@ func (dg *diagnostics) describeReplica(r *localReplica) ReplicaStatus {
 		SizeBytes:           r.state.SizeBytes,
 		IsStartReleased:     r.state.IsStartReleased, IsFrozen: r.state.IsFrozen(),
 	}
+	if r.assignment != nil && dg.now < r.assignment.expiresAt {
+		status.AssignedVoters = r.assignment.Replicas
+	}
 	status.Term, status.IsLeader = r.group.GetRole()
 	status.AnnouncedIndex, _ = r.history.GetAnnouncedIndex()
 	status.Lag = dg.health.measureLag(status.ClosedTimestamp)

@@ -101,6 +101,8 @@ type ReplicaStatus struct {
 	IsStartReleased, IsFrozen bool
 	Lag                       time.Duration
 	Cause                     LagCause
+	// AssignedVoters are those of the assignment that the replica would carry out as the leaseholder, or nil.
+	AssignedVoters []meta.NodeID
 	// Explanation is one sentence on Cause, with the values that led to it.
 	Explanation string
 }

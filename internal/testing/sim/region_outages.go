@@ -120,8 +120,32 @@ func (s *simulation) checkRegionSpread() error {
 	return nil
 }
 
+// checkAssignedSpread returns an error if a replica holds an assignment that gives a region a majority.
+func (s *simulation) checkAssignedSpread() (err error) {
+	for _, p := range s.listProcesses() {
+		for key := range oracle.KeyIndex(s.parameters.keyCount) {
+			if voters := p.machine.getReplicaStatus(key).AssignedVoters; s.hasRegionalMajority(voters) {
+				err = fmt.Errorf("node %d holds an assignment of the range of key %s to %v", p.nodeID, key, voters)
+			}
+		}
+	}
+	return err
+}
+
+func (s *simulation) hasRegionalMajority(voters []meta.NodeID) bool {
+	var descriptor meta.Descriptor
+	for i, nodeID := range voters {
+		descriptor.Replicas = append(descriptor.Replicas, meta.Replica{NodeID: nodeID, ID: meta.ReplicaID(i + 1)})
+	}
+	return oracle.HasRegionalMajority(&descriptor, s.getRegion)
+}
+
 // requireTwoRegions starts the oracle's checks of regions, if the cluster can meet them.
+// It first waits for the end of earlier random moves, which a follower keeps and carries out if it gets the lease.
 func (s *simulation) requireTwoRegions() {
+	if s.hasThreeRegions() && !s.model.IsRequiringTwoRegions() {
+		s.requireWithin(progressTimeout, s.checkAssignedSpread)
+	}
 	if s.hasThreeRegions() && s.checkRegionSpread() == nil {
 		s.model.RequireTwoRegions(s.getRegion)
 	}
@@ -130,11 +154,7 @@ func (s *simulation) requireTwoRegions() {
 // admitMove reports whether a random move to targets may be requested. One that gives a region a majority ends the
 // oracle's checks of regions until the next fault phase, so a run with region outages makes none.
 func (s *simulation) admitMove(targets []meta.NodeID) bool {
-	var target meta.Descriptor
-	for i, nodeID := range targets {
-		target.Replicas = append(target.Replicas, meta.Replica{NodeID: nodeID, ID: meta.ReplicaID(i + 1)})
-	}
-	if !oracle.HasRegionalMajority(&target, s.getRegion) {
+	if !s.hasRegionalMajority(targets) {
 		return true
 	}
 	if !s.parameters.hasRegionOutages {
