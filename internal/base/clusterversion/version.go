@@ -59,6 +59,8 @@ const (
 	HistoryChecks Version = 9
 	// ExpandedRanges lets a range have five voters while one of its regions is absent.
 	ExpandedRanges Version = 9
+	// Standbys lets the system group store the setting replicas-per-region, and a range have non-voters in the regions that vote.
+	Standbys Version = 9
 	// CatchUpStreams lets a leader stream the entries that a peer has missed from a queue on its disk.
 	CatchUpStreams Version = 9
 	// Aggregates lets a client ask any replica for meta.OutputGroups.

@@ -11,9 +11,10 @@ import (
 // Descriptor says which keys a range covers and where it is stored. It is immutable once shared.
 // Span.Start is constant, because a merge ends the right range. The Version of the range that holds a key only grows.
 type Descriptor struct {
-	RangeID       RangeID
-	Version       DescriptorVersion
-	Span          Span
+	RangeID RangeID
+	Version DescriptorVersion
+	Span    Span
+	// Replicas starts with those that vote while no node is down.
 	Replicas      []Replica
 	NextReplicaID ReplicaID
 	// Incoming and Outgoing are zero unless the configuration is joint, in which a quorum is a majority of the old voters

@@ -10,7 +10,7 @@ const (
 	RoleVoter ReplicaRole = iota
 	// RoleLearner receives the log without voting, until it is promoted or removed.
 	RoleLearner
-	// RoleNonVoter receives the log and serves reads in a read-only region. To Raft it is a learner.
+	// RoleNonVoter receives the log and serves reads: as a standby, for a hot range or in a read-only region. To Raft it is a learner.
 	RoleNonVoter
 	replicaRoleCount
 )

@@ -25,7 +25,9 @@ type Counts struct {
 	voterCounts map[meta.NodeID]int
 	byVoters    map[meta.VoterSet]int
 	byNonVoters map[meta.VoterSet]int
-	redundancy  RedundancyCounts
+	// byReadable counts the ranges by the nodes of their voters and non-voters.
+	byReadable map[meta.VoterSet]int
+	redundancy RedundancyCounts
 	// boundarySum adds the hash of each range's start key, and subtracts that of its end key.
 	boundarySum uint64
 	hashSeed    maphash.Seed
@@ -35,7 +37,8 @@ type Counts struct {
 func NewCounts() *Counts {
 	return &Counts{
 		byNode: make(map[meta.NodeID]NodeCounts), voterCounts: make(map[meta.NodeID]int),
-		byVoters: make(map[meta.VoterSet]int), byNonVoters: make(map[meta.VoterSet]int), hashSeed: maphash.MakeSeed(),
+		byVoters: make(map[meta.VoterSet]int), byNonVoters: make(map[meta.VoterSet]int),
+		byReadable: make(map[meta.VoterSet]int), hashSeed: maphash.MakeSeed(),
 	}
 }
 
@@ -93,6 +96,20 @@ func (c *Counts) addReplicas(descriptor *meta.Descriptor, delta int) {
 	nonVoters := meta.NewVoterSet(descriptor.ListNonVoters())
 	if c.byNonVoters[nonVoters] += delta; c.byNonVoters[nonVoters] == 0 {
 		delete(c.byNonVoters, nonVoters)
+	}
+	readable := voters
+	if nonVoters != "" {
+		readable = meta.NewVoterSet(append(voters.ListNodes(), nonVoters.ListNodes()...))
+	}
+	if c.byReadable[readable] += delta; c.byReadable[readable] == 0 {
+		delete(c.byReadable, readable)
+	}
+}
+
+// VisitReplicaSets passes visit each distinct set of the nodes that serve a range's reads, and its number of ranges, in any order.
+func (c *Counts) VisitReplicaSets(visit func(nodeIDs []meta.NodeID, rangeCount int)) {
+	for readable, rangeCount := range c.byReadable {
+		visit(readable.ListNodes(), rangeCount)
 	}
 }
 

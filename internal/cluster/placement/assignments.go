@@ -21,11 +21,18 @@ func (p *planner) isAssignmentPending(group *groupState, assignment meta.Assignm
 	if group.hasReplicasOf(assignment) && leaseholder == group.leaseholder || !p.canChangeNonVoters(group, assignment) {
 		return false
 	}
+	if promoted := p.planPromotion(group); promoted != nil {
+		return assignment.Leaseholder == group.key.leaseholder && target == p.getCopyset(meta.NewVoterSet(listNodeIDs(promoted)))
+	}
+	if p.isRoleChange(group, assignment) && len(group.copyset.nodes)%2 == 0 {
+		// The range is between the two commits of a swap, an expansion or a shrink.
+		return !slices.ContainsFunc(subtractNodes(target.nodes, group.copyset.nodes), func(node *nodeState) bool { return !node.canBePromoted() })
+	}
 	if target == group.copyset && len(target.nodes) <= VoterCount && !p.canReplaceVoter(group) {
 		return true // It changes only non-voters.
 	}
-	return p.isAcceptableTarget(group, target) && !slices.ContainsFunc(target.nodes, func(node *nodeState) bool {
-		return !node.canJoinCopyset(group.copyset.nodes) && !slices.Contains(group.copyset.nodes, node)
+	return p.isAcceptableTarget(group, target) && !slices.ContainsFunc(subtractNodes(target.nodes, group.copyset.nodes), func(node *nodeState) bool {
+		return !node.canJoinCopyset(group.copyset.nodes) && (!node.canBePromoted() || !slices.Contains(group.nonVoters, node))
 	})
 }
 
@@ -66,20 +73,36 @@ func (p *planner) addAssignment(group *groupState, assignment meta.Assignment) {
 		leaseholder.leaseAssignmentCount++
 		return
 	}
-	p.replicaAssignmentCount++
-	p.movingLowDiskCount = max(p.movingLowDiskCount, group.copyset.countLowDisks())
-	target := p.getCopyset(meta.NewVoterSet(assignment.Replicas))
-	target.addRanges(1)
-	group.copyset.addRanges(-1)
-	addContacts(group.copyset.nodes, target.nodes)
-	addContacts(target.nodes, target.nodes)
-	group.leaseholder.snapshotsSent++
-	p.countNonVoterChange(group, assignment)
-	for _, node := range target.nodes {
-		if !slices.Contains(group.copyset.nodes, node) {
-			node.snapshotsReceived++
+	if p.isRoleChange(group, assignment) {
+		p.roleChangeCount++
+		group.leaseholder.roleChangeCount++
+	} else {
+		p.replicaAssignmentCount++
+		group.leaseholder.snapshotsSent++
+		p.movingLowDiskCount = max(p.movingLowDiskCount, group.copyset.countLowDisks())
+	}
+	previous, next := group.listReplicas(), p.listAssignedNodes(assignment)
+	isCopied := false
+	for _, node := range next {
+		if !slices.Contains(previous, node) {
+			node.snapshotsReceived, isCopied = node.snapshotsReceived+1, true
 		}
 	}
+	home := p.findNextHome(group, p.getCopyset(meta.NewVoterSet(assignment.Replicas)), next)
+	p.addRanges(home, next, 1)
+	p.addRanges(group.home, previous, -1)
+	if p.policy.HasStandbys && home.standbys == nil && home != group.home {
+		home.standbys = selectMembers(subtractNodes(next, home.nodes))
+	}
+	if home != group.home || isCopied {
+		peers := p.selectPeers(home, next)
+		addContacts(p.selectPeers(group.home, previous), peers)
+		addContacts(peers, peers)
+	}
+}
+
+func (p *planner) listAssignedNodes(assignment meta.Assignment) []*nodeState {
+	return p.getNodes(slices.Concat(assignment.Replicas, assignment.NonVoters))
 }
 
 // canGrow reports whether the node may get more replicas.
@@ -134,7 +157,7 @@ func canMoveRange(source, target []*nodeState) bool {
 
 // canSendReplica reports whether a range of group may get a replica assignment.
 func (p *planner) canSendReplica(group *groupState) bool {
-	return group.freeCount > 0 && group.copyset.hasQuorum &&
+	return p.canChangeRoles(group) &&
 		group.leaseholder.snapshotsSent < group.leaseholder.getAssignmentLimit() && p.replicaAssignmentCount < maxReplicaAssignments
 }
 
@@ -143,18 +166,19 @@ func (p *planner) canTransferLease(from, to *nodeState) bool {
 	return max(from.leaseAssignmentCount, to.leaseAssignmentCount) < maxLeaseAssignmentsPerNode && p.leaseAssignmentCount < maxLeaseAssignments
 }
 
-// assignReplicas moves one range of group to target. It does nothing, and returns false,
+// assignReplicas moves the voters of one range of group to target, and the rest to nonVoters. It does nothing, and returns false,
 // if no node of target can hold the lease.
-func (p *planner) assignReplicas(group *groupState, target []*nodeState) bool {
+func (p *planner) assignReplicas(group *groupState, target, nonVoters []*nodeState) bool {
 	leaseholder := chooseLeaseholder(group, target)
 	if !leaseholder.isAvailable() {
 		return false
 	}
-	nonVoters := slices.DeleteFunc(slices.Clone(group.nonVoters), func(node *nodeState) bool { return slices.Contains(target, node) })
-	p.addAssignment(group, meta.Assignment{
-		RangeID: p.chooseRange(group), Replicas: listNodeIDs(target), NonVoters: listNodeIDs(nonVoters), Leaseholder: leaseholder.Record.ID,
-	})
+	p.addAssignment(group, newAssignment(p.chooseRange(group), target, nonVoters, leaseholder))
 	return true
+}
+
+func newAssignment(rangeID meta.RangeID, voters, nonVoters []*nodeState, leaseholder *nodeState) meta.Assignment {
+	return meta.Assignment{RangeID: rangeID, Replicas: listNodeIDs(voters), NonVoters: listNodeIDs(nonVoters), Leaseholder: leaseholder.Record.ID}
 }
 
 // assignLease moves the lease of a range of group to another of its voters.

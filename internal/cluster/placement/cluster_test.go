@@ -189,7 +189,12 @@ func (c *testCluster) checkAssignments() {
 		if assignment.SplitKey == nil && !c.getNode(assignment.Leaseholder).isAvailable() {
 			c.t.Fatalf("assignment %+v names an unavailable leaseholder", assignment)
 		}
-		replicaAssignmentCount += min(1, len(assignment.Replicas))
+		if slices.ContainsFunc(slices.Concat(assignment.Replicas, assignment.NonVoters), func(nodeID meta.NodeID) bool {
+			_, exists := descriptor.FindNode(nodeID)
+			return !exists
+		}) || !c.policy.HasStandbys && len(assignment.Replicas) > 0 {
+			replicaAssignmentCount++
+		}
 		for _, nodeID := range assignment.Replicas {
 			if _, exists := descriptor.FindNode(nodeID); exists {
 				continue
@@ -231,22 +236,58 @@ func (c *testCluster) advanceAssignment(assignment meta.Assignment) {
 			descriptor.Replicas = append(descriptor.Replicas, meta.Replica{NodeID: nodeID, Role: meta.RoleLearner})
 			c.snapshotCount++
 			isChanged = true
-		} else if descriptor.Replicas[i].Role != role {
+		} else if descriptor.Replicas[i].Role != role && (!descriptor.Replicas[i].IsVoter() || descriptor.CountVoters() > 3) {
 			descriptor.Replicas[i].Role = role
 			isChanged = true
 		}
 	}
-	if !isChanged {
+	if holder, _ := descriptor.FindNode(info.Leaseholder); !isChanged || holder.IsNonVoter() {
 		if info.Leaseholder != assignment.Leaseholder {
 			c.transferCount++
 		}
 		info.Leaseholder = assignment.Leaseholder
+	}
+	if !isChanged {
 		descriptor.Replicas = slices.DeleteFunc(descriptor.Replicas, func(replica meta.Replica) bool {
 			return len(assignment.Replicas) > 0 && !slices.Contains(targets, replica.NodeID)
 		})
+		c.orderHomeVotersFirst(info.Descriptor, descriptor)
+	} else if len(assignment.NonVoters) > 0 {
+		c.orderSwappedReplicas(info.Descriptor, descriptor)
 	}
 	info.Descriptor = descriptor
 	c.setRange(info)
+}
+
+// orderHomeVotersFirst gives the indexes of the removed home voters to later voters, as a leaseholder does.
+func (c *testCluster) orderHomeVotersFirst(previous, next *meta.Descriptor) {
+	first := previous.Replicas[:min(3, len(previous.Replicas))]
+	getRank := func(replica meta.Replica) int {
+		isSuccessor := slices.ContainsFunc(first, func(home meta.Replica) bool {
+			_, remains := next.FindNode(home.NodeID)
+			return !remains && c.getNode(home.NodeID).Record.Region == c.getNode(replica.NodeID).Record.Region
+		})
+		return slices.Index([]bool{slices.Contains(first, replica), replica.IsVoter() && isSuccessor, replica.IsVoter(), true}, true)
+	}
+	slices.SortStableFunc(next.Replicas, func(a, b meta.Replica) int { return getRank(a) - getRank(b) })
+}
+
+// orderSwappedReplicas gives the index of a live voter that has become a standby to its successor, as a leaseholder does.
+func (c *testCluster) orderSwappedReplicas(previous, next *meta.Descriptor) {
+	for i, replica := range previous.Replicas[:min(3, len(previous.Replicas))] {
+		record := c.getNode(replica.NodeID).Record
+		if !replica.IsVoter() || !next.Replicas[i].IsNonVoter() || !record.IsLive {
+			continue
+		}
+		later := next.Replicas[3:]
+		j := slices.IndexFunc(later, func(other meta.Replica) bool {
+			return other.IsVoter() && c.getNode(other.NodeID).Record.Region == record.Region
+		})
+		if j < 0 {
+			j = slices.IndexFunc(later, meta.Replica.IsVoter)
+		}
+		next.Replicas[i], later[j] = later[j], next.Replicas[i]
+	}
 }
 
 // runUntilStable runs rounds until Plan returns no assignment, which is a fixed point because Plan is pure.

@@ -31,14 +31,14 @@ func (p *planner) canColocate(group *groupState, rangeID meta.RangeID) bool {
 
 // moveToNeighbor reports whether a range of group has the placement of neighbor, or has been assigned to it.
 func (p *planner) moveToNeighbor(group *groupState, rangeID meta.RangeID, neighbor *groupState) bool {
-	assignment := meta.Assignment{
-		RangeID: rangeID, Replicas: listNodeIDs(neighbor.copyset.nodes), NonVoters: listNodeIDs(neighbor.nonVoters), Leaseholder: neighbor.key.leaseholder,
-	}
+	assignment := newAssignment(rangeID, neighbor.copyset.nodes, neighbor.nonVoters, neighbor.leaseholder)
 	switch {
 	case p.needsRepair(neighbor) || group.key.preferredRegion != neighbor.key.preferredRegion:
 		return false
 	case group.copyset != neighbor.copyset && (group.copyset.outage != nil || neighbor.copyset.outage != nil):
 		return false // The voter in the absent region cannot move.
+	case (group.isAwayFromHome() || neighbor.isAwayFromHome()) && group.copyset != neighbor.copyset:
+		return false
 	case group == neighbor:
 		p.pinRange(group, rangeID)
 	case group.hasReplicasOf(assignment) && p.canTransferLease(group.leaseholder, neighbor.leaseholder):

@@ -31,7 +31,16 @@ func (n *nodeState) getRemovalGain() float64 {
 	return (float64(n.replicaCount) - 0.5) / n.evenReplicaCount
 }
 
-// getPeerCost returns the cost of all the peers that the nodes gain by forming a copyset.
+// Moves of standbys descend a second such sum, with the same shares. All moves must use it, or two kinds could undo each other.
+func (n *nodeState) getStandbyCost() float64 {
+	return (float64(n.nonVoterCount) + 0.5) / n.evenReplicaCount
+}
+
+func (n *nodeState) getStandbyRemovalGain() float64 {
+	return (float64(n.nonVoterCount) - 0.5) / n.evenReplicaCount
+}
+
+// getPeerCost returns the cost of all the peers that the nodes gain by sharing a range.
 func getPeerCost(nodes []*nodeState) float64 {
 	cost := 0.0
 	for _, node := range nodes {
@@ -53,6 +62,22 @@ func getPeerCost(nodes []*nodeState) float64 {
 		}
 	}
 	return cost
+}
+
+// getStandbyGain is getBalanceGain for the standbys.
+func getStandbyGain(source, target []*nodeState) (gain float64, copyCount int) {
+	for _, node := range source {
+		if !slices.Contains(target, node) {
+			gain += node.getStandbyRemovalGain()
+		}
+	}
+	for _, node := range target {
+		if !slices.Contains(source, node) {
+			gain -= node.getStandbyCost()
+			copyCount++
+		}
+	}
+	return gain, copyCount
 }
 
 // getBalanceGain returns by how much moving one range between two valid copysets lowers the sum,

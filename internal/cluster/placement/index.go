@@ -33,7 +33,9 @@ type groupKey struct {
 	voters    meta.VoterSet
 	nonVoters meta.VoterSet
 	// addedVoters are those beyond the VoterCount oldest replicas.
-	addedVoters     meta.VoterSet
+	addedVoters meta.VoterSet
+	// homeVoters are the VoterCount first replicas, or empty if those are the voters.
+	homeVoters      meta.VoterSet
 	hasLearner      bool
 	leaseholder     meta.NodeID
 	preferredRegion meta.Region
@@ -59,6 +61,7 @@ func (x *RangeIndex) UpdateRange(info meta.RangeInfo) {
 	key := groupKey{leaseholder: info.Leaseholder, preferredRegion: x.findPreferredRegion(descriptor.Span)}
 	key.voters, key.hasLearner = descriptor.GetVoterSet(), slices.ContainsFunc(descriptor.Replicas, meta.Replica.IsLearner)
 	key.nonVoters, key.addedVoters = meta.NewVoterSet(descriptor.ListNonVoters()), findAddedVoters(descriptor)
+	key.homeVoters = findHomeVoters(descriptor)
 	x.RemoveRange(descriptor.RangeID)
 	if splitKey := findMiddleBound(x.bounds, descriptor.Span); splitKey != nil {
 		x.splitKeys[descriptor.RangeID] = splitKey
@@ -85,6 +88,19 @@ func findAddedVoters(descriptor *meta.Descriptor) meta.VoterSet {
 		}
 	}
 	return meta.NewVoterSet(nodeIDs[VoterCount:])
+}
+
+func findHomeVoters(descriptor *meta.Descriptor) meta.VoterSet {
+	first := descriptor.Replicas[:min(VoterCount, len(descriptor.Replicas))]
+	isDisplaced := slices.ContainsFunc(first, meta.Replica.IsNonVoter) || descriptor.CountVoters() > VoterCount
+	if !isDisplaced || slices.ContainsFunc(first, meta.Replica.IsLearner) {
+		return ""
+	}
+	nodeIDs := make([]meta.NodeID, len(first))
+	for i, replica := range first {
+		nodeIDs[i] = replica.NodeID
+	}
+	return meta.NewVoterSet(nodeIDs)
 }
 
 // RemoveRange forgets a range, if the index has it.

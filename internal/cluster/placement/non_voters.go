@@ -3,7 +3,6 @@ package placement
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -31,47 +30,91 @@ func CheckReadOnlyRegion(nodes []Node, name meta.Region) error {
 	return nil
 }
 
-// placeNonVoters gives each range one non-voter in each read-only region, and none elsewhere.
+// countRequiredNonVoters returns how many non-voters a range of group needs in a region, beside voters.
+func (p *planner) countRequiredNonVoters(group *groupState, voters []*nodeState, name meta.Region) int {
+	voterCount := countFunc(voters, func(node *nodeState) bool { return node.Record.Region == name && !node.Record.IsReadOnly })
+	isReadOnly := len(p.readOnlyNodes[name]) > 0 ||
+		slices.ContainsFunc(group.nonVoters, func(node *nodeState) bool { return node.Record.Region == name && node.Record.IsReadOnly })
+	if voterCount == 0 && !isReadOnly {
+		return 0
+	}
+	return max(0, p.policy.GetReplicasPerRegion()-voterCount)
+}
+
+// listNonVoterRegions returns the regions in which a range of group may need non-voters. The read-only ones come last.
+func (p *planner) listNonVoterRegions(group *groupState) []meta.Region {
+	if !p.policy.HasStandbys {
+		return p.readOnlyRegions
+	}
+	return append(slices.DeleteFunc(slices.Clone(p.votingRegions), func(name meta.Region) bool { return !hasRegion(group.copyset.nodes, name) }), p.readOnlyRegions...)
+}
+
+// listRegionNodes returns the nodes of a region that are expected to hold replicas.
+func (p *planner) listRegionNodes(name meta.Region) []*nodeState {
+	if nodes := p.readOnlyNodes[name]; len(nodes) > 0 {
+		return nodes
+	}
+	return p.membersByRegion[name]
+}
+
+// placeNonVoters gives each range the non-voters that countRequiredNonVoters asks for, and no others.
 func (p *planner) placeNonVoters() {
-	regions := slices.Sorted(maps.Keys(p.readOnlyNodes))
 	// One range per group and round uses all senders at once.
 	for groups := slices.Clone(p.groups); len(groups) > 0; {
-		groups = slices.DeleteFunc(groups, func(group *groupState) bool { return !p.assignNonVoters(group, regions) })
+		groups = slices.DeleteFunc(groups, func(group *groupState) bool { return !p.assignNonVoters(group) })
 	}
 }
 
 // assignNonVoters changes the non-voters of one range of group, and reports whether it did.
-// An assignment adds at most one, so that it waits for only one region.
-func (p *planner) assignNonVoters(group *groupState, regions []meta.Region) bool {
+// An assignment adds standbys, or else one non-voter of a read-only region, so that nothing else waits for that region.
+func (p *planner) assignNonVoters(group *groupState) bool {
 	isWithinBounds := group.leaseholder.snapshotsSent < group.leaseholder.getAssignmentLimit()/nonVoterBoundDivisor &&
 		p.replicaAssignmentCount < maxReplicaAssignments/nonVoterBoundDivisor
+	regions := p.listNonVoterRegions(group)
 	if len(regions)+len(group.nonVoters) == 0 || !isWithinBounds || !p.canSendReplica(group) || !p.isSettled(group) {
 		return false
 	}
-	target := slices.DeleteFunc(slices.Clone(group.nonVoters), func(node *nodeState) bool { return p.isSurplusNonVoter(group, node) })
-	isChanged := len(target) < len(group.nonVoters)
-	for i := 0; i < len(regions) && !isChanged; i++ {
-		current := findBestNonVoter(target, regions[i])
-		if next := p.chooseNonVoter(group, p.readOnlyNodes[regions[i]], current); next != nil {
+	target := p.dropSurplusNonVoters(group)
+	hasSurplus, isChanged := len(target) < len(group.nonVoters), false
+	for _, name := range regions {
+		if hasSurplus || isChanged && len(p.readOnlyNodes[name]) > 0 {
+			break
+		}
+		if current, next := p.planRegionNonVoter(group, target, name); next != nil {
 			target, isChanged = append(slices.DeleteFunc(target, func(node *nodeState) bool { return node == current }), next), true
 		}
 	}
-	if isChanged {
-		p.addAssignment(group, meta.Assignment{
-			RangeID: p.chooseRange(group), Replicas: listNodeIDs(group.copyset.nodes), NonVoters: listNodeIDs(target), Leaseholder: group.key.leaseholder,
-		})
+	if hasSurplus || isChanged {
+		p.addAssignment(group, newAssignment(p.chooseRange(group), group.copyset.nodes, target, group.leaseholder))
 	}
-	return isChanged
+	return hasSurplus || isChanged
+}
+
+// planRegionNonVoter returns the node of a region that should join nonVoters now, or nil, and the one that it replaces, or nil.
+func (p *planner) planRegionNonVoter(group *groupState, nonVoters []*nodeState, name meta.Region) (current, next *nodeState) {
+	held := selectRegion(nonVoters, name)
+	if len(held) < p.countRequiredNonVoters(group, group.copyset.nodes, name) {
+		return nil, p.chooseNonVoter(group, nonVoters, name, nil)
+	}
+	for _, current := range held {
+		if next := p.chooseNonVoter(group, nonVoters, name, current); next != nil {
+			return current, next
+		}
+	}
+	return nil, nil
 }
 
 // canRepairNonVoters reports whether group has a surplus non-voter, or needs one that a node can take.
 func (p *planner) canRepairNonVoters(group *groupState) bool {
-	for name, nodes := range p.readOnlyNodes {
-		if !canKeepNonVoter(findBestNonVoter(group.nonVoters, name)) && slices.ContainsFunc(nodes, (*nodeState).canTakeNonVoter) {
+	replicas := group.listReplicas()
+	canAdd := func(node *nodeState) bool { return p.canTakeNonVoter(node) && !slices.Contains(replicas, node) }
+	for _, name := range p.listNonVoterRegions(group) {
+		keptCount := countFunc(selectRegion(group.nonVoters, name), canKeepNonVoter)
+		if keptCount < p.countRequiredNonVoters(group, group.copyset.nodes, name) && slices.ContainsFunc(p.listRegionNodes(name), canAdd) {
 			return true
 		}
 	}
-	return slices.ContainsFunc(group.nonVoters, func(node *nodeState) bool { return p.isSurplusNonVoter(group, node) })
+	return len(p.dropSurplusNonVoters(group)) < len(group.nonVoters)
 }
 
 // canKeepNonVoter reports whether only balancing would move a non-voter from node, which may be nil.
@@ -94,46 +137,123 @@ func (p *planner) canReplaceVoter(group *groupState) bool {
 	})
 }
 
-// isSurplusNonVoter reports whether a non-voter of group is removed without a replacement.
-// One on a dead node stays until another node can replace it, because a region that was cut off then needs only what it has missed.
-func (p *planner) isSurplusNonVoter(group *groupState, node *nodeState) bool {
-	isLeaving := node.Record.Membership >= meta.MembershipDecommissioning
-	return !node.Record.IsReadOnly || isLeaving && len(p.readOnlyNodes[node.Record.Region]) == 0 ||
-		node != findBestNonVoter(group.nonVoters, node.Record.Region)
-}
-
-// findBestNonVoter returns the one of nodes that a region keeps after an interrupted move, or nil if it has none.
-func findBestNonVoter(nodes []*nodeState, name meta.Region) (best *nodeState) {
-	for _, node := range nodes {
-		if node.Record.Region == name && (best == nil || node.isActive() && !best.isActive()) {
-			best = node
+// dropSurplusNonVoters returns the non-voters of group, except those that are removed without a replacement.
+// One on a dead node stays while its region is absent, because that then needs only what it has missed.
+func (p *planner) dropSurplusNonVoters(group *groupState) (kept []*nodeState) {
+	replicas, ranked := group.listReplicas(), slices.Clone(group.nonVoters)
+	slices.SortStableFunc(ranked, func(a, b *nodeState) int {
+		return cmp.Or(compareTrueFirst(a.isActive(), b.isActive()),
+			compareTrueFirst(slices.Contains(group.home.nodes, a), slices.Contains(group.home.nodes, b)),
+			compareTrueFirst(hasOwnZone(a, replicas), hasOwnZone(b, replicas)))
+	})
+	for _, node := range ranked {
+		name := node.Record.Region
+		isLeaving := node.Record.Membership >= meta.MembershipDecommissioning ||
+			node.IsDead && slices.ContainsFunc(selectRegion(group.copyset.nodes, name), (*nodeState).isStable)
+		isIrreplaceable := isLeaving && len(subtractNodes(p.listRegionNodes(name), replicas)) == 0
+		if !isIrreplaceable && len(selectRegion(kept, name)) < p.countRequiredNonVoters(group, group.copyset.nodes, name) {
+			kept = append(kept, node)
 		}
 	}
-	return best
+	return kept
 }
 
-// chooseNonVoter returns the one of a region's nodes that should get a non-voter of a range of group now, or nil.
-// current is the node that has it, or nil.
-func (p *planner) chooseNonVoter(group *groupState, nodes []*nodeState, current *nodeState) *nodeState {
-	evenCount, firstVoter := float64(p.index.rangeCount)/float64(len(nodes)), group.copyset.getFirstVoter()
+// listRemainingNonVoters returns the non-voters of a range of group whose voters move to target.
+// An outgoing voter stays as a standby if its region would otherwise need a copy for one.
+func (p *planner) listRemainingNonVoters(group *groupState, target []*nodeState) []*nodeState {
+	nonVoters := subtractNodes(group.nonVoters, target)
+	for _, node := range subtractNodes(group.copyset.nodes, target) {
+		name := node.Record.Region
+		canStay := p.policy.HasStandbys && node.Record.Membership < meta.MembershipDecommissioning && !node.Record.IsReadOnly && !node.hasExcessReplicas()
+		if canStay && len(selectRegion(nonVoters, name)) < p.countRequiredNonVoters(group, target, name) {
+			nonVoters = append(nonVoters, node)
+		}
+	}
+	return nonVoters
+}
+
+// hasOwnZone reports whether no other of nodes is in the zone of node.
+func hasOwnZone(node *nodeState, nodes []*nodeState) bool {
+	return node.Record.Zone == "" ||
+		!slices.ContainsFunc(nodes, func(other *nodeState) bool {
+			return other != node && other.Record.GetZoneID() == node.Record.GetZoneID()
+		})
+}
+
+// nonVoterCandidate describes a node that can take a non-voter of a range. The fields are in order of importance.
+type nonVoterCandidate struct {
+	node       *nodeState
+	hasOwnZone bool
+	// isPreferred is true if the choice keeps the peers few in the long run, and the node is below its share.
+	isPreferred bool
+	// cost is in the units of costs.go.
+	cost float64
+}
+
+func compareCandidates(a, b nonVoterCandidate) int {
+	return cmp.Or(compareTrueFirst(a.hasOwnZone, b.hasOwnZone), compareTrueFirst(a.isPreferred, b.isPreferred), cmp.Compare(a.cost, b.cost))
+}
+
+// chooseNonVoter returns the node of a region that should join nonVoters of a range of group now, or nil.
+// current is the one that it would replace, or nil.
+func (p *planner) chooseNonVoter(group *groupState, nonVoters []*nodeState, name meta.Region, current *nodeState) *nodeState {
+	nodes, evenCount := p.listRegionNodes(name), p.getEvenNonVoterCount(name)
+	others := slices.DeleteFunc(slices.Concat(group.copyset.nodes, nonVoters), func(node *nodeState) bool { return node == current })
 	isOptional := canKeepNonVoter(current)
-	var best *nodeState
-	for _, node := range nodes {
-		if !node.canTakeNonVoter() || isOptional && !improvesBalance(current.nonVoterCount, node.nonVoterCount, evenCount) {
-			continue
-		}
-		// A node that is filled with the ranges of one voter has no more peers than that voter.
-		if best == nil || cmp.Or(
-			compareTrueFirst(float64(node.nonVoterCount) < evenCount, float64(best.nonVoterCount) < evenCount),
-			compareTrueFirst(node.firstVoters[firstVoter], best.firstVoters[firstVoter]),
-			cmp.Compare(node.nonVoterCount, best.nonVoterCount)) < 0 {
-			best = node
-		}
-	}
-	if best == nil || best.snapshotsReceived >= best.getAssignmentLimit() {
+	if isOptional && !p.mayImproveNonVoter(group, current, others) {
 		return nil
 	}
-	return best
+	var best nonVoterCandidate
+	members := selectMembers(others)
+	for _, node := range nodes {
+		if node == current || !p.canTakeNonVoter(node) || slices.Contains(others, node) {
+			continue
+		}
+		candidate := nonVoterCandidate{node: node, hasOwnZone: hasOwnZone(node, others), cost: (float64(node.nonVoterCount) + 0.5) / evenCount}
+		if isOptional && cmp.Or(compareTrueFirst(candidate.hasOwnZone, hasOwnZone(current, others)),
+			compareTrueFirst(improvesBalance(current.nonVoterCount, node.nonVoterCount, evenCount), false)) >= 0 {
+			continue
+		}
+		switch {
+		case node.Record.IsReadOnly:
+			// A node that is filled with the ranges of one voter has no more peers than that voter.
+			candidate.isPreferred = float64(node.nonVoterCount) < evenCount && node.firstVoters[group.copyset.getFirstVoter()]
+		case isOptional && candidate.hasOwnZone == hasOwnZone(current, others) && !isWithinPeerLimits(append(members, node)):
+			continue
+		default:
+			candidate.isPreferred = !isOptional && candidate.cost < 1+tolerance && p.isPreferredStandby(group.home, node)
+			candidate.cost = node.getStandbyCost() + getPeerCost(append(members, node))
+		}
+		if best.node == nil || compareCandidates(candidate, best) < 0 {
+			best = candidate
+		}
+	}
+	if best.node == nil || best.node.snapshotsReceived >= best.node.getAssignmentLimit() {
+		return nil
+	}
+	if isOptional && current.isMember() && best.hasOwnZone == hasOwnZone(current, others) && best.cost+copyCost >= current.getStandbyRemovalGain() {
+		return nil
+	}
+	return best.node
+}
+
+// mayImproveNonVoter reports whether another node may be better than current for a non-voter of group, beside the replicas on others.
+func (p *planner) mayImproveNonVoter(group *groupState, current *nodeState, others []*nodeState) bool {
+	if !current.Record.IsReadOnly && (group.isAwayFromHome() || !group.copyset.isValid || group.isRetiring) {
+		return false
+	}
+	return float64(current.nonVoterCount) > p.getEvenNonVoterCount(current.Record.Region) || !hasOwnZone(current, others)
+}
+
+// getEvenNonVoterCount returns a node's share of the non-voters that a region needs.
+func (p *planner) getEvenNonVoterCount(name meta.Region) float64 {
+	if nodes := p.readOnlyNodes[name]; len(nodes) > 0 {
+		return float64(p.policy.GetReplicasPerRegion()*p.index.rangeCount) / float64(len(nodes))
+	}
+	if p.standbyCounts == nil {
+		p.countStandbys()
+	}
+	return float64(p.standbyCounts[name]) / float64(len(p.membersByRegion[name]))
 }
 
 // improvesBalance reports whether to move a non-voter between two nodes. Each move lowers the sum of the squared counts.
@@ -142,8 +262,9 @@ func improvesBalance(sourceCount, targetCount int, evenCount float64) bool {
 		(isOutsideTolerance(sourceCount, evenCount) || isOutsideTolerance(targetCount, evenCount))
 }
 
-func (n *nodeState) canTakeNonVoter() bool {
-	return n.Record.IsReadOnly && n.isActive() && n.hasSpace()
+// canTakeNonVoter omits a returning member. The nodes of a region start at different moments, and the first would get the standbys of the others.
+func (p *planner) canTakeNonVoter(node *nodeState) bool {
+	return node.isActive() && node.hasSpace() && (node.Record.IsReadOnly || p.policy.HasStandbys && !node.IsReturning)
 }
 
 // getFirstVoter returns the node of the copyset whose region is first by name.
@@ -151,31 +272,26 @@ func (c *copysetState) getFirstVoter() *nodeState {
 	return slices.MinFunc(c.nodes, func(a, b *nodeState) int { return cmp.Compare(a.Record.Region, b.Record.Region) })
 }
 
-// addNonVoters counts non-voters on the node, of rangeCount ranges whose voters are set.
-func (n *nodeState) addNonVoters(set *copysetState, rangeCount int) {
-	if n.nonVoterCount += rangeCount; n.firstVoters == nil {
-		n.firstVoters = make(map[*nodeState]bool)
+// addNonVoters counts delta ranges whose home is the copyset at those of their replicas that it lacks.
+func (c *copysetState) addNonVoters(replicas []*nodeState, delta int) {
+	for _, node := range replicas {
+		if slices.Contains(c.nodes, node) {
+			continue
+		}
+		if node.nonVoterCount += delta; node.Record.IsReadOnly {
+			if node.firstVoters == nil {
+				node.firstVoters = make(map[*nodeState]bool)
+			}
+			node.firstVoters[c.getFirstVoter()] = true
+		}
 	}
-	n.firstVoters[set.getFirstVoter()] = true
 }
 
 // canChangeNonVoters reports whether the non-voters that assignment adds to a range of group should still be added.
 func (p *planner) canChangeNonVoters(group *groupState, assignment meta.Assignment) bool {
 	return !slices.ContainsFunc(assignment.NonVoters, func(nodeID meta.NodeID) bool {
 		node := p.getNode(nodeID)
-		return !slices.Contains(group.nonVoters, node) && !node.canTakeNonVoter()
+		hasReplica := slices.Contains(group.nonVoters, node) || p.policy.HasStandbys && slices.Contains(group.copyset.nodes, node)
+		return !hasReplica && !p.canTakeNonVoter(node)
 	})
-}
-
-// countNonVoterChange counts the non-voters of a range of group at their destinations.
-func (p *planner) countNonVoterChange(group *groupState, assignment meta.Assignment) {
-	for _, node := range group.nonVoters {
-		node.nonVoterCount--
-	}
-	for _, nodeID := range assignment.NonVoters {
-		node := p.getNode(nodeID)
-		if node.addNonVoters(group.copyset, 1); !slices.Contains(group.nonVoters, node) {
-			node.snapshotsReceived++
-		}
-	}
 }

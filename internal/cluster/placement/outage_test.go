@@ -96,7 +96,7 @@ func TestRangesKeepThreeVotersUnlessBothRegionsCanAddOne(t *testing.T) {
 		"no space in a region": func(c *testCluster) {
 			c.getNode(3).Load.IsBelowPlacementReserve, c.getNode(4).Load.IsBelowPlacementReserve = true, true
 		},
-		"before cluster version 9": func(c *testCluster) { c.policy = NewReplicationPolicy(8) },
+		"before cluster version 9": func(c *testCluster) { c.policy = NewReplicationPolicy(8, 1) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t, 90, 2, 2, 2)

@@ -11,6 +11,17 @@ type peerLink struct {
 	rangeCount int
 }
 
+// addLinks changes the number of ranges that any two of nodes share by delta.
+func addLinks(nodes []*nodeState, delta int) {
+	for _, node := range nodes {
+		for _, peer := range nodes {
+			if peer != node && peer.isMember() {
+				node.addSharedRanges(peer, delta)
+			}
+		}
+	}
+}
+
 func (n *nodeState) addSharedRanges(peer *nodeState, delta int) {
 	i := n.findPeer(peer)
 	if i < 0 {
@@ -24,6 +35,14 @@ func (n *nodeState) addSharedRanges(peer *nodeState, delta int) {
 // findPeer returns the index of peer in n.peers, or -1.
 func (n *nodeState) findPeer(peer *nodeState) int {
 	return slices.IndexFunc(n.peers, func(link peerLink) bool { return link.node == peer })
+}
+
+// isWithinPeerLimits reports whether each of nodes is within its limit once they all share a range.
+func isWithinPeerLimits(nodes []*nodeState) bool {
+	return !slices.ContainsFunc(nodes, func(node *nodeState) bool {
+		newCount := countFunc(nodes, func(peer *nodeState) bool { return peer != node && node.findPeer(peer) < 0 })
+		return len(node.peers)+newCount > node.peerLimit
+	})
 }
 
 // addContacts records that each of nodes shares a range with each of others.
@@ -43,11 +62,13 @@ func (n *nodeState) isNewContact(other *nodeState) bool {
 }
 
 func (n *nodeState) countSpareContacts() int {
-	return max(0, max(MaxPeers, n.peerLimit, len(n.peers))+transientPeers-len(n.contacts))
+	return max(0, max(MaxPeers, n.peerLimit, len(n.peers))+transientPeers*n.replicasPerRegion-len(n.contacts))
 }
 
 // hasSpareContacts reports whether the node can exchange a range with any copyset.
-func (n *nodeState) hasSpareContacts() bool { return n.countSpareContacts() >= VoterCount }
+func (n *nodeState) hasSpareContacts() bool {
+	return n.countSpareContacts() >= VoterCount*n.replicasPerRegion
+}
 
 // canAddContacts reports whether all nodes of source and target may share a range for a while.
 func canAddContacts(source, target []*nodeState) bool {

@@ -10,7 +10,7 @@ package placement
 import "github.com/tidemark-db/tidemark/internal/base/meta"
 
 const (
-	// MaxPeers bounds the peers of a node, where the sizes of the regions allow it.
+	// MaxPeers bounds the peers of a node, where the sizes of the regions allow it. Standbys double it.
 	MaxPeers = 16
 	// MaxReadOnlyRegions bounds the non-voters of a range, to each of which its leaseholder sends every write.
 	MaxReadOnlyRegions = 4
@@ -22,6 +22,8 @@ type Node struct {
 	// IsDead is true if the node has not been live for the dead node timeout. A node that is
 	// neither live nor dead is expected to return: it keeps its replicas, and gets no more.
 	IsDead bool
+	// HasFailed is true from the voter timeout after the node's last heartbeat, until it has been live for the stable period.
+	HasFailed bool
 	// IsReturning is true if the node was dead, and has not been live for the stable period since.
 	IsReturning bool
 	// IsRejoining is true if the node may have had itself decommissioned, in order to join again under a new ID. Its region stays.
@@ -49,6 +51,9 @@ func (n *Node) isStaying() bool {
 
 // isStable reports whether the node is a member that runs, and can be expected to go on.
 func (n *Node) isStable() bool { return n.isMember() && n.Record.IsLive && !n.IsReturning }
+
+// isDown reports whether the node has not been live for the voter timeout, or for the dead node timeout.
+func (n *Node) isDown() bool { return !n.Record.IsLive && (n.HasFailed || n.IsDead) }
 
 // isAvailable reports whether the node can take a lease or a vote now.
 func (n *Node) isAvailable() bool { return n.isActive() && !n.Record.IsReadOnly }

@@ -14,6 +14,9 @@ const (
 	maxReplicaAssignments        = 4096
 	maxLeaseAssignmentsPerNode   = 2048
 	maxLeaseAssignments          = 4096
+	// A role change promotes or demotes replicas that exist, and so costs two commits and no snapshot.
+	maxRoleChangesPerNode = 2048
+	maxRoleChanges        = 32768
 )
 
 // tolerance is the relative distance from its share within which a node counts as balanced.
@@ -30,8 +33,11 @@ const tolerance = 0.05
 func Plan(policy ReplicationPolicy, index *RangeIndex, nodes []Node, inFlight []meta.Assignment) []meta.Assignment {
 	p := newPlanner(policy, index, nodes, inFlight)
 	p.markRetiringCopysets()
+	p.findStandbys()
+	p.promoteStandbys()
 	p.repairRanges()
 	p.relieveFullNodes()
+	p.restoreHomeVoters()
 	p.emptyRetiringCopysets()
 	p.colocateRanges()
 	p.balanceReplicas()

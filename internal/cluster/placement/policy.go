@@ -26,9 +26,22 @@ const (
 type ReplicationPolicy struct {
 	// CanExpand lets a range get further voters while one of its regions is absent.
 	CanExpand bool
+	// HasStandbys gives a range a non-voter in each region in which it has only one other replica; see standbys.go.
+	HasStandbys bool
 }
 
 // NewReplicationPolicy returns the policy of a cluster with activeVersion.
-func NewReplicationPolicy(activeVersion clusterversion.Version) ReplicationPolicy {
-	return ReplicationPolicy{CanExpand: activeVersion >= clusterversion.ExpandedRanges}
+func NewReplicationPolicy(activeVersion clusterversion.Version, replicasPerRegion int) ReplicationPolicy {
+	return ReplicationPolicy{
+		CanExpand:   activeVersion >= clusterversion.ExpandedRanges,
+		HasStandbys: activeVersion >= clusterversion.Standbys && replicasPerRegion > 1,
+	}
+}
+
+// GetReplicasPerRegion returns how many replicas a range has at least in each of its regions, if that has the nodes.
+func (p ReplicationPolicy) GetReplicasPerRegion() int {
+	if p.HasStandbys {
+		return 2
+	}
+	return 1
 }

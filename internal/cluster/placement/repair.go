@@ -116,7 +116,7 @@ func (p *planner) completeBatch(group *groupState, target []*nodeState) bool {
 	// A batch must be small beside a node's share, or it would unbalance a small cluster.
 	rangeCount := min(batchSize, 1+int(tolerance*target[len(target)-1].evenReplicaCount/2))
 	for i := range rangeCount {
-		if !p.canSendReplica(group) || !canMoveRange(group.copyset.nodes, target) || !p.assignReplicas(group, target) {
+		if !p.canSendReplica(group) || !canMoveRange(group.copyset.nodes, target) || !p.assignReplicas(group, target, p.listRemainingNonVoters(group, target)) {
 			return i > 0
 		}
 	}
@@ -136,6 +136,9 @@ func (p *planner) chooseSurvivors(group *groupState) []*nodeState {
 	var best []*nodeState
 	bestCost, addedVoters := 0.0, group.key.addedVoters.ListNodes()
 	isPreferred := func(node *nodeState) bool { return !slices.Contains(addedVoters, node.Record.ID) }
+	if group.isAwayFromHome() {
+		isPreferred = func(node *nodeState) bool { return slices.Contains(group.home.nodes, node) }
+	}
 	for mask := 1; mask < 1<<len(group.copyset.nodes); mask++ {
 		var subset []*nodeState
 		cost := 0.0
@@ -164,7 +167,7 @@ func (p *planner) chooseSurvivors(group *groupState) []*nodeState {
 func (p *planner) chooseReplacement(group *groupState, partial []*nodeState) *nodeState {
 	var best *nodeState
 	bestCost, minCost := math.Inf(1), math.Inf(1)
-	candidate := append(slices.Clone(partial), nil)
+	candidate, standbys := append(slices.Clone(partial), nil), selectMembers(group.nonVoters)
 	keepsRegions := func(node *nodeState) bool {
 		candidate[len(partial)] = node
 		return p.canComplete(group, candidate)
@@ -177,7 +180,7 @@ func (p *planner) chooseReplacement(group *groupState, partial []*nodeState) *no
 		if !node.canJoinCopyset(group.copyset.nodes) || node.getAdditionCost() >= bestCost || slices.Contains(partial, node) || !keepsRegions(node) && !isAnyRegionAllowed {
 			continue
 		}
-		cost := node.getAdditionCost() + getPeerCost(candidate)
+		cost := node.getAdditionCost() + getPeerCost(append(subtractNodes(standbys, candidate), candidate...))
 		if !node.isAvailable() {
 			cost += drainedNodeCost
 		}

@@ -19,7 +19,8 @@ const (
 // move is a candidate change of a range's copyset. Its target is nil if there is no candidate.
 type move struct {
 	source *copysetState
-	target []*nodeState
+	// target and standbys are the nodes that vote afterwards, and those that hold the standbys.
+	target, standbys []*nodeState
 	// score is the gain in balance, less the costs, per snapshot.
 	score float64
 }
@@ -99,7 +100,8 @@ func (p *planner) findMove(source, lightest *copysetState, spareNodes []*nodeSta
 			break
 		}
 		if set := p.copysetsByKey[meta.NewVoterSet(listNodeIDs(target))]; set == nil || !set.isRetiring {
-			best = p.chooseBetterMove(best, target, getPeerCost(target))
+			standbys := exchangeStandbys(source, target)
+			best = p.chooseBetterMove(best, target, standbys, getPeerCost(slices.Concat(target, standbys)))
 		}
 	}
 	return best
@@ -112,28 +114,42 @@ func (p *planner) findExistingMove(source, lightest *copysetState) move {
 	for _, node := range source.nodes {
 		for _, set := range node.copysets {
 			if set != source && set.isStable() && !set.isRetiring {
-				best = p.chooseBetterMove(best, set.nodes, 0)
+				best = p.chooseBetterMove(best, set.nodes, set.standbys, 0)
 			}
 		}
 	}
 	if lightest != nil && lightest != source {
-		best = p.chooseBetterMove(best, lightest.nodes, 0)
+		best = p.chooseBetterMove(best, lightest.nodes, lightest.standbys, 0)
 	}
 	return best
 }
 
 // chooseBetterMove returns the move to target if it is possible now and beats best, or else best.
-func (p *planner) chooseBetterMove(best move, target []*nodeState, peerCost float64) move {
-	score := getScore(best.source.nodes, target, peerCost)
-	if score > best.score && p.findMovableGroup(best.source, target) != nil {
-		return move{source: best.source, target: target, score: score}
+func (p *planner) chooseBetterMove(best move, target, standbys []*nodeState, peerCost float64) move {
+	if !canKeepStandbys(best.source, target, standbys) {
+		return best // placeNonVoters would change the standbys, which could undo the gain.
+	}
+	candidate := move{source: best.source, target: target, standbys: standbys}
+	if candidate.score = candidate.computeScore(peerCost); candidate.score > best.score && p.findMovableGroup(candidate) != nil {
+		return candidate
 	}
 	return best
 }
 
-func getScore(source, target []*nodeState, peerCost float64) float64 {
-	gain, copyCount := getBalanceGain(source, target)
-	return (gain-peerCost)/float64(copyCount) - copyCost
+func (m move) computeScore(peerCost float64) float64 {
+	gain, copyCount := getBalanceGain(m.source.nodes, m.target)
+	standbyGain, standbyCopyCount := getStandbyGain(m.source.standbys, m.standbys)
+	return (gain+standbyGain-peerCost)/float64(copyCount+standbyCopyCount) - copyCost
+}
+
+// isGainFor is false if group has other standbys than the source of m, and moving them gains less than the score assumes.
+func (m move) isGainFor(group *groupState) bool {
+	if m.source.standbys == nil || m.source.isRetiring {
+		return true
+	}
+	assumedGain, _ := getStandbyGain(m.source.standbys, m.standbys)
+	gain, _ := getStandbyGain(selectMembers(group.nonVoters), m.standbys)
+	return gain >= assumedGain-positionTolerance
 }
 
 // replaceNode returns the valid copyset that gains most by replacing one more node of source,
@@ -179,7 +195,7 @@ func (p *planner) findLightestCopyset() *copysetState {
 func (p *planner) listSpareNodes() []*nodeState {
 	var spareNodes []*nodeState
 	for _, node := range p.members {
-		if node.canReceiveReplica() && node.hasSpareContacts() && len(node.peers)+VoterCount-1 <= node.peerLimit &&
+		if node.canReceiveReplica() && node.hasSpareContacts() && len(node.peers)+node.replicasPerRegion*VoterCount-1 <= node.peerLimit &&
 			float64(node.replicaCount) < node.evenReplicaCount {
 			spareNodes = append(spareNodes, node)
 		}
@@ -194,15 +210,16 @@ func (p *planner) listSpareNodes() []*nodeState {
 	return spareNodes[:min(len(spareNodes), maxSpareNodes)]
 }
 
-// findMovableGroup returns the group of source that has a range that can move to target now,
+// findMovableGroup returns the group of m.source that has a range that can make the move now,
 // and whose leaseholder has the most leases. It returns nil if there is none.
-func (p *planner) findMovableGroup(source *copysetState, target []*nodeState) *groupState {
-	if !canMoveRange(source.nodes, target) {
+func (p *planner) findMovableGroup(m move) *groupState {
+	if !canMoveRange(m.source.nodes, m.target) ||
+		m.standbys != nil && !canAddContacts(slices.Concat(m.source.nodes, m.source.standbys), slices.Concat(m.target, m.standbys)) {
 		return nil
 	}
 	var best *groupState
-	for _, group := range source.groups {
-		if p.canSendReplica(group) && p.isPreferenceMet(group, target) &&
+	for _, group := range m.source.groups {
+		if p.canSendReplica(group) && p.isPreferenceMet(group, m.target) && !group.isAwayFromHome() && p.canAddStandbys(group, m.standbys) && m.isGainFor(group) &&
 			(best == nil || group.leaseholder.leaseCount > best.leaseholder.leaseCount) {
 			best = group
 		}
@@ -214,8 +231,8 @@ func (p *planner) findMovableGroup(source *copysetState, target []*nodeState) *g
 // It reports whether it added any.
 func (p *planner) assignMove(best move, minScore float64) bool {
 	for i := range batchSize {
-		group := p.findMovableGroup(best.source, best.target)
-		if group == nil || getScore(best.source.nodes, best.target, 0) < minScore || !p.assignReplicas(group, best.target) {
+		group := p.findMovableGroup(best)
+		if group == nil || best.computeScore(0) < minScore || !p.assignReplicas(group, best.target, group.replaceStandbys(best.standbys)) {
 			return i > 0
 		}
 	}

@@ -18,7 +18,7 @@ func (p *planner) markRetiringCopysets() {
 		}
 		var smallest peerLink
 		for _, link := range node.peers {
-			if len(link.node.peers) > minPeers && (smallest.node == nil || link.rangeCount < smallest.rangeCount) {
+			if len(link.node.peers) > minPeers*node.replicasPerRegion && (smallest.node == nil || link.rangeCount < smallest.rangeCount) {
 				smallest = link
 			}
 		}
@@ -27,12 +27,25 @@ func (p *planner) markRetiringCopysets() {
 				set.isRetiring = true
 			}
 		}
+		for _, group := range p.groups {
+			if len(group.nonVoters) > 0 && group.hasReplicaOn(node) && group.hasReplicaOn(smallest.node) {
+				group.isRetiring = true
+			}
+		}
 	}
 }
 
 // emptyRetiringCopysets moves the ranges of retiring copysets to existing ones,
 // whatever that does to the balance.
 func (p *planner) emptyRetiringCopysets() {
+	for _, group := range p.groups {
+		// The voters can stay if other ranges of their copyset have other standbys.
+		for set := group.copyset; group.isRetiring && !set.isRetiring && set.isStable() && !group.isAwayFromHome() && p.canSendReplica(group); {
+			if !p.canAddStandbys(group, set.standbys) || !p.assignReplicas(group, set.nodes, group.replaceStandbys(set.standbys)) {
+				break
+			}
+		}
+	}
 	for _, source := range p.copysets {
 		for source.isRetiring && source.isStable() {
 			best := p.findExistingMove(source, p.findLightestCopyset())

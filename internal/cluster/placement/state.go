@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -22,6 +23,8 @@ type planner struct {
 	replicaCount, regionCount, zoneCount int
 	// readOnlyNodes lists, for each read-only region, the nodes that are expected to hold non-voters.
 	readOnlyNodes map[meta.Region][]*nodeState
+	// readOnlyRegions lists its keys in ascending order.
+	readOnlyRegions []meta.Region
 
 	copysets      []*copysetState
 	copysetsByKey map[meta.VoterSet]*copysetState
@@ -32,15 +35,19 @@ type planner struct {
 
 	assignments []meta.Assignment
 	// assignedLeaseholders has an entry for each range with an assignment.
-	assignedLeaseholders                         map[meta.RangeID]*nodeState
-	replicaAssignmentCount, leaseAssignmentCount int
+	assignedLeaseholders                                          map[meta.RangeID]*nodeState
+	replicaAssignmentCount, leaseAssignmentCount, roleChangeCount int
+	// standbyCounts is nil before countStandbys.
+	standbyCounts map[meta.Region]int
+	// hasPairedCopysets is true after pairCopysets.
+	hasPairedCopysets bool
 	// movingLowDiskCount is the highest number of low disks among the voters of a range with a replica assignment.
 	movingLowDiskCount int
 }
 
 type nodeState struct {
 	Node
-	// replicaCount counts voters.
+	// replicaCount counts the ranges whose home copyset has the node, and nonVoterCount its other replicas.
 	replicaCount, nonVoterCount, leaseCount int
 	// zoneIndex is equal for the members of a zone, and zero for other nodes.
 	zoneIndex int
@@ -50,14 +57,16 @@ type nodeState struct {
 	evenReplicaCount float64
 	isInSpareRegion  bool
 	peerLimit        int
-	// peers lists the members that share at least one range with the node.
+	// replicasPerRegion is that of the policy. It scales all bounds on peers.
+	replicasPerRegion int
+	// peers lists the members that share at least one range with the node, in any role.
 	peers    []peerLink
 	copysets []*copysetState
 	// contacts lists the live nodes that share a range with the node now, or will during an assignment.
 	contacts []*nodeState
 
-	snapshotsSent, snapshotsReceived int
-	leaseAssignmentCount             int
+	snapshotsSent, snapshotsReceived      int
+	leaseAssignmentCount, roleChangeCount int
 }
 
 type copysetState struct {
@@ -75,15 +84,21 @@ type copysetState struct {
 	outage *outageShape
 	// isRetiring is true if the copyset is being emptied, to free a node of a peer.
 	isRetiring bool
+	// standbys are the nodes that hold the standbys of most of its ranges, or that should; see findStandbys and pairCopysets.
+	standbys []*nodeState
 }
 
 type groupState struct {
 	*rangeGroup
-	copyset     *copysetState
-	leaseholder *nodeState
-	nonVoters   []*nodeState
+	// copyset has the voters. home is another one only while standbys vote.
+	// The balance and the peers count the ranges at home, so that such a swap causes no copy.
+	copyset, home *copysetState
+	leaseholder   *nodeState
+	nonVoters     []*nodeState
 	// freeCount is the number of ranges that have no assignment.
 	freeCount int
+	// isRetiring is true if the ranges move to other nodes, to free a node of a peer.
+	isRetiring bool
 }
 
 func newPlanner(policy ReplicationPolicy, index *RangeIndex, nodes []Node, inFlight []meta.Assignment) *planner {
@@ -118,7 +133,9 @@ func (p *planner) addNodes(nodes []Node) {
 	var memberRecords []meta.NodeRecord
 	spareRegions, zoneIndexes := findSpareRegions(nodes), make(map[meta.ZoneID]int)
 	for _, node := range nodes {
-		state := &nodeState{Node: node}
+		// A range keeps its promoted standbys for the stable period.
+		node.IsReturning = node.IsReturning || p.policy.HasStandbys && node.HasFailed
+		state := &nodeState{Node: node, replicasPerRegion: p.policy.GetReplicasPerRegion()}
 		p.nodesByID[node.Record.ID] = state
 		if node.Record.IsReadOnly && node.isStaying() {
 			p.readOnlyNodes[node.Record.Region] = append(p.readOnlyNodes[node.Record.Region], state)
@@ -138,6 +155,7 @@ func (p *planner) addNodes(nodes []Node) {
 			p.hotRanges[load.RangeID] = max(p.hotRanges[load.RangeID], float64(load.RequestsPerSecond))
 		}
 	}
+	p.readOnlyRegions = slices.Sorted(maps.Keys(p.readOnlyNodes))
 	regions := groupByRegion(memberRecords)
 	p.replicaCount, p.regionCount = min(VoterCount, len(p.members)), min(DataRegionCount, len(regions))
 	p.zoneCount = min(VoterCount, len(zoneIndexes))
@@ -148,7 +166,7 @@ func (p *planner) addNodes(nodes []Node) {
 	for _, zone := range listZones(regions) {
 		// A node of a small region must share ranges with many nodes of a large one: at least
 		// two peers for each multiple of the smallest share. It is allowed twice that.
-		peerLimit := max(MaxPeers, int(math.Round(4*zone.getNodeShare()/minNodeShare)))
+		peerLimit := p.policy.GetReplicasPerRegion() * max(MaxPeers, int(math.Round(4*zone.getNodeShare()/minNodeShare)))
 		for _, nodeID := range zone.nodes {
 			p.nodesByID[nodeID].evenReplicaCount = zone.getNodeShare() * float64(p.index.rangeCount)
 			p.nodesByID[nodeID].peerLimit = peerLimit
@@ -167,13 +185,30 @@ func (p *planner) addGroup(group *rangeGroup) {
 	p.groups = append(p.groups, state)
 	p.groupsByKey[group.key] = state
 	state.copyset.groups = append(state.copyset.groups, state)
-	state.copyset.addRanges(len(group.ranges))
-	addContacts(state.copyset.nodes, state.copyset.nodes)
-	state.leaseholder.leaseCount += len(group.ranges)
-	for _, nodeID := range group.key.nonVoters.ListNodes() {
-		state.nonVoters = append(state.nonVoters, p.getNode(nodeID))
-		p.getNode(nodeID).addNonVoters(state.copyset, len(group.ranges))
+	state.nonVoters, state.home = p.getNodes(group.key.nonVoters.ListNodes()), state.copyset
+	if p.policy.HasStandbys && group.key.homeVoters != "" && p.getCopyset(group.key.homeVoters).isValid {
+		state.home = p.getCopyset(group.key.homeVoters)
 	}
+	p.addRanges(state.home, state.listReplicas(), len(group.ranges))
+	peers := p.selectPeers(state.home, state.listReplicas())
+	addContacts(peers, peers)
+	state.leaseholder.leaseCount += len(group.ranges)
+}
+
+// listReplicas returns the nodes of the voters and of the non-voters. The caller must not modify the result.
+func (g *groupState) listReplicas() []*nodeState {
+	return append(slices.Clip(g.copyset.nodes), g.nonVoters...)
+}
+
+func (g *groupState) hasReplicaOn(node *nodeState) bool {
+	return slices.Contains(g.copyset.nodes, node) || slices.Contains(g.nonVoters, node)
+}
+
+func (p *planner) getNodes(nodeIDs []meta.NodeID) (nodes []*nodeState) {
+	for _, nodeID := range nodeIDs {
+		nodes = append(nodes, p.getNode(nodeID))
+	}
+	return nodes
 }
 
 // getNode returns the state of a node. A node without a record counts as dead.
@@ -219,21 +254,44 @@ func (p *planner) isValidCopyset(nodes []*nodeState) bool {
 		!slices.ContainsFunc(nodes, func(node *nodeState) bool { return !node.isMember() })
 }
 
-// addRanges changes the range count of the copyset, of its nodes and of their links by delta.
-func (c *copysetState) addRanges(delta int) {
+// addRanges counts delta more ranges whose home is c, and whose replicas of any role are on replicas.
+func (p *planner) addRanges(c *copysetState, replicas []*nodeState, delta int) {
 	c.rangeCount += delta
 	for _, node := range c.nodes {
 		node.replicaCount += delta
-		for _, peer := range c.nodes {
-			if peer != node && peer.isMember() {
-				node.addSharedRanges(peer, delta)
-			}
-		}
 	}
+	c.addNonVoters(replicas, delta)
+	addLinks(p.selectPeers(c, replicas), delta)
+}
+
+// selectPeers returns those replicas of a range that count as peers. Standbys that are about to be removed do not.
+func (p *planner) selectPeers(home *copysetState, replicas []*nodeState) []*nodeState {
+	if !p.policy.HasStandbys {
+		return home.nodes
+	}
+	return slices.DeleteFunc(slices.Clone(replicas), func(node *nodeState) bool { return node.Record.IsReadOnly })
 }
 
 func hasRegion(nodes []*nodeState, name meta.Region) bool {
 	return slices.ContainsFunc(nodes, func(node *nodeState) bool { return node.Record.Region == name })
+}
+
+func selectRegion(nodes []*nodeState, name meta.Region) (selected []*nodeState) {
+	for _, node := range nodes {
+		if node.Record.Region == name {
+			selected = append(selected, node)
+		}
+	}
+	return selected
+}
+
+func selectMembers(nodes []*nodeState) []*nodeState {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node *nodeState) bool { return !node.isMember() })
+}
+
+// subtractNodes returns a new slice with those of nodes that are not in others.
+func subtractNodes(nodes, others []*nodeState) []*nodeState {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node *nodeState) bool { return slices.Contains(others, node) })
 }
 
 func countRegions(nodes []*nodeState) int {

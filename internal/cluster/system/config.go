@@ -37,7 +37,7 @@ type Config struct {
 	RequestTimeout time.Duration
 	// DeadNodeTimeout is how long a node is not live before its replicas are replaced. The leader's value applies.
 	DeadNodeTimeout time.Duration
-	// VoterTimeout is how long a node sends no heartbeat before its vote in the group moves to another node.
+	// VoterTimeout is how long a node sends no heartbeat before its vote in the group moves to another node, and its votes in ranges to their standbys.
 	VoterTimeout time.Duration
 	// StablePeriod is how long a node must be live after either timeout before placement relies on it. DeadNodeTimeout bounds it.
 	StablePeriod time.Duration

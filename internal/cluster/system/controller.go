@@ -63,7 +63,7 @@ func (c *controller) handleTick(now hlc.Instant) {
 	}
 	colocations := c.merges.advanceMerges(now)
 	isRebuild, isLoadDue := c.index == nil || c.needsRebuild || c.hasChangedPreferences(), c.isLoadBalancingDue(now)
-	policy := placement.NewReplicationPolicy(l.state.activeVersion)
+	policy := l.state.getReplicationPolicy()
 	isUnchanged := len(c.changes) == 0 && policy == c.policy && slices.Equal(colocations, c.colocations)
 	if !isRebuild && !isLoadDue && isUnchanged && len(c.assignments) == 0 && !c.hasChangedNodes() {
 		return
@@ -108,6 +108,10 @@ func (c *controller) handleTick(now hlc.Instant) {
 	})
 }
 
+func (s *state) getReplicationPolicy() placement.ReplicationPolicy {
+	return placement.NewReplicationPolicy(s.activeVersion, s.getSettings().GetReplicasPerRegion())
+}
+
 // isLoadBalancingDue is true once per placement.LoadInterval, unless no node has a hot range.
 func (c *controller) isLoadBalancingDue(now hlc.Instant) bool {
 	if now < c.nextLoadBalancing {
@@ -120,7 +124,8 @@ func (c *controller) isLoadBalancingDue(now hlc.Instant) bool {
 func (c *controller) describeNode(node *nodeState) placement.Node {
 	described := placement.Node{Record: node.getRecord(), IsDead: node.isDead, IsRejoining: c.leader.mayRejoin(node), Load: node.report.load}
 	described.FinishedAssignmentCount = c.meter.GetCount(node.id)
-	described.IsReturning = c.leader.outages.getOutage(node.id).wasDead && !node.isDead
+	history := c.leader.outages.getOutage(node.id)
+	described.HasFailed, described.IsReturning = history.hasFailed, history.wasDead && !node.isDead
 	hints := &c.leader.getSession(node.id).hints
 	if hints.addToLoad(&described.Load); !hints.isReceived || !described.Load.IsDiskLow {
 		described.Load.KeptReplicaCount = math.MaxInt
@@ -141,7 +146,7 @@ func (c *controller) hasChangedNodes() bool {
 			slices.Equal(planned.Load.Health.WritableRanges, current.Load.Health.WritableRanges) &&
 			(len(current.Load.AwaitedNodes) == 0 || slices.Equal(planned.Load.Health.Faults, current.Load.Health.Faults))
 		return hasSameWaits && planned.Record == current.Record && planned.IsDead == current.IsDead && planned.IsReturning == current.IsReturning &&
-			planned.IsRejoining == current.IsRejoining && planned.Load.IsDiskLow == current.Load.IsDiskLow &&
+			planned.HasFailed == current.HasFailed && planned.IsRejoining == current.IsRejoining && planned.Load.IsDiskLow == current.Load.IsDiskLow &&
 			planned.Load.IsBelowPlacementReserve == current.Load.IsBelowPlacementReserve && planned.Load.IsDegraded == current.Load.IsDegraded &&
 			planned.Load.KeptReplicaCount == current.Load.KeptReplicaCount
 	})

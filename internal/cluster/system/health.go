@@ -28,6 +28,8 @@ type Health struct {
 	TimeStepHolds []collection.Hold
 	// ReadOnlyRegions is in ascending order. Their replicas have no part in the other fields.
 	ReadOnlyRegions []ReadOnlyRegion
+	// StandbyGaps is in ascending order of region.
+	StandbyGaps []StandbyGap
 
 	liveNodes map[meta.NodeID]directory.NodeHealth
 }
@@ -79,6 +81,7 @@ func (l *leader) assessHealth(unreachableNodes []meta.NodeID) (health Health) {
 		}
 	}
 	health.liveNodes, health.ReadOnlyRegions = liveNodes, l.state.summarizeReadOnlyRegions(liveNodes)
+	health.StandbyGaps = l.state.listStandbyGaps(liveNodes)
 	health.HealthCounts = l.state.counts.CountUnhealthy(min(placement.VoterCount, nodeCount), liveNodes)
 	health.IsGroupUnderReplicated = len(health.LackingSystemVoters) > 0 || nodeCount >= minVoterCount && !l.voters.toleratesVoterLoss()
 	// No replica reports a fault of a range that is unlisted, or that no node holds.

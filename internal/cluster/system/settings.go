@@ -13,6 +13,11 @@ type SettingsSummary struct{ Effective, Explicit settings.Values }
 // SetSetting gives a setting an explicit value. Zero returns it to the nodes' flags.
 // It follows the calling convention of SetMembership, as does ListSettings.
 func (m *Member) SetSetting(id settings.ID, value time.Duration, done func(SettingsSummary, error)) {
+	if definition := id.GetDefinition(); !m.IsVersionActive(definition.MinVersion) {
+		done(SettingsSummary{}, meta.NewError(meta.CodeConditionFailed,
+			"%s needs cluster version %d; run 'tidemark upgrade finalize' first", definition.Name, definition.MinVersion))
+		return
+	}
 	m.summarizeSettingsAfter(setSettingCommand{id, value}, done)
 }
 

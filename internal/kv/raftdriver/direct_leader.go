@@ -11,8 +11,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
 
-// maxDirectFollowers covers three voters and the non-voters of four read-only regions.
-const maxDirectFollowers = 6
+// maxDirectFollowers covers four read-only regions, or one with standbys. A ballot has a bit for the leader and for each.
+const maxDirectFollowers = 7
 
 // directProgress is what a direct leader knows of a follower's log.
 type directProgress struct {

@@ -1,11 +1,13 @@
 package router
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/rangecache"
 	"github.com/tidemark-db/tidemark/internal/kv/routepolicy"
 	"github.com/tidemark-db/tidemark/internal/kv/router/connection"
 )
@@ -31,8 +33,10 @@ func (c *call) chooseTarget(now hlc.Instant) *connection.Node {
 		return nil
 	case !c.PrefersLeaseholder() && c.retry.Round.IsEmpty():
 		nearest := c.findNearest(now)
-		if isRemote(nearest) && c.areAllReplicasRemote() {
+		if isRemote(nearest) && c.mayLackLocalReplica() {
 			c.client.directory.SearchLocalReplicas(c.entry.Span.Start, now)
+		} else {
+			c.client.directory.SampleRead(c.entry.Span.Start, now)
 		}
 		return nearest
 	}
@@ -73,7 +77,7 @@ func (c *call) findNearest(now hlc.Instant) *connection.Node {
 	var nearest *connection.Node
 	var lowestCost time.Duration
 	nodeIDs := c.entry.GetReplicas()
-	index := int(uint32(uint64(c.entry.RangeID)+c.client.replicaSeed) % uint32(max(len(nodeIDs), 1)))
+	index := c.chooseFirstIndex(nodeIDs, now)
 	for range nodeIDs {
 		if candidate := c.findCandidate(nodeIDs[index], now); candidate != nil {
 			if cost := candidate.GetCost(now); nearest == nil || cost < lowestCost {
@@ -89,6 +93,35 @@ func (c *call) findNearest(now hlc.Instant) *connection.Node {
 		}
 	}
 	return nearest
+}
+
+// chooseFirstIndex returns the one of nodeIDs that wins a tie. If the range has non-voters, the replicas
+// in the client's region take turns of about a millisecond, which divides even one client's reads of one key evenly.
+func (c *call) chooseFirstIndex(nodeIDs []NodeID, now hlc.Instant) int {
+	seed := uint64(c.entry.RangeID) + c.client.replicaSeed
+	if len(nodeIDs) > len(c.entry.GetVoters()) {
+		localIndexes := make([]int, 0, 2*rangecache.MaxInlineReplicas)
+		for index, nodeID := range nodeIDs {
+			if node := c.client.nodes.FindNode(nodeID); node != nil && node.GetLocation().IsInRegion {
+				localIndexes = append(localIndexes, index)
+			}
+		}
+		if len(localIndexes) > 0 {
+			// The multiplication keeps a periodic caller from always meeting the same turn.
+			const goldenRatio64 = 0x9e3779b97f4a7c15
+			turn, _ := bits.Mul64((seed+uint64(now>>20))*goldenRatio64, uint64(len(localIndexes)))
+			return localIndexes[turn]
+		}
+	}
+	return int(uint32(seed) % uint32(max(len(nodeIDs), 1)))
+}
+
+// mayLackLocalReplica reports whether the entry has no running replica in the client's region. The directory may list a newer one.
+func (c *call) mayLackLocalReplica() bool {
+	return !slices.ContainsFunc(c.entry.GetReplicas(), func(nodeID NodeID) bool {
+		node := c.client.nodes.FindNode(nodeID)
+		return node == nil || !isRemote(node) && node.GetOutage() == nil
+	})
 }
 
 // mayAsk reports whether the route permits a node, and the node has no attempt of the same read.
@@ -141,7 +174,7 @@ func (c *call) needsDirectory(target *connection.Node, now hlc.Instant) bool {
 	if target != nil && (!c.retry.IsEntryRejected || c.PrefersLeaseholder() || !isRemote(target)) || c.Route == RouteLocal && c.client.gateway != nil {
 		return false
 	}
-	isDoubtful := c.retry.IsEntryRejected || c.Route == RouteNearestOnly && c.areAllReplicasRemote()
+	isDoubtful := c.retry.IsEntryRejected || c.Route == RouteNearestOnly && c.mayLackLocalReplica()
 	return isDoubtful && !c.retry.HasFoundReplica() && !c.client.directory.IsUnchanged(c.entry, now)
 }
 

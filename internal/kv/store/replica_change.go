@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
 
@@ -26,11 +27,19 @@ func (mv *replicaMover) leaveJointConfiguration(r *localReplica) {
 	}
 	for i, member := range next.Replicas {
 		if member.IsVoter() && !next.IsNewVoter(member) {
-			next.Replicas[i].Role = meta.RoleLearner
+			next.Replicas[i].Role = r.getDemotedRole(member.NodeID)
 		}
 	}
 	next.Incoming, next.Outgoing = 0, 0
 	mv.proposeDescriptor(r, next)
+}
+
+// getDemotedRole keeps a voter readable if the assignment makes it a non-voter. It may be down, and a learner would first have to catch up.
+func (r *localReplica) getDemotedRole(nodeID meta.NodeID) meta.ReplicaRole {
+	if r.assignment != nil && slices.Contains(r.assignment.NonVoters, nodeID) {
+		return meta.RoleNonVoter
+	}
+	return meta.RoleLearner
 }
 
 // planReplicaChange returns the next descriptor on the way to the replicas of assignment, this one aside.
@@ -58,13 +67,15 @@ func (mv *replicaMover) planVoterChange(r *localReplica, targets, nonVoters []me
 		return member.IsLearner() && isSurplus(member) && !slices.Contains(nonVoters, member.NodeID)
 	}
 	if i := slices.IndexFunc(next.Replicas, isUnassigned); i >= 0 && !isGrowing {
-		next.Replicas = slices.Delete(next.Replicas, i, i+1)
+		mv.removeReplica(next, i)
 		return next, false
 	}
 	if addLearner(next, targets) {
 		return next, false
 	}
-	if i := slices.IndexFunc(next.Replicas, func(member meta.Replica) bool { return member.IsNonVoter() && !isSurplus(member) }); i >= 0 {
+	isIncoming := func(member meta.Replica) bool { return !member.IsVoter() && !isSurplus(member) }
+	// planGrowth promotes only learners.
+	if i := slices.IndexFunc(next.Replicas, func(member meta.Replica) bool { return member.IsNonVoter() && isIncoming(member) }); i >= 0 && !current.ToleratesVoterLoss() {
 		next.Replicas[i].Role = meta.RoleLearner
 		return next, false
 	}
@@ -75,10 +86,10 @@ func (mv *replicaMover) planVoterChange(r *localReplica, targets, nonVoters []me
 		return nil, true
 	}
 	isBehind := func(member meta.Replica) bool {
-		return member.IsLearner() && !isSurplus(member) && !mv.peers.isCaughtUp(r, r.findFollower(member.ID))
+		return isIncoming(member) && !mv.canPromote(r, r.findFollower(member.ID))
 	}
 	for i, member := range current.Replicas {
-		if !member.IsLearner() || isSurplus(member) || isBehind(member) {
+		if member.IsVoter() || isSurplus(member) || isBehind(member) {
 			continue
 		}
 		// A swap is joint. Promoting first would make the quorum need the new voter if the old one is dead,
@@ -95,9 +106,10 @@ func (mv *replicaMover) planVoterChange(r *localReplica, targets, nonVoters []me
 			return nil, true // Four voters tolerate no more failures than three, so the fifth must be able to follow at once.
 		}
 		next.Replicas[i].Role = meta.RoleVoter
+		mv.orderSwappedReplicas(next, nonVoters)
 		return next, false
 	}
-	if slices.ContainsFunc(current.Replicas, func(member meta.Replica) bool { return member.IsLearner() && !isSurplus(member) }) {
+	if slices.ContainsFunc(current.Replicas, isIncoming) {
 		return nil, true
 	}
 	if !slices.Contains(targets, mv.config.NodeID) {
@@ -106,7 +118,13 @@ func (mv *replicaMover) planVoterChange(r *localReplica, targets, nonVoters []me
 	if mv.mustKeepExpansion(r, isSurplus) {
 		return nil, true
 	}
-	return mv.planDemotion(next, isSurplus)
+	return mv.planDemotion(r, next, isSurplus)
+}
+
+// canPromote reports whether follower has caught up, and has passed its restart check.
+// It reports no applied index before that check, and its leader forgets the report of an earlier process.
+func (mv *replicaMover) canPromote(r *localReplica, follower *raftdriver.Follower) bool {
+	return follower.Applied != 0 && mv.peers.isCaughtUp(r, follower) && mv.peers.IsReplicaLive(follower.NodeID, r.getRangeID())
 }
 
 // mustKeepExpansion reports whether a range with five voters must wait before it gives up two that could stay:
@@ -122,7 +140,7 @@ func (mv *replicaMover) mustKeepExpansion(r *localReplica, isSurplus func(meta.R
 		switch {
 		case !follower.IsVoter():
 		case !isSurplus(follower.Replica):
-			isRemainingBehind = isRemainingBehind || !mv.peers.isCaughtUp(r, follower) || !mv.peers.IsReplicaLive(follower.NodeID, r.getRangeID())
+			isRemainingBehind = isRemainingBehind || !mv.canPromote(r, follower)
 		case !mv.peers.IsLive(follower.NodeID) || record.Membership > meta.MembershipDraining || record.IsReadOnly:
 			return false
 		default:
@@ -159,11 +177,11 @@ func (mv *replicaMover) isSpread(voters []meta.NodeID) bool {
 	return len(countByRegion) >= meta.MinRedundantVoterCount
 }
 
-// planDemotion makes a learner of a surplus voter of next, if a live quorum remains.
-func (mv *replicaMover) planDemotion(next *meta.Descriptor, isSurplus func(meta.Replica) bool) (_ *meta.Descriptor, isBlocked bool) {
+// planDemotion demotes a surplus voter of next, if a live quorum remains.
+func (mv *replicaMover) planDemotion(r *localReplica, next *meta.Descriptor, isSurplus func(meta.Replica) bool) (_ *meta.Descriptor, isBlocked bool) {
 	for i, member := range next.Replicas {
 		if member.IsVoter() && isSurplus(member) {
-			if next.Replicas[i].Role = meta.RoleLearner; mv.peers.HasLiveQuorum(next) {
+			if next.Replicas[i].Role = r.getDemotedRole(member.NodeID); mv.peers.HasLiveQuorum(next) {
 				return next, false
 			}
 			next.Replicas[i].Role, isBlocked = meta.RoleVoter, true
@@ -189,7 +207,7 @@ func (mv *replicaMover) planNonVoterChange(r *localReplica, targets []meta.NodeI
 	}
 	for i, member := range next.Replicas {
 		if member.IsNonVoter() && !slices.Contains(targets, member.NodeID) {
-			next.Replicas = slices.Delete(next.Replicas, i, i+1)
+			mv.removeReplica(next, i)
 			return next, false
 		}
 	}
@@ -206,7 +224,7 @@ func addLearner(next *meta.Descriptor, targets []meta.NodeID) bool {
 	return i >= 0
 }
 
-// listSwapMembers returns the voters and the learners on targets. No voter may wait to be replaced by a future non-voter.
+// listSwapMembers returns the voters, and the other replicas on targets. No voter may wait to be replaced by a future non-voter.
 func listSwapMembers(descriptor *meta.Descriptor, targets []meta.NodeID) []meta.Replica {
 	return slices.DeleteFunc(slices.Clone(descriptor.Replicas), func(member meta.Replica) bool {
 		return !member.IsVoter() && !slices.Contains(targets, member.NodeID)
@@ -220,12 +238,12 @@ func (mv *replicaMover) chooseOutgoing(members []meta.Replica, incoming meta.Rep
 	isSameZone := func(a, b meta.Replica) bool { return mv.getZoneID(a.NodeID) == mv.getZoneID(b.NodeID) }
 	hasSwapInZone := func(member meta.Replica) bool {
 		return slices.ContainsFunc(members, func(other meta.Replica) bool {
-			return other.Role != member.Role && (other.IsLearner() || isSurplus(other)) && isSameZone(member, other)
+			return other.IsVoter() != member.IsVoter() && (!other.IsVoter() || isSurplus(other)) && isSameZone(member, other)
 		})
 	}
 	for _, voter := range members {
 		isReplacement := func(member meta.Replica) bool {
-			return member.IsLearner() && mv.getRegion(member.NodeID) == mv.getRegion(voter.NodeID) &&
+			return !member.IsVoter() && mv.getRegion(member.NodeID) == mv.getRegion(voter.NodeID) &&
 				(isSameZone(member, voter) || !hasSwapInZone(member) && !hasSwapInZone(voter))
 		}
 		switch {

@@ -12,11 +12,11 @@ import (
 const (
 	// maxDelegationCount bounds the snapshots that one node has been asked for, and has not offered. The leaders send the others.
 	maxDelegationCount = 8
-	// delegationTimeout is the time after which the leader's offer is accepted, if the nearer voter has made none.
+	// delegationTimeout is the time after which the leader's offer is accepted, if the nearer replica has made none.
 	delegationTimeout = time.Second
 )
 
-// delegation is the request of a learner's node for its first snapshot from a voter that is nearer than the leader.
+// delegation is the request of a learner's node for its first snapshot from a replica that is nearer than the leader.
 type delegation struct {
 	nodeID   meta.NodeID
 	deadline hlc.Instant
@@ -25,7 +25,7 @@ type delegation struct {
 }
 
 // chooseSender reports whether the sender of a needed offer should continue. Otherwise it may ask a nearer one.
-// Applied state is committed, so any voter's snapshot can create a replica. The leader's log then brings it up to date.
+// Applied state is committed, so any replica's snapshot can create a replica. The leader's log then brings it up to date.
 func (sd *snapshotDestination) chooseSender(header *snapshot.Offer) bool {
 	descriptor := header.State.Descriptor
 	target, _ := descriptor.FindReplica(header.To)
@@ -34,7 +34,7 @@ func (sd *snapshotDestination) chooseSender(header *snapshot.Offer) bool {
 	}
 	maps.DeleteFunc(sd.delegations, func(_ meta.RangeID, d *delegation) bool { return sd.now > d.deadline.Add(assignmentTimeout) })
 	current := sd.delegations[descriptor.RangeID]
-	nearest, isNearer := sd.findNearerVoter(header)
+	nearest, isNearer := sd.findNearerReplica(header)
 	switch {
 	case sd.incoming.IsReceiving(descriptor.RangeID):
 		return current == nil
@@ -61,8 +61,8 @@ func (sd *snapshotDestination) countDelegations(nodeID meta.NodeID) (count int) 
 	return count
 }
 
-// findNearerVoter returns a live voter in this node's region, or else one with less than half of the sender's round trip.
-func (sd *snapshotDestination) findNearerVoter(header *snapshot.Offer) (nearest meta.Replica, isFound bool) {
+// findNearerReplica returns a live voter or non-voter in this node's region, or else one with less than half of the sender's round trip.
+func (sd *snapshotDestination) findNearerReplica(header *snapshot.Offer) (nearest meta.Replica, isFound bool) {
 	peers, region := sd.lifecycle.peers, sd.getRegion(sd.config.NodeID)
 	sender, _ := header.State.Descriptor.FindReplica(header.From)
 	if sd.getRegion(sender.NodeID) == region || peers.GetPeer(sender.NodeID) == nil {
@@ -72,7 +72,7 @@ func (sd *snapshotDestination) findNearerVoter(header *snapshot.Offer) (nearest 
 	for _, member := range header.State.Descriptor.Replicas {
 		p := peers.GetPeer(member.NodeID)
 		switch {
-		case p == nil || !member.IsVoter() || !peers.IsLive(member.NodeID):
+		case p == nil || member.IsLearner() || !peers.IsLive(member.NodeID):
 		case sd.getRegion(member.NodeID) == region:
 			return member, true
 		case p.GetRoundTrip() > 0 && p.GetRoundTrip() < maxRoundTrip:

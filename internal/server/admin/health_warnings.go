@@ -49,6 +49,13 @@ func listHealthWarnings(health system.Health) (warnings []string) {
 			warnings = append(warnings, fmt.Sprintf("%d ranges have no replica on a live node of the read-only region %q.", region.MissingRangeCount, region.Region))
 		}
 	}
+	for _, gap := range health.StandbyGaps {
+		if gap.NodeCount == 1 {
+			warnings = append(warnings, fmt.Sprintf("Region %q has one node, so it keeps one replica of each range, although replicas-per-region is 2.", gap.Region))
+		} else {
+			warnings = append(warnings, fmt.Sprintf("%d ranges have fewer than two replicas on live nodes of region %q.", gap.RangeCount, gap.Region))
+		}
+	}
 	// Every role sees these warnings, and a reader can release any hold whose ID it knows.
 	for _, hold := range health.TimeStepHolds {
 		warnings = append(warnings, fmt.Sprintf("A step of the cluster time may have expired rows early, so history is kept for %v more. "+

@@ -35,7 +35,7 @@ func (s *Service) SetSetting(ctx context.Context, request *tidemarkv1.SetSetting
 	if err != nil {
 		return nil, err
 	}
-	// A lower value of any setting lets the nodes collect history, and the value that a late request replaces is unknown.
+	// A lower value of any setting lets the nodes delete history or replicas, and the value that a late request replaces is unknown.
 	if err := commandticket.RequireIncoming(ctx, "a change of "+id.GetDefinition().Name); err != nil {
 		return nil, err
 	}
@@ -62,7 +62,7 @@ func parseSettingValue(id settings.ID, request *tidemarkv1.SetSettingRequest) (t
 func encodeSetting(summary system.SettingsSummary, id settings.ID) *tidemarkv1.Setting {
 	return &tidemarkv1.Setting{
 		Name: id.GetDefinition().Name, Description: id.GetDefinition().Description,
-		Value: summary.Effective[id].String(), IsExplicit: summary.Explicit[id] != 0,
+		Value: id.FormatValue(summary.Effective[id]), IsExplicit: summary.Explicit[id] != 0,
 	}
 }
 

@@ -248,3 +248,14 @@ func findRangeIndex(ranges []meta.RangeInfo, key []byte) int {
 	}
 	return index - 1
 }
+
+// AddNonVoters adds a non-voter of the range of key on each node.
+func (c *Cluster) AddNonVoters(key string, nodeIDs ...meta.NodeID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	info := &c.ranges[findRangeIndex(c.ranges, []byte(key))]
+	info.Descriptor = info.Descriptor.CloneNextVersion()
+	for _, nodeID := range nodeIDs {
+		info.Descriptor.Replicas = append(info.Descriptor.Replicas, meta.Replica{NodeID: nodeID, Role: meta.RoleNonVoter})
+	}
+}

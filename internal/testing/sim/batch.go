@@ -25,6 +25,8 @@ type Batch struct {
 	FavorsPausesAndRestores bool
 	// FavorsRegionOutages gives every run the outages of whole regions, which one in ten has anyway.
 	FavorsRegionOutages bool
+	// FavorsStandbys gives every run two replicas per region, and enough nodes for some.
+	FavorsStandbys bool
 	// ForcedDisaster, unless it is empty, ends every run that has no lasting fault.
 	ForcedDisaster DisasterKind
 }

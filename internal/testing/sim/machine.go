@@ -32,6 +32,8 @@ type machine struct {
 	timeAnchor timeAnchor
 	disk       *disk
 	links      [maxMachineCount][meta.ChannelCount]link
+	// sentSnapshotBytes is the size of its messages on meta.ChannelSnapshot.
+	sentSnapshotBytes int
 	// process is nil while the machine is down or joining.
 	process *process
 

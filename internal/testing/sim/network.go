@@ -44,6 +44,9 @@ func (p *process) Send(to meta.NodeID, channel meta.Channel, payload []byte) {
 		s.rangeMessageCount++
 	}
 	s.sentBytes[channel] += len(payload)
+	if channel == meta.ChannelSnapshot {
+		source.sentSnapshotBytes += len(payload)
+	}
 	if channel == meta.ChannelTransaction {
 		s.inquiryMessageCount++
 		s.inquiryBytes += len(payload)

@@ -64,7 +64,7 @@ func (m *machine) copyDisk() *disk {
 // restoreDisk restarts a running machine on a copy of its disk.
 func (m *machine) restoreDisk(backup *disk, downtime time.Duration) {
 	m.simulation.tracef("%v: gets an old disk", m)
-	m.simulation.countIfExpanded(CounterExpandedOldDisk)
+	m.simulation.countShapes(CounterExpandedOldDisk, CounterStandbyOldDisk)
 	// A server whose disk knows no other node first gets the view from its --join addresses.
 	if len(backup.view.Nodes) == 1 {
 		backup.view = m.disk.view

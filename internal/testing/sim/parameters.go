@@ -17,6 +17,8 @@ type parameters struct {
 	togglesReadOnly bool
 	// hasRegionOutages adds the outages of whole regions to each fault phase.
 	hasRegionOutages bool
+	// hasStandbys begins each fault phase with two replicas per region, and togglesStandbys changes that setting during it.
+	hasStandbys, togglesStandbys bool
 
 	// Ordinary latencies. regionLatency is one way.
 	regionLatency, syncLatency, threadLatency time.Duration

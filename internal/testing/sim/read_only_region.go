@@ -61,16 +61,33 @@ func (s *simulation) countVotingProcesses() int {
 	return len(slices.DeleteFunc(s.listProcesses(), (*process).isReadOnly))
 }
 
-// checkRoles checks that a range has its voters, one non-voter if a region is read-only, and no other replica.
+// checkRoles checks that a range has its voters, the non-voters that each region needs, and no other replica.
 func (s *simulation) checkRoles(descriptor *meta.Descriptor) error {
-	votingCount := s.countVotingProcesses()
-	voterCount, nonVoterCount := min(oracle.VoterCount, votingCount), min(1, len(s.listProcesses())-votingCount)
-	if descriptor.CountVoters() != voterCount || len(descriptor.ListNonVoters()) != nonVoterCount || len(descriptor.Replicas) != voterCount+nonVoterCount {
-		return fmt.Errorf("expected %d voters, %d non-voters and no learner", voterCount, nonVoterCount)
+	voterCount := min(oracle.VoterCount, s.countVotingProcesses())
+	if descriptor.CountVoters() != voterCount || len(descriptor.Replicas) != voterCount+len(descriptor.ListNonVoters()) {
+		return fmt.Errorf("expected %d voters and no learner", voterCount)
+	}
+	voterCounts, replicaCounts, nodeCounts := map[meta.Region]int{}, map[meta.Region]int{}, map[meta.Region]int{}
+	for _, p := range s.listProcesses() {
+		nodeCounts[p.machine.region]++
 	}
 	for _, member := range descriptor.Replicas {
-		if p := s.findProcess(member.NodeID); p != nil && p.isReadOnly() != member.IsNonVoter() {
-			return fmt.Errorf("node %d has role %d, and is read-only: %t", member.NodeID, member.Role, p.isReadOnly())
+		p := s.findProcess(member.NodeID)
+		if p == nil || p.isReadOnly() && member.IsVoter() {
+			return fmt.Errorf("node %d has role %d, and is read-only or does not run", member.NodeID, member.Role)
+		}
+		if replicaCounts[p.machine.region]++; member.IsVoter() {
+			voterCounts[p.machine.region]++
+		}
+	}
+	for _, p := range s.listProcesses() {
+		region := p.machine.region
+		expectedCount := voterCounts[region]
+		if expectedCount > 0 || p.isReadOnly() {
+			expectedCount = max(expectedCount, min(nodeCounts[region], p.node.GetView().Settings.GetReplicasPerRegion()))
+		}
+		if replicaCounts[region] != expectedCount {
+			return fmt.Errorf("region %s has %d replicas, expected %d", region, replicaCounts[region], expectedCount)
 		}
 	}
 	return nil

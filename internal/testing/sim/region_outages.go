@@ -63,7 +63,7 @@ func (s *simulation) injectRegionOutages(region meta.Region, duration time.Durat
 		}
 		next := s.drawMachine().region
 		if next != region {
-			s.countIfExpanded(CounterExpandedMovedOutage)
+			s.countShapes(CounterExpandedMovedOutage, CounterStandbyMovedOutage)
 		}
 		s.injectRegionOutages(next, s.random.drawDuration(2*time.Second, 12*time.Second))
 	})
@@ -172,9 +172,13 @@ func (s *simulation) hasExpandedRange() bool {
 	return slices.ContainsFunc(s.listRanges(), func(r rangeState) bool { return isExpanded(r.Descriptor) })
 }
 
-func (s *simulation) countIfExpanded(counter Counter) {
+// countShapes counts an event once for each of the two shapes that some range has.
+func (s *simulation) countShapes(expandedCounter, standbyCounter Counter) {
 	if s.hasExpandedRange() {
-		s.counts[counter]++
+		s.counts[expandedCounter]++
+	}
+	if slices.ContainsFunc(s.listRanges(), func(r rangeState) bool { return s.hasStandby(r.Descriptor) }) {
+		s.counts[standbyCounter]++
 	}
 }
 
@@ -186,10 +190,14 @@ func (s *simulation) countAcknowledgement(key oracle.KeyIndex) {
 	if isExpanded(s.model.GetRange(key).Descriptor) {
 		s.counts[CounterExpandedWrite]++
 	}
+	if s.hasStandby(s.model.GetRange(key).Descriptor) {
+		s.counts[CounterStandbyWrite]++
+	}
 }
 
 // countShapeChange runs once for each key of the range.
 func (s *simulation) countShapeChange(previous, next *meta.Descriptor) {
+	s.countStandbyChange(previous, next)
 	switch {
 	case !isExpanded(previous) && isExpanded(next):
 		s.counts[CounterExpansion]++

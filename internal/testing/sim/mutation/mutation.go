@@ -58,6 +58,7 @@ func ListGroups() []Group {
 		{"Imports", importMutations},
 		{"Recovery from a minority", recoveryMutations},
 		{"Placement and repair", placementMutations},
+		{"Standbys", standbyMutations},
 		{"One lost disk", redundancyMutations},
 		{"Old disks", oldDiskMutations},
 		{"Node and cluster identity", identityMutations},

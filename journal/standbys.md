@@ -1,0 +1,42 @@
+# Standbys
+
+## The problem
+
+An independent tester (a model) measured both at commit 9720c0a7, with nine nodes and 60 ranges.
+
+- While one node was down, a third of its region's reads took 67 ms instead of 0.8. With ten nodes per region, each restart sends a tenth of them across an ocean.
+- A region and then one node stopped 20 ranges. [Expansion](region-outages.md) ends that only after five minutes and a copy of all data.
+
+Five fixed voters fix neither, and end early commit. So a range keeps three voters, and gets a non-voter in each region that can take over a vote without a copy.
+
+## Decisions
+
+- **A standby is the non-voter of a read-only region.** No new role, message or format was needed, apart from the setting.
+- **Roles change directly.** A non-voter used to become a learner before it voted, and a demoted voter too. Clients would lose the replica for that moment, and a voter that is down would never leave that state, because a learner must catch up.
+- **The order of a descriptor records its home voters.** Without that, a promoted standby has twice its share of the votes, and the planner copies data to even that out, during every restart.
+  I considered freezing the balancer instead, and swapping back by the counts. That does not restore the same copysets, so a rolling restart would mix them.
+  A swap for a voter that is down keeps the order, and any other exchanges the two indexes. If the order is wrong, the cost is a move.
+- **Both replicas of a region serve reads, in turns of 1 ms.** The standby's cache is then warm when it is needed. The price is that both cache the same rows.
+  The earlier tie-break, the first local replica from a random index, gave three local replicas 60, 20 and 20%.
+- **A client asks the directory when its only local replica is down**, and once per 8,192 reads. No refusal would tell it of a new non-voter.
+
+## Peers
+
+Six replicas give a node five peers per copyset instead of two, and as many again for the copysets of which it has standbys. The figures are from the planner's model.
+
+| Choice of the standbys | Most peers of a node |
+|---|---|
+| A fixed partner node in the region (not built) | About 50, by counting. One node would also take all reads of a failed one |
+| Two copysets hold each other's standbys | 26 to 29 in a new cluster of 30 to 120 nodes |
+| The same, after a death, two joins, a decommission and a growth from 90 to 135 nodes, with a limit that counted only voters | 70 |
+| The limit and the retirement of peers count every replica, and a range moves together with its standbys | 32, and up to 55 while replicas move |
+
+Sixteen would allow three copysets per node, so the limit is 32 with standbys.
+A move of a standby for balance may not exceed the limit at all. When it could pay for an excess, as a voter's move can, the retirement undid it forever.
+So a node that joins alone ended with its share of the voters and only half of that of the standbys. The growth to 135 nodes took 19,900 snapshots, where 12,000 would do.
+
+## What the simulation found
+
+A node lost its disk in a region of one machine. Its standby stayed forever, because no node could replace it. A dead standby is now dropped if its region runs and has no other node.
+
+In a cluster of two regions with zones, the move of a whole range and the move of one standby undid each other forever, because they used different shares. Both now descend one sum.
