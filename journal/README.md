@@ -33,6 +33,7 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 - [Liveness does not wait behind the directory](lease-hints.md)
 - [Placement](placement.md)
 - [Region outages](region-outages.md)
+- [Standbys](standbys.md)
 - [Read-only regions, zones and preference bounds](read-only-regions.md)
 - [Degraded nodes](degraded-nodes.md)
 - [Where a lease may move under load](lease-targets.md)

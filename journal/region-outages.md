@@ -110,4 +110,4 @@ Two of 15,000 new seeds gave one region a range's majority.
 - **940008154 was a bug.** A leaseholder that was cut off from the system group had an assignment for a node whose record it lacked. It took the unknown region for a further one, and swapped that node in for a voter of another region.
   A swap now waits until the leaseholder knows the region of each target. `TestSwapWaitsForTheRegionOfEachTarget` failed before.
 - **940009102 was the simulation's own order.** A random move named two nodes of one region, which suspends the oracle's check until the next fault phase. The leaseholder carried it out 15 s later, after the check had resumed.
-  The simulation is unchanged, so about one seed in 30,000 can fail like that. It should resume the check only once no store holds such a move.
+  A follower had kept the assignment. The check now resumes only once no replica holds such a move, and that seed passes at its commit with this change.
