@@ -1,0 +1,142 @@
+// Command overload offers each operation at half to four times the cluster's capacity for it, beside checked reads of another process.
+//
+//	go run ./benchmarks/overload --node-flags "--max-procs 1"
+//	go run ./benchmarks/overload --operations count,put --baseline old/tidemark
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidemark-db/tidemark/benchmarks/internal/harness"
+)
+
+const (
+	minGoodputFraction = 0.9
+	// recoveryDelay after the last request of the overload, a request takes at most twice its usual time and recoveryMargin.
+	recoveryDelay, recoveryMargin = 2 * time.Second, 100 * time.Millisecond
+	bystanderReadsPerSecond       = 2000
+)
+
+var loadFactors = []float64{0.5, 1, 2, 4}
+
+// settings are the command's flags.
+type settings struct {
+	harness.Profile
+	baseline   string
+	operations []operation
+}
+
+func main() {
+	flags := flag.NewFlagSet("overload", flag.ExitOnError)
+	s := settings{operations: operations, Profile: harness.Profile{
+		NodeCount: 3, RangeCount: 60, KeyCount: 300_000, Memory: "1GiB", Retention: 10 * time.Second, WarmUp: time.Second, Duration: 4 * time.Second,
+	}}
+	s.AddFlags(flags)
+	flags.Func("operations", "`names`, separated by commas (default: "+strings.Join(listOperationNames(), ",")+")", s.selectOperations)
+	flags.StringVar(&s.baseline, "baseline", "", "`path` of a released build, whose runs alternate with those of --tidemark")
+	harness.RunMain(flags, os.Args[1:], s.runOperations)
+}
+
+func (s *settings) selectOperations(list string) error {
+	s.operations = nil
+	for name := range strings.SplitSeq(list, ",") {
+		index := slices.Index(listOperationNames(), name)
+		if index < 0 {
+			return fmt.Errorf("no operation is named %q", name)
+		}
+		s.operations = append(s.operations, operations[index])
+	}
+	return nil
+}
+
+func (s *settings) runOperations(ctx context.Context, environment *harness.Environment) error {
+	builds, err := environment.ListBuilds(s.baseline)
+	if err != nil {
+		return err
+	}
+	environment.Table.Setup = fmt.Sprintf("%d nodes of %s, %d keys, periods of %s at %v times the capacity", s.NodeCount, s.Memory, s.KeyCount, s.Duration, loadFactors)
+	environment.Table.Columns = []string{"Build", "Operation", "Offered/s", "Goodput/s", "Of peak", "Not overloaded", "Failed reads", "Latency before, after", "Target"}
+	for _, current := range s.operations {
+		for _, build := range builds {
+			if err := s.measureOperation(ctx, environment, build, current); err != nil {
+				return fmt.Errorf("%s, %s: %w", build.Name, current.name, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *settings) measureOperation(ctx context.Context, environment *harness.Environment, build harness.Build, current operation) error {
+	demo, err := environment.StartDemo(ctx, build, s.Profile)
+	if err != nil {
+		return err
+	}
+	defer demo.Stop()
+	g, err := newGenerator(ctx, demo.Manifest, current)
+	if err != nil {
+		return err
+	}
+	defer g.closeClients()
+	usualLatency, err := g.measureLatency()
+	if err != nil {
+		return err
+	}
+	capacity := g.measureCapacity(s.WarmUp, s.Duration)
+	loadDuration := time.Duration(len(loadFactors)) * (s.WarmUp + s.Duration)
+	bystander, err := demo.StartBench(ctx, bystanderReadsPerSecond, "--writes-per-second=0", "--overwrite", "--warm-up=0s", "--pacing-interval=2ms", fmt.Sprint("--duration=", loadDuration+recoveryDelay))
+	if err != nil {
+		return err
+	}
+	var offeredRates, goodputs []float64
+	for _, factor := range loadFactors {
+		g.sendAtRate(factor*capacity, s.WarmUp)
+		offeredRate, goodput := g.sendAtRate(factor*capacity, s.Duration)
+		offeredRates, goodputs = append(offeredRates, offeredRate), append(goodputs, goodput)
+	}
+	time.Sleep(recoveryDelay)
+	laterLatency, recoveryErr := g.measureLatency()
+	g.inFlight.Wait()
+	report, err := bystander.WaitForReport()
+	if err != nil {
+		return err
+	}
+	environment.Table.CountChecks(report)
+	log.Printf("%s, %s: capacity %.1f/s; failures %v; failed reads %v, p99 %.1f ms; error after the overload: %v",
+		build.Name, current.name, capacity, g.failureCounts, report.ReadFailures, report.ReadP99Milliseconds, recoveryErr)
+	if g.wrongAnswer != nil {
+		return g.wrongAnswer
+	}
+	goodputFraction, verdict := 1.0, "met"
+	for index, goodput := range goodputs {
+		goodputFraction = min(goodputFraction, goodput/slices.Max(goodputs[:index+1]))
+	}
+	if !(goodputFraction >= minGoodputFraction) || report.FailedReadCount > 0 || recoveryErr != nil || laterLatency > 2*usualLatency+recoveryMargin {
+		verdict = "MISSED"
+	}
+	cells := []string{
+		build.Name, current.name, formatRates(offeredRates), formatRates(goodputs), fmt.Sprintf("%.0f%%", 100*goodputFraction), fmt.Sprint(g.countOtherFailures()),
+		fmt.Sprint(report.FailedReadCount), fmt.Sprintf("%d, %d ms", usualLatency.Milliseconds(), laterLatency.Milliseconds()), verdict,
+	}
+	log.Printf("%q", cells)
+	environment.Table.AddCells(cells...)
+	return nil
+}
+
+func formatRates(rates []float64) string {
+	var formatted []string
+	for _, rate := range rates {
+		precision := 0
+		if rate < 100 {
+			precision = 1
+		}
+		formatted = append(formatted, fmt.Sprintf("%.*f", precision, rate))
+	}
+	return strings.Join(formatted, " ")
+}
