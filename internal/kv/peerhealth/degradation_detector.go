@@ -10,6 +10,9 @@ import (
 const (
 	// outlierRatio is how many times worse than most of its peers a degraded node is.
 	outlierRatio = 3
+	// busyOutlierRatio replaces it for syncs, if those of the peers are slow too. All disks are then busy, so moving leases relieves
+	// none, and a node's own batches and checkpoints make its syncs several times as long as its peers' at times.
+	busyOutlierRatio = 8
 	// minPeerCount is the number of live peers that tells a slow node from a slow link or a slow peer.
 	minPeerCount = 2
 	// A node is degraded until it has been healthy for its probation, which doubles with each relapse.
@@ -67,6 +70,7 @@ func (j *DegradationDetector) FinishInterval(peers []*Peer, now hlc.Instant) (ha
 		p.recordLinkDelay(now)
 	}
 	j.Current[CauseNetwork] = max(j.findNetworkDelay(peers, (*Peer).getLinkDelay), j.findNetworkDelay(peers, (*Peer).getBacklog))
+	j.Current.subtractSchedulingDelay()
 	j.history.addInterval(j.Current)
 	j.Current = Service{}
 	found := j.compareWithPeers(peers)
@@ -119,6 +123,9 @@ func (j *DegradationDetector) compareWithPeers(peers []*Peer) (found finding) {
 		}
 		peerMedian, isKnown := j.findPeerMedian(peers, cause)
 		limit := max(causes[cause].threshold, outlierRatio*peerMedian)
+		if cause == CauseSync && peerMedian >= causes[cause].threshold {
+			limit = busyOutlierRatio * peerMedian
+		}
 		found.isNearLimit = found.isNearLimit || 2*recurrent[cause] >= limit
 		if !isKnown || j.IsStarting {
 			continue

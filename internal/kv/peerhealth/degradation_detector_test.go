@@ -80,10 +80,19 @@ func TestOnlyAnOutlierIsDegraded(t *testing.T) {
 		// expected is the name of the cause, or empty.
 		expected string
 	}{
-		"healthy":                     {6, func(*evaluatedNode) {}, ""},
-		"slow syncs":                  {2, func(n *evaluatedNode) { n.service = slowSync }, "sync"},
-		"slow applies":                {6, func(n *evaluatedNode) { n.service[CauseApply] = slowDuration }, "apply"},
-		"late timers, and so syncs":   {6, func(n *evaluatedNode) { n.service = Service{slowDuration, slowDuration} }, "cpu"},
+		"healthy":                         {6, func(*evaluatedNode) {}, ""},
+		"slow syncs":                      {2, func(n *evaluatedNode) { n.service = slowSync }, "sync"},
+		"slow applies":                    {6, func(n *evaluatedNode) { n.service[CauseApply] = slowDuration }, "apply"},
+		"late timers, and so syncs":       {6, func(n *evaluatedNode) { n.service = Service{slowDuration, slowDuration} }, "cpu"},
+		"syncs that wait for a processor": {2, func(n *evaluatedNode) { n.service = Service{30 * time.Millisecond, 80 * time.Millisecond} }, ""},
+		"the slowest of three busy disks": {2, func(n *evaluatedNode) {
+			n.service = slowSync
+			n.setStatuses(2, Status{Service: Service{CauseSync: slowDuration / 4}})
+		}, ""},
+		"far slower than busy disks": {2, func(n *evaluatedNode) {
+			n.service = slowSync
+			n.setStatuses(2, Status{Service: Service{CauseSync: slowDuration / 10}})
+		}, "sync"},
 		"low disk":                    {6, func(n *evaluatedNode) { n.IsDiskLow = true }, "space"},
 		"most links delayed":          {6, func(n *evaluatedNode) { n.delayLinks(4) }, "network"},
 		"links to one region delayed": {6, func(n *evaluatedNode) { n.delayLinks(3) }, ""},

@@ -50,6 +50,10 @@ func (s *Service) RecordDuration(cause Cause, duration time.Duration) {
 	s[cause] = max(s[cause], duration)
 }
 
+// subtractSchedulingDelay leaves the disk's part of the syncs. The end of each reaches the store through two threads,
+// each of which waits for a processor as long as a timer does.
+func (s *Service) subtractSchedulingDelay() { s[CauseSync] = max(s[CauseSync]-2*s[CauseCPU], 0) }
+
 // IsShortOfCPU reports whether the node has no capacity to spare.
 func (s *Service) IsShortOfCPU() bool { return s[CauseCPU] >= causes[CauseCPU].threshold }
 
