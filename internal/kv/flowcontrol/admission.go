@@ -25,6 +25,8 @@ const (
 	smallRequestDivisor  = 16
 )
 
+var errDiskBusy = meta.NewOverloadedError(meta.ReasonStorage, "the writes of this node exceed what its disk can sync")
+
 // Admission bounds the requests in progress by memory and, under overload, by the time that they would wait.
 // A limit on memory alone lets the queue grow until every write in it times out with an unknown outcome.
 type Admission struct {
@@ -34,6 +36,9 @@ type Admission struct {
 	// largeBytes is the part of pendingBytes that is not in small requests.
 	largeBytes  atomic.Int64
 	hasRejected atomic.Bool
+	// bytesPerSecond is the rate of acknowledgements. All rejections of one interval share refusal, which is nil before the first.
+	bytesPerSecond atomic.Int64
+	refusal        atomic.Pointer[meta.Error]
 
 	// The writes acknowledged in this interval. Only the store's thread uses these.
 	acknowledged  throughputMeter
@@ -161,9 +166,33 @@ func (a *Admission) UpdateLimit(now hlc.Instant, maxBytes int64) {
 	}
 	a.limitBytes.Store(limitBytes)
 	a.smallLimitBytes.Store(smallLimitBytes)
+	a.bytesPerSecond.Store(int64(max(float64(a.acknowledged.averageBytes)/maxStandingLatency.Seconds(), a.drainedBytes/maxDrainTime.Seconds())))
+	a.refusal.Store(nil)
 }
 
 // NewOverloadedError returns the answer to a request that ReserveBytes has rejected. It is safe for concurrent use.
 func (a *Admission) NewOverloadedError(nodeID meta.NodeID) *meta.Error {
-	return meta.NewOverloadedError(meta.ReasonWrites, "node %d has reached its limit of %d bytes of requests in progress", nodeID, min(a.limitBytes.Load(), a.smallLimitBytes.Load()))
+	refusal := a.refusal.Load()
+	if refusal == nil {
+		limitBytes := min(a.limitBytes.Load(), a.smallLimitBytes.Load())
+		refusal = a.addRetryAfter(meta.NewOverloadedError(meta.ReasonWrites, "node %d has reached its limit of %d bytes of requests in progress", nodeID, limitBytes))
+		a.refusal.Store(refusal)
+	}
+	return refusal
+}
+
+// GetDiskRefusal returns the answer to a write that has waited too long for a Window that IsLimitedByDisk.
+// It counts as a rejection, so that further writes are refused on arrival.
+func (a *Admission) GetDiskRefusal() *meta.Error {
+	a.hasRejected.Store(true)
+	return a.addRetryAfter(errDiskBusy)
+}
+
+// addRetryAfter keeps the reason's default while the node has acknowledged nothing.
+func (a *Admission) addRetryAfter(refusal *meta.Error) *meta.Error {
+	bytesPerSecond := a.bytesPerSecond.Load()
+	if bytesPerSecond == 0 {
+		return refusal
+	}
+	return refusal.WithRetryAfter(time.Duration(a.GetPendingBytes()*1000/bytesPerSecond) * time.Millisecond)
 }

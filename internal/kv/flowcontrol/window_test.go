@@ -42,3 +42,27 @@ func TestCapacityFollowsTheReplicatedBytes(t *testing.T) {
 		}
 	}
 }
+
+// Each sync writes what the window holds.
+func TestWindowKeepsSyncsShortAndRecoversWithTheDisk(t *testing.T) {
+	const slowBytesPerSecond = 1 << 20
+	w := Window[int]{MinBytes: 16 * slowBytesPerSecond}
+	syncWindow := func(bytesPerSecond int64) time.Duration {
+		w.inflightBytes = w.getCapacityBytes()
+		duration := time.Duration(w.inflightBytes) * time.Second / time.Duration(bytesPerSecond)
+		w.RecordSync(duration)
+		return duration
+	}
+	for range 5 {
+		syncWindow(slowBytesPerSecond)
+	}
+	if duration := syncWindow(slowBytesPerSecond); duration < targetSyncDuration || duration > targetSyncDuration*5/4 || !w.IsLimitedByDisk() {
+		t.Errorf("the sixth sync of a slow disk takes %v, expected about %v", duration, targetSyncDuration)
+	}
+	for range 3 {
+		syncWindow(500 * slowBytesPerSecond)
+	}
+	if capacityBytes := w.getCapacityBytes(); capacityBytes != w.MinBytes {
+		t.Errorf("the capacity is %d after three fast syncs, expected %d", capacityBytes, w.MinBytes)
+	}
+}

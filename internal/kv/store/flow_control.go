@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// maxThrottleDelay is when a write is proposed although the window is full, so that it is answered before its client times out.
+	// maxThrottleDelay is when a write stops waiting for the window, so that it is answered before its client times out.
+	// It is then proposed, or refused if the disk is what limits the window.
 	maxThrottleDelay = 2 * time.Second
 	// engineGracePeriod is how long writes wait for an overloaded engine before they are refused.
 	// It covers the flush of one large commit, such as a snapshot's.
@@ -28,6 +29,8 @@ type flowControl struct {
 	peers        *peerSet
 	availability *availability
 	storage      *storage
+	results      *writeResults
+	health       *health
 
 	window flowcontrol.Window[inflightEntry]
 	// throttled lists the replicas whose writes wait for the window, in the order of their turns.
@@ -48,8 +51,17 @@ func (fc *flowControl) recordInflightEntry(r *localReplica, sizeBytes int64) {
 
 // throttleWrites reports whether the replica's waiting writes must go on waiting, and if so queues it for resumeWrites.
 func (fc *flowControl) throttleWrites(r *localReplica) bool {
-	isOverdue := fc.now.Sub(r.waiting.writes[0].admittedAt) >= maxThrottleDelay
-	if mustWait := fc.isEngineBusy() || fc.window.IsFull() && !isOverdue; !mustWait || !fc.availability.isWritable(r) {
+	if !fc.window.IsFull() && !fc.isEngineBusy() || !fc.availability.isWritable(r) {
+		return false
+	}
+	waiting := r.waiting
+	for fc.window.IsLimitedByDisk() && fc.isOverdue(&waiting.writes[0]) && !waiting.writes[0].write.IsBelowFairShare {
+		fc.results.finishWrite(&waiting.writes[0], 0, fc.health.newCapacityError(fc.admission.GetDiskRefusal()))
+		if waiting.writes = waiting.writes[1:]; len(waiting.writes) == 0 {
+			return true
+		}
+	}
+	if fc.isOverdue(&waiting.writes[0]) && !fc.isEngineBusy() {
 		return false
 	}
 	if !r.isThrottled {
@@ -57,6 +69,10 @@ func (fc *flowControl) throttleWrites(r *localReplica) bool {
 		fc.throttled = append(fc.throttled, r)
 	}
 	return true
+}
+
+func (fc *flowControl) isOverdue(pending *pendingWrite) bool {
+	return fc.now.Sub(pending.admittedAt) >= maxThrottleDelay
 }
 
 // isEngineBusy reports whether the engine is overloaded, and isEngineBehind whether it has been for engineGracePeriod.

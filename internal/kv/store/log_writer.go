@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -18,6 +19,8 @@ type logWriter struct {
 	health     *health
 	exclusions *restartcheck.Exclusions
 	peers      *peerSet
+	// observeSync takes the duration of each sync.
+	observeSync func(time.Duration)
 
 	nodelog.Writer[pendingReady]
 	// dirty lists the replicas whose saved state is behind their state or their records.
@@ -59,6 +62,7 @@ func (lw *logWriter) handleSync(counter meta.DiskCounter, err error) {
 		return
 	}
 	lw.health.diskCounter = counter
+	lw.observeSync(lw.GetSyncAge(lw.deps.Time.ReadMonotonic()))
 	peers.RecordSyncEnd(lw.peers.All)
 }
 
