@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,6 +22,10 @@ const (
 	maxFillBytes = 1 << 20
 	// maxFilledBlockBytes is the block size above which writing everything twice costs more than it saves.
 	maxFilledBlockBytes = 128 << 10
+	// For slowWriteMemory after a block has taken slowWriteDuration, a sync fills at most slowFillBytes.
+	// On a disk that is so slow or busy, maxFillBytes can delay a heartbeat by a second.
+	slowWriteDuration, slowWriteMemory = 150 * time.Millisecond, 5 * time.Second
+	slowFillBytes                      = 128 << 10
 )
 
 // syncGate is a file system that delays syncs for fault injection. AIO bypasses its files, so it is asked directly.
@@ -41,6 +46,7 @@ type segmentWriter struct {
 
 	counter meta.DiskCounter // of the last synced write
 	end     int64            // of the newest segment's blocks
+	slowAt  time.Time        // the end of the last slow write
 
 	file         vfs.File     // nil until createSegment
 	async        *asyncWriter // nil where every write needs an fdatasync
@@ -114,13 +120,20 @@ func (w *segmentWriter) writeBlock(b *block) error {
 	w.end = start + int64(encodedEnd)
 	var fillBytes int64
 	if w.end > w.fileBytes && len(payload) <= maxFilledBlockBytes {
-		fillBytes = min(max(w.fileBytes, minFillBytes), maxFillBytes)
+		if fillBytes = min(max(w.fileBytes, minFillBytes), maxFillBytes); time.Since(w.slowAt) < slowWriteMemory {
+			fillBytes = min(fillBytes, slowFillBytes)
+		}
 	}
 	header := blockHeader{counter: w.counter, end: start + int64(len(b.pages)), payloadChecksum: computeChecksum(payload)}
 	header.appendTo(append(b.pages[:0], w.tail...), w.marker)
 	b.encodePages(uint32(w.marker))
 	w.tail = append(w.tail[:0], b.pages[encodedEnd-encodedEnd%pageBytes:encodedEnd]...)
-	return w.writeSynced(b.pages, start, fillBytes)
+	startedAt := time.Now()
+	err := w.writeSynced(b.pages, start, fillBytes)
+	if now := time.Now(); now.Sub(startedAt) >= slowWriteDuration {
+		w.slowAt = now
+	}
+	return err
 }
 
 // writeSynced writes aligned pages at offset, then fillBytes of unused sectors, and syncs them.

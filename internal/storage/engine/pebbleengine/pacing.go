@@ -57,6 +57,9 @@ type pacer struct {
 	// closing ends all pauses.
 	closing <-chan struct{}
 
+	// diskMutex is held by the writer whose chunk a very slow disk is writing.
+	diskMutex sync.Mutex
+
 	mutex sync.Mutex
 	// allWork is charged by every writer, and urgentWork by those of priorityUrgent while the log is slow.
 	allWork, urgentWork timeAccount
@@ -114,6 +117,18 @@ func (p *pacer) chargeWork(startedAt time.Time, workPriority priority) time.Dura
 	return 0
 }
 
+// acquireDisk lets one writer at a time wait for a disk on which the log is very slow, so that a sync waits for only one chunk.
+func (p *pacer) acquireDisk() (release func()) {
+	p.mutex.Lock()
+	slowdown := p.getSlowdownLocked(time.Now())
+	p.mutex.Unlock()
+	if slowdown < maxSlowdown {
+		return func() {}
+	}
+	p.diskMutex.Lock()
+	return p.diskMutex.Unlock
+}
+
 // sleepFor returns false if the engine closes first.
 func (p *pacer) sleepFor(duration time.Duration) bool {
 	select {
@@ -140,18 +155,25 @@ type pacedTable struct {
 
 // SyncTo starts the write of a chunk, after it has waited for that of the previous one.
 func (t *pacedTable) SyncTo(length int64) (isFullSync bool, err error) {
-	workPriority := t.getPriority()
+	workPriority, releaseDisk := t.getPriority(), t.pacer.acquireDisk()
 	isFullSync, err = t.File.SyncTo(length)
 	if (workPriority == priorityDeferrable || t.hasPaused) && !isFullSync && err == nil {
 		// The pause would hide the disk's time.
 		isFullSync, err = t.File.SyncTo(length)
 	}
+	releaseDisk()
 	pause := t.pacer.chargeWork(t.resumedAt, workPriority)
 	if t.hasPaused = pause > 0; t.hasPaused {
 		processors.PauseLongTask(pause, func() { t.pacer.sleepFor(pause) })
 	}
 	t.resumedAt = time.Now()
 	return isFullSync, err
+}
+
+// SyncData follows the last chunk.
+func (t *pacedTable) SyncData() error {
+	defer t.pacer.acquireDisk()()
+	return t.File.SyncData()
 }
 
 // Close charges the last chunk, and the sync of the file.
