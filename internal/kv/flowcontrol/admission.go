@@ -36,6 +36,7 @@ type Admission struct {
 	// largeBytes is the part of pendingBytes that is not in small requests.
 	largeBytes  atomic.Int64
 	hasRejected atomic.Bool
+	attempts    AttemptVerdicts
 	// bytesPerSecond is the rate of acknowledgements. All rejections of one interval share refusal, which is nil before the first.
 	bytesPerSecond atomic.Int64
 	refusal        atomic.Pointer[meta.Error]
@@ -90,6 +91,19 @@ func (a *Admission) AdmitRequest(sizeBytes int64, isBelowFairShare bool) bool {
 	}
 	a.pendingBytes.Add(sizeBytes)
 	return true
+}
+
+// AdmitPart is AdmitRequest for a step of a transaction. It is safe for concurrent use.
+func (a *Admission) AdmitPart(step *meta.Step, sizeBytes int64, isExempt bool, now hlc.Instant) bool {
+	if !IsWide(step) {
+		return a.AdmitRequest(sizeBytes, isExempt)
+	}
+	// A part of any size is admitted while the node is idle, and the attempt's further parts follow it.
+	if !a.attempts.JudgePart(step, isExempt || a.GetPendingBytes() < a.limitBytes.Load(), now) && !isExempt {
+		a.hasRejected.Store(true)
+		return false
+	}
+	return a.AdmitRequest(sizeBytes, true)
 }
 
 // HasRepeatCapacity reports whether a write of unknown outcome is exempt from the limit, which such writes may double.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 	"github.com/tidemark-db/tidemark/internal/kv/transaction"
 )
@@ -39,8 +40,9 @@ type lockManager struct {
 	// startRecovery makes the leaseholder decide a prepared part without its coordinator.
 	startRecovery func(*localReplica, *rangeLock)
 
-	budget lockBudget
-	window transaction.Window
+	budget         lockBudget
+	window         transaction.Window
+	windowVerdicts flowcontrol.AttemptVerdicts
 	// unansweredRanges holds the participants for which a recovery has waited long.
 	unansweredRanges map[meta.RangeID]bool
 	// keyValidations and spanValidations read from storage what the cache lacks.
@@ -131,7 +133,7 @@ func (lm *lockManager) checkStep(r *localReplica, step *pendingStep) *meta.Error
 		return nil
 	case lm.clock.IsBeyondBound(step.Part.ReadTimestamp):
 		return lm.newBeyondBoundError("read_timestamp", step.Part.ReadTimestamp)
-	case step.Kind == meta.StepPrepare && lm.window.IsFull():
+	case step.Kind == meta.StepPrepare && !lm.windowVerdicts.JudgePart(&step.Step, !lm.window.IsFull(), lm.now):
 		return meta.NewOverloadedError(meta.ReasonTransactions, "node %d has reached its limit of %d undecided parts of transactions", lm.config.NodeID, lm.window.GetSize())
 	case step.Kind == meta.StepPrepare && r.leader.locks.preparedBytes >= maxPreparedBytes:
 		return meta.NewOverloadedError(meta.ReasonTransactions, "range %d has %d bytes of undecided transactions", r.getRangeID(), r.leader.locks.preparedBytes)

@@ -60,8 +60,8 @@ func (wt *writer) submitStep(rangeID meta.RangeID, request *meta.StepRequest, do
 	pending := &pendingWrite{write: &step.header, step: step, admittedAt: wt.deps.Time.ReadMonotonic()}
 	stamped := pending.convertToStamped(0)
 	pending.sizeBytes = getAdmissionBytes(pending.write) + int64(stamped.EstimateSize()+transaction.EstimateLockBytes(&step.Part))
-	if requestErr := wt.admitWrite(pending.write, pending.sizeBytes); requestErr != nil {
-		done(meta.Vote{}, requestErr)
+	if !wt.admission.AdmitPart(&step.Step, pending.sizeBytes, wt.isExempt(pending.write, pending.sizeBytes), pending.admittedAt) {
+		done(meta.Vote{}, wt.newRefusal())
 		return
 	}
 	pending.callback = meta.NewWriteCallback(func(result meta.WriteResult) { done(step.vote, result.Err) })

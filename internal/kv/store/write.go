@@ -95,11 +95,18 @@ func (s *Store) StartWrites(calls []meta.WriteCall) {
 
 // admitWrite reserves sizeBytes until the write is answered. It is safe for concurrent use.
 func (wt *writer) admitWrite(write *meta.Write, sizeBytes int64) *meta.Error {
-	isExempt := write.IsBelowFairShare || write.IsRetry && wt.admission.HasRepeatCapacity(sizeBytes)
-	if !wt.admission.AdmitRequest(sizeBytes, isExempt) {
-		return wt.health.newCapacityError(wt.admission.NewOverloadedError(wt.config.NodeID))
+	if !wt.admission.AdmitRequest(sizeBytes, wt.isExempt(write, sizeBytes)) {
+		return wt.newRefusal()
 	}
 	return nil
+}
+
+func (wt *writer) isExempt(write *meta.Write, sizeBytes int64) bool {
+	return write.IsBelowFairShare || write.IsRetry && wt.admission.HasRepeatCapacity(sizeBytes)
+}
+
+func (wt *writer) newRefusal() *meta.Error {
+	return wt.health.newCapacityError(wt.admission.NewOverloadedError(wt.config.NodeID))
 }
 
 // submitPlainWrites copies admitted writes to the inbox. It is safe for concurrent use.
