@@ -20,6 +20,8 @@ const (
 	// A node that needs over maxDrainTime for those admits only the small requests that it acknowledges in that time, or minSlowLimitBytes.
 	maxDrainTime      = 1500 * time.Millisecond
 	minSlowLimitBytes = 256 << 10
+	// guaranteedReadBytes lets about 4,000 reads wait for the leaseholder whatever the writes hold. They do when an overload makes followers lag.
+	guaranteedReadBytes = 2 << 20
 	// Requests of up to maxSmallRequestBytes always get 1/smallRequestDivisor of the limit, however many larger ones are in progress.
 	maxSmallRequestBytes = 16 << 10
 	smallRequestDivisor  = 16
@@ -34,7 +36,9 @@ type Admission struct {
 	// smallLimitBytes also applies to small requests. It is below limitBytes only on a very slow node.
 	smallLimitBytes atomic.Int64
 	// largeBytes is the part of pendingBytes that is not in small requests.
-	largeBytes  atomic.Int64
+	largeBytes atomic.Int64
+	// readBytes is the used part of guaranteedReadBytes, and no part of pendingBytes.
+	readBytes   atomic.Int64
 	hasRejected atomic.Bool
 	attempts    AttemptVerdicts
 	// bytesPerSecond is the rate of acknowledgements. All rejections of one interval share refusal, which is nil before the first.
@@ -91,6 +95,32 @@ func (a *Admission) AdmitRequest(sizeBytes int64, isBelowFairShare bool) bool {
 	}
 	a.pendingBytes.Add(sizeBytes)
 	return true
+}
+
+// ReadReservation is the memory of a read that waits for its leaseholder.
+type ReadReservation struct {
+	admission *Admission
+	sizeBytes int64
+	// isGuaranteed is true within guaranteedReadBytes.
+	isGuaranteed bool
+}
+
+// AdmitRead is AdmitRequest for a read, except that writes cannot take guaranteedReadBytes. It is safe for concurrent use.
+func (a *Admission) AdmitRead(sizeBytes int64, isBelowFairShare bool) (_ ReadReservation, isAdmitted bool) {
+	if a.readBytes.Add(sizeBytes) <= guaranteedReadBytes {
+		return ReadReservation{admission: a, sizeBytes: sizeBytes, isGuaranteed: true}, true
+	}
+	a.readBytes.Add(-sizeBytes)
+	return ReadReservation{admission: a, sizeBytes: sizeBytes}, a.AdmitRequest(sizeBytes, isBelowFairShare)
+}
+
+// Release follows the answer to an admitted read. It is safe for concurrent use.
+func (r ReadReservation) Release() {
+	if r.isGuaranteed {
+		r.admission.readBytes.Add(-r.sizeBytes)
+	} else {
+		r.admission.ReleaseBytes(r.sizeBytes)
+	}
 }
 
 // AdmitPart is AdmitRequest for a step of a transaction. It is safe for concurrent use.

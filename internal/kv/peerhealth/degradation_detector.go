@@ -10,7 +10,7 @@ import (
 const (
 	// outlierRatio is how many times worse than most of its peers a degraded node is.
 	outlierRatio = 3
-	// busyOutlierRatio replaces it for syncs, if those of the peers are slow too. All disks are then busy, so moving leases relieves
+	// busyOutlierRatio replaces it for syncs and applies, if the syncs of the peers are slow too. All disks are then busy, so moving leases relieves
 	// none, and a node's own batches and checkpoints make its syncs several times as long as its peers' at times.
 	busyOutlierRatio = 8
 	// minPeerCount is the number of live peers that tells a slow node from a slow link or a slow peer.
@@ -123,8 +123,8 @@ func (j *DegradationDetector) compareWithPeers(peers []*Peer) (found finding) {
 		}
 		peerMedian, isKnown := j.findPeerMedian(peers, cause)
 		limit := max(causes[cause].threshold, outlierRatio*peerMedian)
-		if cause == CauseSync && peerMedian >= causes[cause].threshold {
-			limit = busyOutlierRatio * peerMedian
+		if (cause == CauseSync || cause == CauseApply) && j.areDisksBusy(peers) {
+			limit = max(limit, busyOutlierRatio*peerMedian)
 		}
 		found.isNearLimit = found.isNearLimit || 2*recurrent[cause] >= limit
 		if !isKnown || j.IsStarting {
@@ -140,6 +140,11 @@ func (j *DegradationDetector) compareWithPeers(peers []*Peer) (found finding) {
 		}
 	}
 	return found
+}
+
+func (j *DegradationDetector) areDisksBusy(peers []*Peer) bool {
+	median, _ := j.findPeerMedian(peers, CauseSync)
+	return median >= causes[CauseSync].threshold
 }
 
 func (j *DegradationDetector) startProbation(now hlc.Instant) {

@@ -7,6 +7,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
+	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 )
 
@@ -47,6 +48,18 @@ type inflightEntry struct {
 // recordInflightEntry puts the last entry of the replica's log in the window.
 func (fc *flowControl) recordInflightEntry(r *localReplica, sizeBytes int64) {
 	fc.window.AddEntry(inflightEntry{replica: r, index: r.group.GetLastIndex()}, sizeBytes, fc.now)
+}
+
+// recordSync takes the duration of one of this node's syncs. Under overload the slowest disk sets the rate, as in isReplicated.
+func (fc *flowControl) recordSync(duration time.Duration) {
+	if fc.admission.IsLimiting(fc.now) {
+		for _, p := range fc.peers.All {
+			if p.IsLive() && !p.Status.IsSuspect && !p.IsReadOnly && p.SharedRanges.GetCount() > 0 {
+				duration = max(duration, p.Status.Service[peerhealth.CauseSync])
+			}
+		}
+	}
+	fc.window.RecordSync(duration)
 }
 
 // throttleWrites reports whether the replica's waiting writes must go on waiting, and if so queues it for resumeWrites.

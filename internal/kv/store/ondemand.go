@@ -42,12 +42,13 @@ func (s *Store) CloseTimestamp(read *meta.Read, done func(hlc.Timestamp, *meta.E
 	}
 	// The keys of one read can exceed the whole limit. Their connection is charged for all of them.
 	sizeBytes = min(sizeBytes, meta.MaxValueBytes)
-	if !s.admission.AdmitRequest(sizeBytes, read.IsBelowFairShare) {
+	reservation, isAdmitted := s.admission.AdmitRead(sizeBytes, read.IsBelowFairShare)
+	if !isAdmitted {
 		done(0, s.admission.NewOverloadedError(s.config.NodeID))
 		return
 	}
 	request := &closeRequest{owner: &s.promises, read: read, done: func(timestamp hlc.Timestamp, requestErr *meta.Error) {
-		s.admission.ReleaseBytes(sizeBytes)
+		reservation.Release()
 		done(timestamp, requestErr)
 	}}
 	task := s.replicas.bindToReplica(read.RangeID, read.GetFirstKey(), request.failRequest, func(r *localReplica) {

@@ -115,7 +115,7 @@ func (p *parts) connectWriteParts(env *environment) {
 		environment: env, admission: &p.admission, peers: &p.peers, availability: &p.availability, storage: &p.storage,
 		results: &p.results, health: &p.health,
 	}
-	p.flow.window.MinBytes, p.log.observeSync = env.config.MinWindowBytes, p.flow.window.RecordSync
+	p.flow.window.MinBytes, p.log.observeSync = env.config.MinWindowBytes, p.flow.recordSync
 	p.writer = writer{
 		environment: env, replicas: &p.replicas, scheduler: &p.scheduler, health: &p.health, peers: &p.peers,
 		availability: &p.availability, results: &p.results, proposer: &p.proposer, waiting: &p.waiting, load: &p.load,

@@ -20,13 +20,14 @@ func (s *Store) ResolveTimestamp(request *meta.Resolve, done func(meta.ResolveRe
 		return
 	}
 	sizeBytes := int64(flowcontrol.RequestOverheadBytes + resolveRangeBytes*len(request.Ranges))
-	if !s.admission.AdmitRequest(sizeBytes, request.IsBelowFairShare) {
+	reservation, isAdmitted := s.admission.AdmitRead(sizeBytes, request.IsBelowFairShare)
+	if !isAdmitted {
 		done(meta.ResolveResult{}, s.admission.NewOverloadedError(s.config.NodeID))
 		return
 	}
 	s.postTask(func() {
 		s.promises.resolveStrong(request, func(result meta.ResolveResult) {
-			s.admission.ReleaseBytes(sizeBytes)
+			reservation.Release()
 			done(result, nil)
 		})
 	})

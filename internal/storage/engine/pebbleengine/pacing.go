@@ -57,10 +57,9 @@ type pacer struct {
 	// closing ends all pauses.
 	closing <-chan struct{}
 
-	// diskMutex is held by the writer whose chunk a very slow disk is writing.
-	diskMutex sync.Mutex
-
 	mutex sync.Mutex
+	// lastChunkDone is closed once the last writer that has called acquireDisk on a very slow disk has released it. It may be nil.
+	lastChunkDone chan struct{}
 	// allWork is charged by every writer, and urgentWork by those of priorityUrgent while the log is slow.
 	allWork, urgentWork timeAccount
 	meanSyncDuration    time.Duration
@@ -120,13 +119,16 @@ func (p *pacer) chargeWork(startedAt time.Time, workPriority priority) time.Dura
 // acquireDisk lets one writer at a time wait for a disk on which the log is very slow, so that a sync waits for only one chunk.
 func (p *pacer) acquireDisk() (release func()) {
 	p.mutex.Lock()
-	slowdown := p.getSlowdownLocked(time.Now())
-	p.mutex.Unlock()
-	if slowdown < maxSlowdown {
+	if p.getSlowdownLocked(time.Now()) < maxSlowdown {
+		p.mutex.Unlock()
 		return func() {}
 	}
-	p.diskMutex.Lock()
-	return p.diskMutex.Unlock
+	previousDone, done := p.lastChunkDone, make(chan struct{})
+	p.lastChunkDone = done
+	if p.mutex.Unlock(); previousDone != nil {
+		<-previousDone
+	}
+	return func() { close(done) }
 }
 
 // sleepFor returns false if the engine closes first.
