@@ -20,14 +20,15 @@ const (
 	// A node that needs over maxDrainTime for those admits only the small requests that it acknowledges in that time, or minSlowLimitBytes.
 	maxDrainTime      = 1500 * time.Millisecond
 	minSlowLimitBytes = 256 << 10
-	// guaranteedReadBytes lets about 4,000 reads wait for the leaseholder whatever the writes hold. They do when an overload makes followers lag.
-	guaranteedReadBytes = 2 << 20
 	// Requests of up to maxSmallRequestBytes always get 1/smallRequestDivisor of the limit, however many larger ones are in progress.
 	maxSmallRequestBytes = 16 << 10
 	smallRequestDivisor  = 16
 )
 
-var errDiskBusy = meta.NewOverloadedError(meta.ReasonStorage, "the writes of this node exceed what its disk can sync")
+var (
+	errDiskBusy     = meta.NewOverloadedError(meta.ReasonStorage, "the writes of this node exceed what its disk can sync")
+	errTooManyReads = meta.NewOverloadedError(meta.ReasonReads, "too many reads wait for the leaseholder to close a timestamp")
+)
 
 // Admission bounds the requests in progress by memory and, under overload, by the time that they would wait.
 // A limit on memory alone lets the queue grow until every write in it times out with an unknown outcome.
@@ -37,7 +38,7 @@ type Admission struct {
 	smallLimitBytes atomic.Int64
 	// largeBytes is the part of pendingBytes that is not in small requests.
 	largeBytes atomic.Int64
-	// readBytes is the used part of guaranteedReadBytes, and no part of pendingBytes.
+	// readBytes is no part of pendingBytes.
 	readBytes   atomic.Int64
 	hasRejected atomic.Bool
 	attempts    AttemptVerdicts
@@ -64,7 +65,7 @@ func (a *Admission) SetLimit(limitBytes int64) {
 }
 
 // GetPendingBytes returns the size of the requests in progress. It is safe for concurrent use.
-func (a *Admission) GetPendingBytes() int64 { return a.pendingBytes.Load() }
+func (a *Admission) GetPendingBytes() int64 { return a.pendingBytes.Load() + a.readBytes.Load() }
 
 // ReserveBytes reserves memory for a request until ReleaseBytes. It is safe for concurrent use.
 func (a *Admission) ReserveBytes(sizeBytes int64) bool {
@@ -97,30 +98,26 @@ func (a *Admission) AdmitRequest(sizeBytes int64, isBelowFairShare bool) bool {
 	return true
 }
 
-// ReadReservation is the memory of a read that waits for its leaseholder.
-type ReadReservation struct {
-	admission *Admission
-	sizeBytes int64
-	// isGuaranteed is true within guaranteedReadBytes.
-	isGuaranteed bool
+// AdmitRead reserves sizeBytes for a read that waits for its leaseholder, until ReleaseRead, or returns a refusal.
+// Reads have a limit as large as that of writes, and apart from it. When followers lag, far more reads than writes arrive.
+// It is safe for concurrent use.
+func (a *Admission) AdmitRead(sizeBytes int64, isBelowFairShare bool) *meta.Error {
+	if a.readBytes.Add(sizeBytes) <= a.limitBytes.Load() || isBelowFairShare {
+		return nil
+	}
+	a.ReleaseRead(sizeBytes)
+	return errTooManyReads
 }
 
-// AdmitRead is AdmitRequest for a read, except that writes cannot take guaranteedReadBytes. It is safe for concurrent use.
-func (a *Admission) AdmitRead(sizeBytes int64, isBelowFairShare bool) (_ ReadReservation, isAdmitted bool) {
-	if a.readBytes.Add(sizeBytes) <= guaranteedReadBytes {
-		return ReadReservation{admission: a, sizeBytes: sizeBytes, isGuaranteed: true}, true
-	}
-	a.readBytes.Add(-sizeBytes)
-	return ReadReservation{admission: a, sizeBytes: sizeBytes}, a.AdmitRequest(sizeBytes, isBelowFairShare)
-}
+// ReleaseRead is safe for concurrent use.
+func (a *Admission) ReleaseRead(sizeBytes int64) { a.readBytes.Add(-sizeBytes) }
 
-// Release follows the answer to an admitted read. It is safe for concurrent use.
-func (r ReadReservation) Release() {
-	if r.isGuaranteed {
-		r.admission.readBytes.Add(-r.sizeBytes)
-	} else {
-		r.admission.ReleaseBytes(r.sizeBytes)
+// IsHalfFull reports whether the reads or the writes hold half of their limit. It is safe for concurrent use.
+func (a *Admission) IsHalfFull(isRead bool) bool {
+	if isRead {
+		return 2*a.readBytes.Load() > a.limitBytes.Load()
 	}
+	return 2*a.pendingBytes.Load() > min(a.limitBytes.Load(), a.smallLimitBytes.Load())
 }
 
 // AdmitPart is AdmitRequest for a step of a transaction. It is safe for concurrent use.
@@ -129,7 +126,7 @@ func (a *Admission) AdmitPart(step *meta.Step, sizeBytes int64, isExempt bool, n
 		return a.AdmitRequest(sizeBytes, isExempt)
 	}
 	// A part of any size is admitted while the node is idle, and the attempt's further parts follow it.
-	if !a.attempts.JudgePart(step, isExempt || a.GetPendingBytes() < a.limitBytes.Load(), now) && !isExempt {
+	if !a.attempts.JudgePart(step, isExempt || a.pendingBytes.Load() < a.limitBytes.Load(), now) && !isExempt {
 		a.hasRejected.Store(true)
 		return false
 	}
@@ -187,7 +184,7 @@ func (a *Admission) IsLimiting(now hlc.Instant) bool { return now < a.limitedUnt
 // A queue that shrinks is what a pause or one batch has left, and needs no rejection.
 func (a *Admission) UpdateLimit(now hlc.Instant, maxBytes int64) {
 	hasAcknowledged := a.acknowledged.intervalBytes > 0
-	pendingBytes, hasRejected := a.GetPendingBytes(), a.hasRejected.Swap(false)
+	pendingBytes, hasRejected := a.pendingBytes.Load(), a.hasRejected.Swap(false)
 	isDraining := !hasRejected && a.standingBytes-pendingBytes > a.acknowledged.intervalBytes/2
 	elapsed := now.Sub(a.acknowledged.updatedAt)
 	a.drainedBytes = (a.drainedBytes + float64(a.acknowledged.intervalBytes)) * maxDrainTime.Seconds() / (maxDrainTime + elapsed).Seconds()
@@ -238,5 +235,5 @@ func (a *Admission) addRetryAfter(refusal *meta.Error) *meta.Error {
 	if bytesPerSecond == 0 {
 		return refusal
 	}
-	return refusal.WithRetryAfter(time.Duration(a.GetPendingBytes()*1000/bytesPerSecond) * time.Millisecond)
+	return refusal.WithRetryAfter(time.Duration(a.pendingBytes.Load()*1000/bytesPerSecond) * time.Millisecond)
 }

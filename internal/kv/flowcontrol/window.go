@@ -18,8 +18,8 @@ const (
 	// targetSyncDuration bounds what writes add to one sync of the log. A closed timestamp needs about four in sequence,
 	// and a heartbeat waits for two, so a longer one fails follower reads and then looks like a stalled disk.
 	targetSyncDuration = 300 * time.Millisecond
-	// minDiskLimitBytes keeps writes going while syncs are slow for another cause.
-	minDiskLimitBytes = 128 << 10
+	// Slow syncs leave 1/minDiskLimitDivisor of Window.MinBytes, since they may have another cause.
+	minDiskLimitDivisor = 32
 )
 
 // Window holds the log entries that a node has proposed and its followers have yet to apply. E identifies an entry.
@@ -70,7 +70,7 @@ func (w *Window[E]) RecordSync(duration time.Duration) {
 		return
 	}
 	scaledBytes := float64(limitBytes) * math.Sqrt(float64(targetSyncDuration)/float64(max(duration, time.Millisecond)))
-	if w.diskLimitBytes = max(int64(scaledBytes), minDiskLimitBytes); w.diskLimitBytes >= max(w.replicated.averageBytes, w.MinBytes) {
+	if w.diskLimitBytes = max(int64(scaledBytes), w.MinBytes/minDiskLimitDivisor); w.diskLimitBytes >= max(w.replicated.averageBytes, w.MinBytes) {
 		w.diskLimitBytes = 0
 	}
 }

@@ -46,7 +46,7 @@ func TestCapacityFollowsTheReplicatedBytes(t *testing.T) {
 // Each sync writes what the window holds.
 func TestWindowKeepsSyncsShortAndRecoversWithTheDisk(t *testing.T) {
 	const slowBytesPerSecond = 1 << 20
-	w := Window[int]{MinBytes: 16 * slowBytesPerSecond}
+	w := Window[int]{MinBytes: 8 * slowBytesPerSecond}
 	syncWindow := func(bytesPerSecond int64) time.Duration {
 		w.inflightBytes = w.getCapacityBytes()
 		duration := time.Duration(w.inflightBytes) * time.Second / time.Duration(bytesPerSecond)

@@ -13,6 +13,8 @@ const (
 	// busyOutlierRatio replaces it for syncs and applies, if the syncs of the peers are slow too. All disks are then busy, so moving leases relieves
 	// none, and a node's own batches and checkpoints make its syncs several times as long as its peers' at times.
 	busyOutlierRatio = 8
+	// maxTolerableDelay bounds findTolerableDelay.
+	maxTolerableDelay = 125 * time.Millisecond
 	// minPeerCount is the number of live peers that tells a slow node from a slow link or a slow peer.
 	minPeerCount = 2
 	// A node is degraded until it has been healthy for its probation, which doubles with each relapse.
@@ -123,6 +125,9 @@ func (j *DegradationDetector) compareWithPeers(peers []*Peer) (found finding) {
 		}
 		peerMedian, isKnown := j.findPeerMedian(peers, cause)
 		limit := max(causes[cause].threshold, outlierRatio*peerMedian)
+		if cause == CauseSync || cause == CauseCPU {
+			limit = max(limit, j.findTolerableDelay(peers))
+		}
 		if (cause == CauseSync || cause == CauseApply) && j.areDisksBusy(peers) {
 			limit = max(limit, busyOutlierRatio*peerMedian)
 		}
@@ -140,6 +145,14 @@ func (j *DegradationDetector) compareWithPeers(peers []*Peer) (found finding) {
 		}
 	}
 	return found
+}
+
+// findTolerableDelay returns the local delay that costs writes less than moving the leases does: two round trips to the nearest peer.
+func (j *DegradationDetector) findTolerableDelay(peers []*Peer) time.Duration {
+	if roundTrips := j.sortDurations(peers, (*Peer).GetRoundTrip); len(roundTrips) > 0 {
+		return min(2*roundTrips[0], maxTolerableDelay)
+	}
+	return 0
 }
 
 func (j *DegradationDetector) areDisksBusy(peers []*Peer) bool {

@@ -84,7 +84,8 @@ func TestOnlyAnOutlierIsDegraded(t *testing.T) {
 		"slow syncs":                      {2, func(n *evaluatedNode) { n.service = slowSync }, "sync"},
 		"slow applies":                    {6, func(n *evaluatedNode) { n.service[CauseApply] = slowDuration }, "apply"},
 		"late timers, and so syncs":       {6, func(n *evaluatedNode) { n.service = Service{slowDuration, slowDuration} }, "cpu"},
-		"syncs that wait for a processor": {2, func(n *evaluatedNode) { n.service = Service{30 * time.Millisecond, 80 * time.Millisecond} }, ""},
+		"syncs that wait for a processor": {2, func(n *evaluatedNode) { n.service = Service{45 * time.Millisecond, 200 * time.Millisecond} }, ""},
+		"syncs within two round trips":    {2, func(n *evaluatedNode) { n.service[CauseSync] = 2*normalRoundTrip - 1 }, ""},
 		"the slowest of three busy disks": {2, func(n *evaluatedNode) {
 			n.service = slowSync
 			n.setStatuses(2, Status{Service: Service{CauseSync: slowDuration / 4}})
@@ -159,7 +160,7 @@ func TestProbationStartsBelowHalfOfTheLimitAndDoublesWithEachRelapse(t *testing.
 		n.runUntilChange(step.healthyDuration)
 		n.service[CauseSync] = slowDuration
 		n.runUntilChange(time.Minute)
-		n.service[CauseSync] = causes[CauseSync].threshold * 3 / 4
+		n.service[CauseSync] = 2 * normalRoundTrip * 3 / 4
 		if n.runUntilChange(time.Hour); !n.IsDegraded() {
 			t.Fatalf("the node has recovered with syncs of %v", n.service[CauseSync])
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
 	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
+	"github.com/tidemark-db/tidemark/internal/kv/peers"
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 )
 
@@ -18,7 +19,11 @@ const (
 	// engineGracePeriod is how long writes wait for an overloaded engine before they are refused.
 	// It covers the flush of one large commit, such as a snapshot's.
 	engineGracePeriod = time.Second
+	// slowFollowerDelay is the measurement of a peer from which writes that depend on it would count as a queue.
+	slowFollowerDelay = 400 * time.Millisecond
 )
+
+var errFollowersSlow = meta.NewOverloadedError(meta.ReasonWrites, "the followers of the range are too slow for its requests")
 
 // flowControl keeps a node from proposing writes faster than its followers apply them.
 //
@@ -38,6 +43,9 @@ type flowControl struct {
 	throttled []*localReplica
 	// engineReadyAt is the last time that the engine was not overloaded.
 	engineReadyAt hlc.Instant
+	// These are set by surveyPeers. At least half of the peers report peerSyncDuration.
+	hasSlowAndFastPeers bool
+	peerSyncDuration    time.Duration
 }
 
 type inflightEntry struct {
@@ -50,14 +58,53 @@ func (fc *flowControl) recordInflightEntry(r *localReplica, sizeBytes int64) {
 	fc.window.AddEntry(inflightEntry{replica: r, index: r.group.GetLastIndex()}, sizeBytes, fc.now)
 }
 
-// recordSync takes the duration of one of this node's syncs. Under overload the slowest disk sets the rate, as in isReplicated.
-func (fc *flowControl) recordSync(duration time.Duration) {
-	if fc.admission.IsLimiting(fc.now) {
-		for _, p := range fc.peers.All {
-			if p.IsLive() && !p.Status.IsSuspect && !p.IsReadOnly && p.SharedRanges.GetCount() > 0 {
-				duration = max(duration, p.Status.Service[peerhealth.CauseSync])
+// surveyPeers runs once per interval. It considers the live peers that can vote on this node's ranges.
+func (fc *flowControl) surveyPeers() {
+	var syncDurations []time.Duration
+	slowCount := 0
+	for _, p := range fc.peers.All {
+		if p == fc.peers.Self || !p.IsLive() || p.IsReadOnly || p.SharedRanges.GetCount() == 0 {
+			continue
+		}
+		if isSlowFollower(p) {
+			slowCount++
+		}
+		if syncDurations = append(syncDurations, 0); !p.Status.IsSuspect {
+			syncDurations[len(syncDurations)-1] = p.Status.Service[peerhealth.CauseSync]
+		}
+	}
+	fc.hasSlowAndFastPeers, fc.peerSyncDuration = slowCount > 0 && slowCount < len(syncDurations), 0
+	if slices.Sort(syncDurations); len(syncDurations) > 0 {
+		fc.peerSyncDuration = syncDurations[len(syncDurations)/2]
+	}
+}
+
+// isSlowFollower reports whether an entry would wait long for p.
+func isSlowFollower(p *peers.Peer) bool {
+	return !p.IsLive() || p.IsBlocked() || slices.Max(p.Status.Service[:]) >= slowFollowerDelay
+}
+
+// mustShed reports whether a request must be refused because its range has no majority without slow followers.
+// Such requests wait for seconds, so they get only half of the limit, and the ranges with a healthy majority keep the rest.
+func (fc *flowControl) mustShed(r *localReplica, isRead bool) bool {
+	if !fc.hasSlowAndFastPeers || r.leader == nil || !fc.admission.IsHalfFull(isRead) {
+		return false
+	}
+	voterCount, fastCount := 1, 1
+	for i := range r.leader.followers {
+		if follower := &r.leader.followers[i]; follower.IsVoter() {
+			if voterCount++; !isSlowFollower(fc.peers.GetPeer(follower.NodeID)) {
+				fastCount++
 			}
 		}
+	}
+	return 2*fastCount <= voterCount
+}
+
+// recordSync takes the duration of one of this node's syncs. Under overload, the disks of the followers count too.
+func (fc *flowControl) recordSync(duration time.Duration) {
+	if fc.admission.IsLimiting(fc.now) {
+		duration = max(duration, fc.peerSyncDuration)
 	}
 	fc.window.RecordSync(duration)
 }

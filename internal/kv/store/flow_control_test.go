@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -92,6 +93,36 @@ func TestRepeatedWritesHavePriorityAtAnOverloadedNode(t *testing.T) {
 		}
 		if firstCount, repeatCount := countAdmitted(false), countAdmitted(true); firstCount != limitCount || repeatCount != limitCount {
 			t.Errorf("with values of %d bytes, %d first attempts and then %d repeats are admitted, expected %d of each", valueBytes, firstCount, repeatCount, limitCount)
+		}
+	}
+}
+
+func TestRangesWithoutAFastMajorityGetOnlyHalfOfTheLimit(t *testing.T) {
+	for _, test := range []struct {
+		name           string
+		slowNodeIDs    []meta.NodeID
+		pendingPercent int64
+		isExpectedShed bool
+	}{
+		{"two slow followers", []meta.NodeID{2, 3}, 51, true},
+		{"below half of the limit", []meta.NodeID{2, 3}, 49, false},
+		{"one slow follower", []meta.NodeID{3, 4}, 99, false},
+		{"no fast peer", []meta.NodeID{2, 3, 4}, 99, false},
+	} {
+		s := openFollowerStore(t)
+		fillWindow(s, 1)
+		s.peers.GetOrCreate(4).SharedRanges = s.peers.GetPeer(3).SharedRanges
+		for nodeID := meta.NodeID(2); nodeID <= 4; nodeID++ {
+			p := s.peers.GetPeer(nodeID)
+			if p.SetState(peerhealth.StateLive, s.now); slices.Contains(test.slowNodeIDs, nodeID) {
+				p.Status.Service[peerhealth.CauseApply] = slowFollowerDelay
+			}
+		}
+		s.flow.surveyPeers()
+		s.admission.AdmitRequest(s.config.PendingBytes*test.pendingPercent/100, true)
+		r := s.replicas.GetReplica(1)
+		if isShed := s.flow.mustShed(r, false); isShed != test.isExpectedShed || s.flow.mustShed(r, true) {
+			t.Errorf("%s: writes are refused: %t, expected %t; reads: %t, expected false", test.name, isShed, test.isExpectedShed, s.flow.mustShed(r, true))
 		}
 	}
 }

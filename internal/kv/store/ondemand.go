@@ -42,18 +42,21 @@ func (s *Store) CloseTimestamp(read *meta.Read, done func(hlc.Timestamp, *meta.E
 	}
 	// The keys of one read can exceed the whole limit. Their connection is charged for all of them.
 	sizeBytes = min(sizeBytes, meta.MaxValueBytes)
-	reservation, isAdmitted := s.admission.AdmitRead(sizeBytes, read.IsBelowFairShare)
-	if !isAdmitted {
-		done(0, s.admission.NewOverloadedError(s.config.NodeID))
+	if requestErr := s.admission.AdmitRead(sizeBytes, read.IsBelowFairShare); requestErr != nil {
+		done(0, requestErr)
 		return
 	}
 	request := &closeRequest{owner: &s.promises, read: read, done: func(timestamp hlc.Timestamp, requestErr *meta.Error) {
-		reservation.Release()
+		s.admission.ReleaseRead(sizeBytes)
 		done(timestamp, requestErr)
 	}}
 	task := s.replicas.bindToReplica(read.RangeID, read.GetFirstKey(), request.failRequest, func(r *localReplica) {
 		request.replica = r
 		s.load.countLeaseholderRequest(r)
+		if s.flow.mustShed(r, true) && (read.Mode == meta.ReadStrong || read.Timestamp > r.getClosed()) {
+			request.failRequest(errFollowersSlow)
+			return
+		}
 		request.continueRequest(nil)
 	})
 	// Reads that wait for a distant peer anyway share the confirmation round of their period.

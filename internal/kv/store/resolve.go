@@ -20,14 +20,13 @@ func (s *Store) ResolveTimestamp(request *meta.Resolve, done func(meta.ResolveRe
 		return
 	}
 	sizeBytes := int64(flowcontrol.RequestOverheadBytes + resolveRangeBytes*len(request.Ranges))
-	reservation, isAdmitted := s.admission.AdmitRead(sizeBytes, request.IsBelowFairShare)
-	if !isAdmitted {
-		done(meta.ResolveResult{}, s.admission.NewOverloadedError(s.config.NodeID))
+	if requestErr := s.admission.AdmitRead(sizeBytes, request.IsBelowFairShare); requestErr != nil {
+		done(meta.ResolveResult{}, requestErr)
 		return
 	}
 	s.postTask(func() {
 		s.promises.resolveStrong(request, func(result meta.ResolveResult) {
-			reservation.Release()
+			s.admission.ReleaseRead(sizeBytes)
 			done(result, nil)
 		})
 	})

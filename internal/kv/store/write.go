@@ -246,6 +246,9 @@ func (wt *writer) checkCapacity(r *localReplica, pending *pendingWrite) *meta.Er
 	if wt.flow.isEngineBehind() {
 		return wt.health.newCapacityError(meta.NewOverloadedError(meta.ReasonStorage, "the storage of node %d is behind on compactions", wt.config.NodeID))
 	}
+	if wt.flow.mustShed(r, false) {
+		return errFollowersSlow
+	}
 	if pending.write.IsRangeDelete && !wt.flow.hasRangeTombstoneCapacity() {
 		return meta.NewOverloadedError(meta.ReasonLimit, "node %d has no memory for further deleted intervals until earlier ones pass the retention "+
 			"and every hold, such as that of a backup; see 'tidemark hold list'", wt.config.NodeID)

@@ -22,6 +22,8 @@ const (
 	// Deferrable writers pause once all writers together take a busyShareDivisor-th of the time.
 	// A slow log lowers that share, and that of urgent writers, by up to maxSlowdown.
 	busyShareDivisor, maxSlowdown = 2, 4
+	// From saturatedSyncDuration on, only one writer at a time has a chunk on the disk.
+	saturatedSyncDuration = 150 * time.Millisecond
 	// maxPause bounds the time for which past work delays a writer.
 	maxPause = time.Second
 	// urgentSublevelCount ends the pauses of compactions, well before the backlog is an overload.
@@ -119,7 +121,7 @@ func (p *pacer) chargeWork(startedAt time.Time, workPriority priority) time.Dura
 // acquireDisk lets one writer at a time wait for a disk on which the log is very slow, so that a sync waits for only one chunk.
 func (p *pacer) acquireDisk() (release func()) {
 	p.mutex.Lock()
-	if p.getSlowdownLocked(time.Now()) < maxSlowdown {
+	if p.getSlowdownLocked(time.Now()) == 1 || p.meanSyncDuration < saturatedSyncDuration {
 		p.mutex.Unlock()
 		return func() {}
 	}

@@ -68,7 +68,8 @@ func TestWritersOfTablesShareTheTimeByPriority(t *testing.T) {
 		"urgent writers":           {chunk, fastSync, [3]int{0, 3, 1}, [3]float64{0, 3, 1}},
 		"slow log":                 {chunk, 2 * slowSyncDuration, [3]int{1, 0, 0}, [3]float64{0.25, 0, 0}},
 		"urgent beside a slow log": {chunk, 2 * slowSyncDuration, [3]int{0, 3, 1}, [3]float64{0, 0.5, 1}},
-		"very slow log":            {chunk, 20 * slowSyncDuration, [3]int{0, 3, 1}, [3]float64{0, 1.0 / maxSlowdown, 1}},
+		"very slow log":            {chunk, 6 * slowSyncDuration, [3]int{0, 3, 1}, [3]float64{0, 1.0 / maxSlowdown, 1}},
+		"saturated disk":           {chunk, 20 * slowSyncDuration, [3]int{0, 3, 1}, [3]float64{0, 0.17, 0.83}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			shares := measureBusyShares(test.chunkDuration, test.syncDuration, test.writerCounts)
