@@ -48,7 +48,7 @@ var regressionMutations = []Mutation{
 		newEdit("cluster/system/leader_membership.go", "next := slices.Concat(l.voters.current, learners)\n\tif len(next) < minVoterCount && len(next) != len(target) {",
 			"learners = learners[:min(len(learners), 1)]\n\tnext := slices.Concat(l.voters.current, learners)\n\tif len(next) < 2 {")),
 	newMutation("A whole burst gets timestamps at once", inPackage("testing/sim", "TestBurstEntersTheLogsInTurnsAndBeforeClientsTimeOut"),
-		newEdit("kv/store/flow_control.go", "fc.window.IsFull() && !isOverdue", "false && !isOverdue")),
+		newEdit("kv/store/flow_control.go", "!fc.window.IsFull() && !fc.isEngineBusy() ||", "!fc.isEngineBusy() ||")),
 	newMutation("A write waits for the window until its client times out", inPackage("testing/sim", "TestBurstEntersTheLogsInTurnsAndBeforeClientsTimeOut"),
 		newEdit("kv/store/flow_control.go", "maxThrottleDelay = 2 * time.Second", "maxThrottleDelay = time.Hour")),
 	newMutation("A write that waits for the window is refused as unavailable", inPackage("testing/sim", "TestBurstEntersTheLogsInTurnsAndBeforeClientsTimeOut"),
