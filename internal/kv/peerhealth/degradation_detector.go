@@ -125,7 +125,7 @@ func (j *DegradationDetector) compareWithPeers(peers []*Peer) (found finding) {
 		}
 		peerMedian, isKnown := j.findPeerMedian(peers, cause)
 		limit := max(causes[cause].threshold, outlierRatio*peerMedian)
-		if cause == CauseSync || cause == CauseCPU {
+		if cause == CauseSync {
 			limit = max(limit, j.findTolerableDelay(peers))
 		}
 		if (cause == CauseSync || cause == CauseApply) && j.areDisksBusy(peers) {
@@ -140,6 +140,10 @@ func (j *DegradationDetector) compareWithPeers(peers []*Peer) (found finding) {
 		if cause == CauseNetwork && severeDelay >= limit && !recurrent.IsShortOfCPU() {
 			sustained[cause] = severeDelay
 		}
+		// Syncs of varying duration delay the applies steadily, and remain the cause.
+		if cause == CauseSync && j.IsImpaired() && j.degradation.Cause == CauseSync {
+			sustained[cause] = recurrent[cause]
+		}
 		if found.sustained == nil && sustained[cause] >= limit {
 			found.sustained = &Degradation{Cause: cause, Measured: sustained[cause], PeerMedian: peerMedian}
 		}
@@ -147,7 +151,7 @@ func (j *DegradationDetector) compareWithPeers(peers []*Peer) (found finding) {
 	return found
 }
 
-// findTolerableDelay returns the local delay that costs writes less than moving the leases does: two round trips to the nearest peer.
+// findTolerableDelay returns the duration of syncs that costs writes less than moving the leases does: two round trips to the nearest peer.
 func (j *DegradationDetector) findTolerableDelay(peers []*Peer) time.Duration {
 	if roundTrips := j.sortDurations(peers, (*Peer).GetRoundTrip); len(roundTrips) > 0 {
 		return min(2*roundTrips[0], maxTolerableDelay)

@@ -33,14 +33,14 @@ func TestWritesSucceedWhileAllDisksDoFourOperationsASecond(t *testing.T) {
 	runScenario(t, newParameters(3), func(s *scenario) { testkit.RequireNoError(t, s.checkPutsOnSlowDisks(4)) })
 }
 
-// At three operations a second only some seeds fail, so the test ends at the first of those.
+// Only some seeds fail, so the test ends at the first of those.
 func TestKnownIssueWritesFailWhileAllDisksAreVerySlow(t *testing.T) {
 	testkit.SkipIfShort(t)
 	t.Parallel()
 	const maxSeedCount = 200
 	var violation error
 	for seed := Seed(0); violation == nil && seed < maxSeedCount; seed++ {
-		runScenarioSeed(t, seed, newParameters(3), func(s *scenario) { violation = s.checkPutsOnSlowDisks(3) })
+		runScenarioSeed(t, seed, newParameters(3), func(s *scenario) { violation = s.checkPutsOnSlowDisks(2) })
 	}
 	testkit.RequireKnownIssue(t, violation)
 }
