@@ -19,6 +19,9 @@ const (
 	maxLongCount = 4
 	// maxReadCount bounds the concurrent reads of chunks, each of which has a block of every layer in memory.
 	maxReadCount = 4
+	// minReadBytes is read at once, whatever the window. Each read seeks in every sorted run, which can take longer than a round trip.
+	// With one read per small chunk, the window would never fill, and so never grow.
+	minReadBytes = 256 << 10
 	// maxExtraOfferCount exceeds the number of snapshots that a target requests from a nearer node at once, so both links are used.
 	maxExtraOfferCount = 15
 	// maxBurst is how much unused rate a sender may catch up on.
@@ -92,16 +95,17 @@ type link struct {
 	waiting []*sizedRequest
 	// isUnsorted means that a priority in waiting has risen.
 	isUnsorted bool
-	// extraOfferCount is how many offers may be unanswered beside one, whatever the window. Each refusal adds one, and an acceptance halves it.
-	// A refused offer does not widen the window, so a target that prefers a nearer sender would otherwise get one range per round trip.
+	// extraOfferCount is how many transfers of unknown size may be open beside one, whatever the window. Each refusal or short increment
+	// adds one, and any other transfer halves it. Those two do not widen the window, and would otherwise take turns of several round trips.
 	extraOfferCount int
 }
 
-func (l *link) recordOfferReply(kind messageKind) {
-	if kind == kindRefuse {
-		l.extraOfferCount = min(l.extraOfferCount+1, maxExtraOfferCount)
+// recordSize is called once. isShort means that the transfer has no chunk, or only what one read of an increment has returned.
+func (t *outgoing) recordSize(isShort bool) {
+	if t.isSizeKnown = true; isShort {
+		t.unsentBytes, t.link.extraOfferCount = int64(len(t.unsent)), min(t.link.extraOfferCount+1, maxExtraOfferCount)
 	} else {
-		l.extraOfferCount /= 2
+		t.link.extraOfferCount /= 2
 	}
 }
 
@@ -126,6 +130,8 @@ type outgoing struct {
 	unsent                            []byte
 	exporter                          *Exporter
 	isExported, isReading, isFinished bool
+	// isSizeKnown is false until the reply to the offer and, for an increment, the first read.
+	isSizeKnown bool
 	// isDelivered means that the target has accepted the whole snapshot.
 	isDelivered bool
 	// replyDeadline applies while inflight is not empty.
@@ -231,7 +237,7 @@ func (s *Sender) AdvanceTransfers() hlc.Instant {
 		}
 		t := s.active[index]
 		if chunkBytes := s.getChunkBytes(t); s.needsRead(t) {
-			s.readChunk(t, chunkBytes)
+			s.readChunk(t, max(chunkBytes, min(minReadBytes, s.MaxChunkBytes)))
 		} else {
 			// A block ends with the version that reaches chunkBytes. If it is sent whole, neither side has to copy it.
 			if len(t.unsent) <= chunkBytes+chunkBytes/8 {
@@ -314,7 +320,7 @@ func (s *Sender) canStart(l *link, sizeBytes int64) bool {
 	}
 	for _, t := range s.active {
 		if t.link == l && t.unsentBytes <= 2*max(sizeBytes, l.limitBytes) {
-			if t.acceptedCount > 0 {
+			if t.isSizeKnown {
 				acceptedBytes += t.unsentBytes
 			} else {
 				offerCount, offeredBytes = offerCount+1, offeredBytes+t.unsentBytes
@@ -366,7 +372,9 @@ func (s *Sender) readChunk(t *outgoing, chunkBytes int) {
 		return err
 	}, func() {
 		t.unsent, t.isExported, t.isReading = appendOwned(t.unsent, blocks), isLast, false
-		s.readCount--
+		if s.readCount--; !t.isSizeKnown {
+			t.recordSize(isLast)
+		}
 	})
 }
 
@@ -408,8 +416,11 @@ func (s *Sender) HandleReply(from meta.NodeID, m *Message) {
 		if spareBytes, size := binary.Varint(m.chunk); size > 0 {
 			s.Source.RecordSpareBytes(from, spareBytes)
 		}
-		if t.link.recordOfferReply(m.kind); m.kind == kindRefuse {
+		if m.kind == kindRefuse {
+			t.recordSize(true)
 			s.Source.RecordRefusal(t.Request)
+		} else if m.after == 0 {
+			t.recordSize(false)
 		}
 	}
 	t.link.SetMemoryBytes(min(m.maxWindowBytes, s.MemoryBytes/countNodes(s.active, func(t *outgoing) meta.NodeID { return t.Target.NodeID })))
