@@ -45,7 +45,8 @@ func (l *Rows) Clear() {
 
 // Release ends the use of the rows.
 func (l *Rows) Release() {
-	if l.Clear(); wire.IsWorthReusing(l.buffer) {
+	if wire.IsWorthReusing(l.buffer) {
+		l.Clear()
 		rowsPool.Put(l)
 	}
 }
