@@ -21,9 +21,11 @@ type Exporter struct {
 	// lastWrite is at or above all versions, and hasNoVersions means that the receiver has all of them.
 	lastWrite     hlc.Timestamp
 	hasNoVersions bool
-	head          []byte
-	versions      *mvcc.Exporter
-	requests      *requeststore.Cursor
+	// threshold is the collection threshold. An increment is valid only if all its versions are above it.
+	threshold hlc.Timestamp
+	head      []byte
+	versions  *mvcc.Exporter
+	requests  *requeststore.Cursor
 	// hasReadVersions is true after the empty block.
 	hasReadVersions bool
 }
@@ -40,13 +42,18 @@ func NewExporter(machine *replica.Machine, versions *mvcc.Store, requests reques
 		return nil, errors.Join(err, exporter.Close())
 	}
 	head := wire.AppendBytes(machine.State.AppendTo(nil), machine.AppendAllRecords(nil, activeVersion))
-	return &Exporter{RequestsDeletedAt: hlc.MaxTimestamp, lastWrite: machine.State.LastWrite, head: head, versions: exporter, requests: cursor}, nil
+	return &Exporter{
+		RequestsDeletedAt: hlc.MaxTimestamp, lastWrite: machine.State.LastWrite, threshold: machine.State.CollectionThreshold,
+		head: head, versions: exporter, requests: cursor,
+	}, nil
 }
 
 // skipThrough omits what a replica has whose last write is at after. If that has followed
 // the last deletion of request records, the replica lacks only the later ones.
 func (e *Exporter) skipThrough(after hlc.Timestamp) {
-	e.versions.SkipThrough(after)
+	if e.versions.SkipThrough(after); after != 0 {
+		e.versions.SkipUnchangedLayers(max(after, e.threshold))
+	}
 	e.hasNoVersions = after != 0 && after == e.lastWrite
 	if e.keepsRequests = after > e.RequestsDeletedAt; e.keepsRequests {
 		e.requests.OmitThrough(after)

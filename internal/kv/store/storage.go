@@ -115,11 +115,11 @@ func (st *storage) importBlocks(r *localReplica, sn *snapshot.Snapshot) {
 			wider = span
 		}
 		st.recordFatalError(st.batch.clearData(wider))
-	} else if !sn.KeepsRequests {
+		for _, block := range sn.VersionBlocks {
+			st.recordFatalError(st.batch.Import(span, block))
+		}
+	} else if st.recordFatalError(st.batch.ImportIncrement(span, sn.VersionBlocks)); !sn.KeepsRequests {
 		st.requests.ClearSpan(span)
-	}
-	for _, block := range sn.VersionBlocks {
-		st.recordFatalError(st.batch.Import(span, block))
 	}
 	for _, block := range sn.RequestBlocks {
 		st.recordFatalError(requeststore.VisitBlock(span, block, st.batch.WriteRequest))

@@ -53,14 +53,24 @@ func writeBaseBound(summaries engine.TableWriter, bound hlc.Timestamp) {
 	}
 }
 
-// hasBaseVersionsAbove reports whether a stage or a flush may have added a version in span above after to the base.
-func (s *Store) hasBaseVersionsAbove(span meta.Span, after hlc.Timestamp) bool {
-	if bounds := s.baseBounds.Load(); bounds != nil && bounds.newest > after {
+// baseTimestamps is an immutable copy of all bounds.
+type baseTimestamps struct {
+	stages *tombstoneTree
+	series *seriesBounds
+}
+
+func (s *Store) getBaseTimestamps() baseTimestamps {
+	return baseTimestamps{s.baseBounds.Load(), s.seriesBounds.Load()}
+}
+
+// hasVersionsAbove reports whether a stage or a flush may have added a version in span above after to the base.
+func (b baseTimestamps) hasVersionsAbove(span meta.Span, after hlc.Timestamp) bool {
+	if bounds := b.stages; bounds != nil && bounds.newest > after {
 		for bound := range bounds.listClipped(span) {
 			if bound.Timestamp > after {
 				return true
 			}
 		}
 	}
-	return s.seriesBounds.Load().hasVersionsAbove(span, after)
+	return b.series.hasVersionsAbove(span, after)
 }

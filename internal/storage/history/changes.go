@@ -21,25 +21,34 @@ func (skippedLayer) openSource(*view, meta.Span) source { return nil }
 // OpenChangeCursor is OpenStoredCursor without the layers that have no version in (after, through].
 // It may still show other versions. after must be at least the collection threshold of span.
 func (s *Store) OpenChangeCursor(span meta.Span, after, through hlc.Timestamp) (*Cursor, error) {
+	c, skipUnchangedLayers, err := s.OpenRestrictableCursor(span)
+	if err == nil {
+		skipUnchangedLayers(after, through)
+	}
+	return c, err
+}
+
+// OpenRestrictableCursor is OpenStoredCursor for a caller that learns the arguments of OpenChangeCursor later, before its first move.
+// The collection threshold that bounds after is that at the time of this call.
+func (s *Store) OpenRestrictableCursor(span meta.Span) (_ *Cursor, skipUnchangedLayers func(after, through hlc.Timestamp), _ error) {
 	c, err := s.OpenStoredCursor(span)
-	if err != nil {
-		return nil, err
-	}
-	for index, l := range c.layers {
-		var hasChanges bool
-		switch l := l.(type) {
-		case *bufferLayer:
-			hasChanges, l.after = s.GetNewestWrite() > after, after
-		case *sortedRun:
-			hasChanges = l.newest > after && l.oldest <= through
-		default:
-			hasChanges = s.hasBaseVersionsAbove(span, after)
+	newestWrite, base := s.GetNewestWrite(), s.getBaseTimestamps()
+	return c, func(after, through hlc.Timestamp) {
+		for index, l := range c.layers {
+			var hasChanges bool
+			switch l := l.(type) {
+			case *bufferLayer:
+				hasChanges, l.after = newestWrite > after, after
+			case *sortedRun:
+				hasChanges = l.newest > after && l.oldest <= through
+			default:
+				hasChanges = base.hasVersionsAbove(span, after)
+			}
+			if !hasChanges {
+				c.layers[index] = skippedLayer{l}
+			}
 		}
-		if !hasChanges {
-			c.layers[index] = skippedLayer{l}
-		}
-	}
-	return c, nil
+	}, err
 }
 
 // ReadChanges returns one page of query, whose After is at least the collection threshold. It is safe for concurrent use.

@@ -51,7 +51,7 @@ func TestConcurrentSortedLoadsLeaveNoSortedRun(t *testing.T) {
 	requireEqual(t, rowCount, loadCount*rowsPerLoad)
 	// A reader of the last flush's changes skips the rows of the earlier ones.
 	for index, expected := range map[int]bool{0: false, 2*rowsPerFlush - 1: false, 2 * rowsPerFlush: true, rowsPerLoad - 1: true} {
-		requireEqual(t, store.hasBaseVersionsAbove(meta.NewPrefixSpan(formatKey(1, index)), 2*rowsPerFlush), expected)
+		requireEqual(t, store.getBaseTimestamps().hasVersionsAbove(meta.NewPrefixSpan(formatKey(1, index)), 2*rowsPerFlush), expected)
 	}
 }
 

@@ -1,6 +1,8 @@
 package mvcc
 
 import (
+	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/eventloop"
@@ -121,6 +123,29 @@ func (b *Batch) Import(span meta.Span, block []byte) error {
 		b.replaced = append(b.replaced, replacedSpan{span: cloneSpan(span)})
 	}
 	return VisitBlock(span, block, func(key []byte, v history.Version) { b.store.versions.AddVersion(key, v) }, b.store.versions.AddRangeTombstone)
+}
+
+// ImportIncrement is Import for all versions that have followed those in span. Unless they include a range tombstone,
+// it treats them as ordinary writes, so the cache keeps the span's rows and nothing is read. The blocks must be valid.
+func (b *Batch) ImportIncrement(span meta.Span, blocks [][]byte) (err error) {
+	var writes []rowcache.Write
+	hasRangeTombstone := false
+	for _, block := range blocks {
+		err = errors.Join(err, VisitBlock(span, block,
+			func(key []byte, v history.Version) { writes = append(writes, rowcache.Write{Key: key, Version: v}) },
+			func(history.RangeTombstone) { hasRangeTombstone = true }))
+	}
+	if hasRangeTombstone {
+		for _, block := range blocks {
+			err = errors.Join(err, b.Import(span, block))
+		}
+		return err
+	}
+	slices.SortStableFunc(writes, func(a, b rowcache.Write) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
+	for i := range writes {
+		b.addWrite(writes[i].Key, writes[i].Version)
+	}
+	return err
 }
 
 func cloneSpan(span meta.Span) meta.Span {

@@ -458,3 +458,35 @@ func TestCacheOnlyScanStopsAtALongSeriesOfDeletedKeys(t *testing.T) {
 	_, err = store.ScanCached(meta.Span{}, 2, 1, 0, new(rowList))
 	requireEqual(t, err, ErrNotCached)
 }
+
+func TestIncrementExtendsTheCachedRowsWithoutATask(t *testing.T) {
+	source := NewStore(openVersions(t, openPebble(t)))
+	batch := source.NewBatch()
+	batch.Put(formatKey(0), []byte("second"), 2)
+	batch.Delete(formatKey(0), 3)
+	batch.Put(formatKey(0), []byte("fourth"), 4)
+	batch.Commit()
+	exporter, err := source.NewExporter(meta.Span{})
+	testkit.RequireNoError(t, err)
+	var blocks [][]byte
+	for isLast := false; !isLast; {
+		var block []byte
+		block, isLast, err = exporter.ReadBlock(1)
+		testkit.RequireNoError(t, err)
+		blocks = append(blocks, block)
+	}
+	testkit.RequireNoError(t, exporter.Close())
+
+	store, err := NewCachedStore(openVersions(t, openPebble(t)), 1<<20, func(func()) { t.Error("the increment has started a task") })
+	testkit.RequireNoError(t, err)
+	putKeys(t, store, 1, 1, 1)
+	batch = store.NewBatch()
+	testkit.RequireNoError(t, batch.ImportIncrement(meta.Span{}, blocks))
+	batch.Commit()
+	for at := hlc.Timestamp(2); at <= 4; at++ {
+		if !store.cache.HasVersion(formatKey(0), at) {
+			t.Errorf("the cache lacks the version at timestamp %d", at)
+		}
+		requireRows(t, getKey(t, store, formatKey(0), at), getKey(t, source, formatKey(0), at))
+	}
+}

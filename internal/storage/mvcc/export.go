@@ -31,6 +31,7 @@ const (
 type Exporter struct {
 	cursor         *history.Cursor
 	after, through hlc.Timestamp
+	skipLayers     func(after, through hlc.Timestamp)
 	// nextKey and nextTimestamp are those of the next block's first version.
 	nextKey       []byte
 	nextTimestamp hlc.Timestamp
@@ -41,15 +42,19 @@ type Exporter struct {
 
 // NewExporter opens a view of span. It reads nothing yet.
 func (s *Store) NewExporter(span meta.Span) (*Exporter, error) {
-	c, err := s.versions.OpenStoredCursor(span)
+	c, skipLayers, err := s.versions.OpenRestrictableCursor(span)
 	if err != nil {
 		return nil, err
 	}
-	return &Exporter{cursor: c, through: hlc.MaxTimestamp, nextTimestamp: hlc.MaxTimestamp}, nil
+	return &Exporter{cursor: c, skipLayers: skipLayers, through: hlc.MaxTimestamp, nextTimestamp: hlc.MaxTimestamp}, nil
 }
 
 // SkipThrough omits the versions at or below after. It must precede ReadBlock.
 func (e *Exporter) SkipThrough(after hlc.Timestamp) { e.after = after }
+
+// SkipUnchangedLayers saves reading the layers that have no version above after, which must be at least
+// the collection threshold of the span at NewExporter. It must precede ReadBlock.
+func (e *Exporter) SkipUnchangedLayers(after hlc.Timestamp) { e.skipLayers(after, hlc.MaxTimestamp) }
 
 // ReadBlock returns the next versions, up to the one with which the block reaches maxBytes.
 // The caller owns the block. Only a last block can be empty, and no call may follow it.

@@ -70,4 +70,6 @@ var catchUpMutations = []Mutation{
 		newEdit("kv/catchup/recovery.go", " || generation != s.Generation", "")),
 	newMutation("Catch-up stream: its file is ahead of the log", inPackage("kv/catchup", "TestRestartSendsNoEntryThatTheLogMayReplace"),
 		newEdit("kv/catchup/sender.go", "s.AfterSync(startTask)", "startTask()")),
+	newMutation("An increment reaches the cache from the newest version to the oldest", inPackage("storage/mvcc", "TestIncrementExtendsTheCachedRowsWithoutATask"),
+		newEdit("storage/mvcc/batch.go", "cmp.Compare(a.Timestamp, b.Timestamp)", "cmp.Compare(b.Timestamp, a.Timestamp)")),
 }

@@ -12,7 +12,7 @@ var watchMutations = []Mutation{
 	newMutation("Watches: a catch-up reads collected history", randomSeeds,
 		newEdit("kv/watch/tracker.go", "case r.Threshold > after:", "case false:")),
 	newMutation("Watches: a catch-up skips what a snapshot wrote to the base", inPackage("storage/history", "TestStoreOnMemoryEngineMatchesModel"),
-		newEdit("storage/history/changes.go", "s.hasBaseVersionsAbove(span, after)", "false")),
+		newEdit("storage/history/changes.go", "base.hasVersionsAbove(span, after)", "false")),
 	newMutation("Watches: a replaced row expires", randomSeeds,
 		newEdit("kv/watch/expiry_schedule.go", "versions.SelectExpirations(due)", "due, nil")),
 	newMutation("Watches: a row that arrives after the search never expires", randomSeeds,
