@@ -68,9 +68,12 @@ func (s *Store) CloseTimestamp(read *meta.Read, done func(hlc.Timestamp, *meta.E
 }
 
 func (c *closeRequest) continueRequest(requestErr *meta.Error) {
-	if requestErr != nil {
+	switch {
+	case requestErr != nil:
 		c.failRequest(requestErr)
-	} else if !c.tryClose() {
+	case c.index == 0 && !c.owner.availability.isServing(c.replica):
+		c.owner.waiting.addLeaseOperation(c.replica, c.tryClose, c.failRequest)
+	case !c.tryClose():
 		c.owner.waiting.addOperation(c.replica, c.tryClose, c.failRequest)
 	}
 }

@@ -51,6 +51,9 @@ type waitingRequests struct {
 // operation is any request to the leaseholder other than a write.
 type operation struct {
 	addedAt hlc.Instant
+	// awaitsLease means that try has no effect until this node serves the range. After a restart, thousands of reads
+	// can wait at one replica, and each pass would try them all.
+	awaitsLease bool
 	// try returns false if the operation must wait. Otherwise it has answered the request, or will.
 	try  func() bool
 	fail func(*meta.Error)
@@ -83,6 +86,32 @@ func (rq *requestQueue) addOperation(r *localReplica, try func() bool, fail func
 	waiting := rq.openWaiting(r)
 	rq.scheduler.enqueueReplica(r)
 	waiting.operations = append(waiting.operations, operation{addedAt: rq.now, try: try, fail: fail})
+}
+
+// addLeaseOperation is addOperation with operation.awaitsLease.
+func (rq *requestQueue) addLeaseOperation(r *localReplica, try func() bool, fail func(*meta.Error)) {
+	rq.addOperation(r, try, fail)
+	r.waiting.operations[len(r.waiting.operations)-1].awaitsLease = true
+}
+
+// serveOperations tries the operations of r, and fails those that were added at or before expiredAt.
+func (rq *requestQueue) serveOperations(r *localReplica, expiredAt hlc.Instant) {
+	waiting, keptCount, isServing := r.waiting, 0, rq.availability.isServing(r)
+	operations := waiting.operations
+	for i := range operations {
+		o := &operations[i]
+		switch o.awaitsLease = o.awaitsLease && !isServing; {
+		case !o.awaitsLease && o.try():
+		case o.addedAt <= expiredAt:
+			o.fail(rq.availability.newUnavailableError(r))
+		default:
+			if keptCount++; keptCount <= i {
+				operations[keptCount-1] = *o
+			}
+		}
+	}
+	clear(operations[keptCount:])
+	waiting.operations = operations[:keptCount]
 }
 
 func (rq *requestQueue) failWaiting(r *localReplica, requestErr *meta.Error) {

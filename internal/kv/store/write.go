@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -271,14 +270,13 @@ func (wt *writer) serveWaiting(r *localReplica) {
 	}
 	now, timeout := wt.now, r.getWaitTimeout()
 	isExpired := func(since hlc.Instant) bool { return now.Sub(since) >= timeout || wt.availability.mayBeReplaced(r) }
-	waiting.operations = slices.DeleteFunc(waiting.operations, func(o operation) bool {
-		isDone := o.try()
-		if !isDone && isExpired(o.addedAt) {
-			o.fail(wt.availability.newUnavailableError(r))
-			return true
+	if len(waiting.operations) > 0 {
+		expiredAt := now.Add(-timeout)
+		if wt.availability.mayBeReplaced(r) {
+			expiredAt = now
 		}
-		return isDone
-	})
+		wt.waiting.serveOperations(r, expiredAt)
+	}
 	wt.serveResolutions(r)
 	wt.locks.resumeBlocked(r)
 	isGrowthSlow := false
