@@ -23,6 +23,8 @@ type Batch struct {
 	FavorsTransactions bool
 	// FavorsPausesAndRestores makes most faults of every phase a pause, a suspension, an old disk or a power loss.
 	FavorsPausesAndRestores bool
+	// FavorsLongOutage gives the runs without region outages a machine that misses many writes, which one in ten has anyway.
+	FavorsLongOutage bool
 	// FavorsRegionOutages gives every run the outages of whole regions, which one in ten has anyway.
 	FavorsRegionOutages bool
 	// FavorsStandbys gives every run two replicas per region, and enough nodes for some.

@@ -15,10 +15,10 @@ type parameters struct {
 	zoneCount, readOnlyMachineCount int
 	// togglesReadOnly lets operations turn their region into an ordinary one, and back.
 	togglesReadOnly bool
-	// hasRegionOutages adds the outages of whole regions to each fault phase.
-	hasRegionOutages bool
 	// hasStandbys begins each fault phase with two replicas per region, and togglesStandbys changes that setting during it.
 	hasStandbys, togglesStandbys bool
+	// hasRegionOutages adds the outages of whole regions to each fault phase, and hasLongOutage that of one machine.
+	hasRegionOutages, hasLongOutage bool
 
 	// Ordinary latencies. regionLatency is one way.
 	regionLatency, syncLatency, threadLatency time.Duration

@@ -30,6 +30,7 @@ func main() {
 	flag.BoolVar(&batch.FavorsPausesAndRestores, "pauses-and-restores", false, "make most faults pauses, suspensions, old disks and power losses")
 	flag.BoolVar(&batch.FavorsStandbys, "standbys", false, "give every run two replicas per region")
 	flag.BoolVar(&batch.FavorsRegionOutages, "region-outages", false, "give every run the outages of whole regions")
+	flag.BoolVar(&batch.FavorsLongOutage, "long-outage", false, "make a machine miss many writes, and catch up under faults")
 	flag.StringVar((*string)(&batch.ForcedDisaster), "disaster", "", "end every run without a lasting fault in a recovery of this `kind`: loss (of nodes) or restore (from copies)")
 	isTraced := flag.Bool("trace", false, "run only the first seed, and print its trace")
 	flag.Parse()
