@@ -95,6 +95,19 @@ type RangeLoad struct {
 	RequestsPerSecond uint32
 }
 
+// Usage is how much of one resource the replicas of a node use.
+type Usage struct {
+	Total int64
+	// Highest lists a few of the replicas that use most, in about descending order. It omits those that are not worth a move.
+	Highest []RangeUsage
+}
+
+// RangeUsage is one replica's part of a Usage.
+type RangeUsage struct {
+	RangeID RangeID
+	Amount  int64
+}
+
 // NodeLoad is a node's input to placement decisions.
 type NodeLoad struct {
 	ReplicaCount int
@@ -103,6 +116,8 @@ type NodeLoad struct {
 	RequestsPerSecond uint32
 	// HotRanges lists the busiest leases, in descending order.
 	HotRanges []RangeLoad
+	// Reads counts the keys per second that any replica could have served, and Bytes the size of the replicas.
+	Reads, Bytes Usage
 	// Replicas leave a node with IsDiskLow, and none is added while it has IsBelowPlacementReserve.
 	IsDiskLow, IsBelowPlacementReserve bool
 	// KeptReplicaCount is the number of replicas that stay on a node with IsDiskLow.

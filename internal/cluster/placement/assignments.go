@@ -89,14 +89,14 @@ func (p *planner) addAssignment(group *groupState, assignment meta.Assignment) {
 		}
 	}
 	home := p.findNextHome(group, p.getCopyset(meta.NewVoterSet(assignment.Replicas)), next)
-	p.addRanges(home, next, 1)
-	p.addRanges(group.home, previous, -1)
-	if p.policy.HasStandbys && home.standbys == nil && home != group.home {
+	p.addRanges(group, home, next, 1)
+	p.addRanges(group, group.home, previous, -1)
+	if p.policy.HasStandbys && home.standbys == nil && home != group.home && group.key.extras == nil {
 		home.standbys = selectMembers(subtractNodes(next, home.nodes))
 	}
 	if home != group.home || isCopied {
-		peers := p.selectPeers(home, next)
-		addContacts(p.selectPeers(group.home, previous), peers)
+		peers := p.selectPeers(group, home, next)
+		addContacts(p.selectPeers(group, group.home, previous), peers)
 		addContacts(peers, peers)
 	}
 }
@@ -204,7 +204,7 @@ func chooseLeaseholder(group *groupState, nodes []*nodeState) *nodeState {
 	})
 }
 
-// chooseRange returns a range of group that has no assignment: one that is not hot, or else the least hot.
+// chooseRange returns a range of group that has no assignment: if possible one that is not pinned, and then the least hot.
 // Successive choices are spread over the group, because adjacent ranges tend to be busy together.
 func (p *planner) chooseRange(group *groupState) meta.RangeID {
 	seed := float64(group.freeCount) + float64(group.ranges[len(group.ranges)-1])
@@ -215,10 +215,10 @@ func (p *planner) chooseRange(group *groupState) meta.RangeID {
 		if _, hasAssignment := p.assignedLeaseholders[rangeID]; hasAssignment {
 			continue
 		}
-		if p.hotRanges[rangeID] == 0 {
+		if p.hotRanges[rangeID] == 0 && !p.index.isPinned(rangeID) {
 			return rangeID
 		}
-		if best == 0 || p.hotRanges[rangeID] < p.hotRanges[best] {
+		if best == 0 || cmp.Or(compareTrueFirst(p.index.isPinned(best), p.index.isPinned(rangeID)), cmp.Compare(p.hotRanges[rangeID], p.hotRanges[best])) < 0 {
 			best = rangeID
 		}
 	}

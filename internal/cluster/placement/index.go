@@ -21,6 +21,9 @@ type RangeIndex struct {
 	splitKeys map[meta.RangeID][]byte
 
 	colocations []Colocation
+	// histories has the ranges that reports have listed lately, and loadRound counts the calls of BalanceLoad.
+	histories map[meta.RangeID]*loadHistory
+	loadRound int
 }
 
 // rangeGroup holds the ranges that placement cannot tell apart. It is never empty.
@@ -39,6 +42,8 @@ type groupKey struct {
 	hasLearner      bool
 	leaseholder     meta.NodeID
 	preferredRegion meta.Region
+	// extras is nil unless the group is one range that has extra non-voters.
+	extras *loadHistory
 }
 
 // indexEntry locates a range at group.ranges[position]. group is nil for an unknown range.
@@ -51,7 +56,7 @@ type indexEntry struct {
 func NewRangeIndex(preferences []LeasePreference) *RangeIndex {
 	return &RangeIndex{
 		preferences: preferences, groups: make(map[groupKey]*rangeGroup),
-		bounds: listPreferenceBounds(preferences), splitKeys: make(map[meta.RangeID][]byte),
+		bounds: listPreferenceBounds(preferences), splitKeys: make(map[meta.RangeID][]byte), histories: make(map[meta.RangeID]*loadHistory),
 	}
 }
 
@@ -66,13 +71,21 @@ func (x *RangeIndex) UpdateRange(info meta.RangeInfo) {
 	if splitKey := findMiddleBound(x.bounds, descriptor.Span); splitKey != nil {
 		x.splitKeys[descriptor.RangeID] = splitKey
 	}
+	x.addRange(descriptor.RangeID, key)
+}
+
+// addRange sets key.extras.
+func (x *RangeIndex) addRange(rangeID meta.RangeID, key groupKey) {
+	if key.extras = x.histories[rangeID]; key.extras != nil && len(key.extras.extraRegions) == 0 {
+		key.extras = nil
+	}
 	group := x.groups[key]
 	if group == nil {
 		group = &rangeGroup{key: key}
 		x.groups[key] = group
 	}
-	x.entries.SetValue(descriptor.RangeID, indexEntry{group: group, position: len(group.ranges)})
-	group.ranges = append(group.ranges, descriptor.RangeID)
+	x.entries.SetValue(rangeID, indexEntry{group: group, position: len(group.ranges)})
+	group.ranges = append(group.ranges, rangeID)
 	x.rangeCount++
 }
 
@@ -105,6 +118,11 @@ func findHomeVoters(descriptor *meta.Descriptor) meta.VoterSet {
 
 // RemoveRange forgets a range, if the index has it.
 func (x *RangeIndex) RemoveRange(rangeID meta.RangeID) {
+	delete(x.splitKeys, rangeID)
+	x.removeFromGroup(rangeID)
+}
+
+func (x *RangeIndex) removeFromGroup(rangeID meta.RangeID) {
 	entry := x.entries.GetValue(rangeID)
 	if entry.group == nil {
 		return
@@ -117,7 +135,6 @@ func (x *RangeIndex) RemoveRange(rangeID meta.RangeID) {
 		delete(x.groups, group.key)
 	}
 	x.entries.SetValue(rangeID, indexEntry{})
-	delete(x.splitKeys, rangeID)
 	x.rangeCount--
 }
 

@@ -27,12 +27,17 @@ const (
 // nodeLoads holds each node's requests per second, as of the end of all assignments.
 type nodeLoads map[*nodeState]float64
 
-// BalanceLoad is Plan's counterpart for request rates, with the same contract, to be called once
-// every LoadInterval. It moves hot leases from the busiest nodes, in exchange for cold ones,
-// so that it never makes the lease counts less even, and Plan has nothing to undo.
+// BalanceLoad is Plan's counterpart for request rates and sizes, to be called once every LoadInterval.
+// It has the same contract, except that it records in index what later calls of both must know.
+//
+// It moves hot and large replicas within their regions. It also moves hot leases from the busiest nodes, in exchange
+// for cold ones, so that it never makes the lease counts less even, and Plan has nothing to undo.
 func BalanceLoad(policy ReplicationPolicy, index *RangeIndex, nodes []Node, inFlight []meta.Assignment) []meta.Assignment {
 	p := newPlanner(policy, index, nodes, inFlight)
 	p.colocateRanges()
+	index.recordReports(nodes)
+	defer index.regroupExtras()
+	p.balanceUsage()
 	available := slices.DeleteFunc(slices.Clone(p.members), func(node *nodeState) bool { return !node.isAvailable() })
 	loads := p.estimateLoads(available)
 	totalLoad := 0.0

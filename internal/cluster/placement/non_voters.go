@@ -38,12 +38,17 @@ func (p *planner) countRequiredNonVoters(group *groupState, voters []*nodeState,
 	if voterCount == 0 && !isReadOnly {
 		return 0
 	}
-	return max(0, p.policy.GetReplicasPerRegion()-voterCount)
+	return max(0, p.policy.GetReplicasPerRegion()-voterCount) + group.key.extras.countExtras(name)
+}
+
+// hasMemberNonVoters reports whether the ranges of group may need non-voters in the regions that vote.
+func (p *planner) hasMemberNonVoters(group *groupState) bool {
+	return p.policy.HasStandbys || group.key.extras != nil
 }
 
 // listNonVoterRegions returns the regions in which a range of group may need non-voters. The read-only ones come last.
 func (p *planner) listNonVoterRegions(group *groupState) []meta.Region {
-	if !p.policy.HasStandbys {
+	if !p.hasMemberNonVoters(group) {
 		return p.readOnlyRegions
 	}
 	return append(slices.DeleteFunc(slices.Clone(p.votingRegions), func(name meta.Region) bool { return !hasRegion(group.copyset.nodes, name) }), p.readOnlyRegions...)
@@ -107,7 +112,7 @@ func (p *planner) planRegionNonVoter(group *groupState, nonVoters []*nodeState, 
 // canRepairNonVoters reports whether group has a surplus non-voter, or needs one that a node can take.
 func (p *planner) canRepairNonVoters(group *groupState) bool {
 	replicas := group.listReplicas()
-	canAdd := func(node *nodeState) bool { return p.canTakeNonVoter(node) && !slices.Contains(replicas, node) }
+	canAdd := func(node *nodeState) bool { return p.canTakeNonVoter(group, node) && !slices.Contains(replicas, node) }
 	for _, name := range p.listNonVoterRegions(group) {
 		keptCount := countFunc(selectRegion(group.nonVoters, name), canKeepNonVoter)
 		if keptCount < p.countRequiredNonVoters(group, group.copyset.nodes, name) && slices.ContainsFunc(p.listRegionNodes(name), canAdd) {
@@ -144,6 +149,7 @@ func (p *planner) dropSurplusNonVoters(group *groupState) (kept []*nodeState) {
 	slices.SortStableFunc(ranked, func(a, b *nodeState) int {
 		return cmp.Or(compareTrueFirst(a.isActive(), b.isActive()),
 			compareTrueFirst(slices.Contains(group.home.nodes, a), slices.Contains(group.home.nodes, b)),
+			compareTrueFirst(slices.Contains(group.home.standbys, a), slices.Contains(group.home.standbys, b)),
 			compareTrueFirst(hasOwnZone(a, replicas), hasOwnZone(b, replicas)))
 	})
 	for _, node := range ranked {
@@ -205,8 +211,9 @@ func (p *planner) chooseNonVoter(group *groupState, nonVoters []*nodeState, name
 	}
 	var best nonVoterCandidate
 	members := selectMembers(others)
+	isExtra := group.key.extras.countExtras(name) > 0 && len(selectRegion(others, name)) >= p.policy.GetReplicasPerRegion()
 	for _, node := range nodes {
-		if node == current || !p.canTakeNonVoter(node) || slices.Contains(others, node) {
+		if node == current || !p.canTakeNonVoter(group, node) || slices.Contains(others, node) {
 			continue
 		}
 		candidate := nonVoterCandidate{node: node, hasOwnZone: hasOwnZone(node, others), cost: (float64(node.nonVoterCount) + 0.5) / evenCount}
@@ -215,6 +222,10 @@ func (p *planner) chooseNonVoter(group *groupState, nonVoters []*nodeState, name
 			continue
 		}
 		switch {
+		case isExtra && node.isMember() && !isWithinPeerLimits(append(members, node)):
+			continue
+		case isExtra:
+			candidate.hasOwnZone, candidate.cost = true, float64(node.Load.Reads.Total)
 		case node.Record.IsReadOnly:
 			// A node that is filled with the ranges of one voter has no more peers than that voter.
 			candidate.isPreferred = float64(node.nonVoterCount) < evenCount && node.firstVoters[group.copyset.getFirstVoter()]
@@ -239,7 +250,7 @@ func (p *planner) chooseNonVoter(group *groupState, nonVoters []*nodeState, name
 
 // mayImproveNonVoter reports whether another node may be better than current for a non-voter of group, beside the replicas on others.
 func (p *planner) mayImproveNonVoter(group *groupState, current *nodeState, others []*nodeState) bool {
-	if !current.Record.IsReadOnly && (group.isAwayFromHome() || !group.copyset.isValid || group.isRetiring) {
+	if !group.hasUnpinnedRange() || !current.Record.IsReadOnly && (group.isAwayFromHome() || !group.copyset.isValid || group.isRetiring) {
 		return false
 	}
 	return float64(current.nonVoterCount) > p.getEvenNonVoterCount(current.Record.Region) || !hasOwnZone(current, others)
@@ -263,8 +274,8 @@ func improvesBalance(sourceCount, targetCount int, evenCount float64) bool {
 }
 
 // canTakeNonVoter omits a returning member. The nodes of a region start at different moments, and the first would get the standbys of the others.
-func (p *planner) canTakeNonVoter(node *nodeState) bool {
-	return node.isActive() && node.hasSpace() && (node.Record.IsReadOnly || p.policy.HasStandbys && !node.IsReturning)
+func (p *planner) canTakeNonVoter(group *groupState, node *nodeState) bool {
+	return node.isActive() && node.hasSpace() && (node.Record.IsReadOnly || p.hasMemberNonVoters(group) && !node.IsReturning)
 }
 
 // getFirstVoter returns the node of the copyset whose region is first by name.
@@ -292,6 +303,6 @@ func (p *planner) canChangeNonVoters(group *groupState, assignment meta.Assignme
 	return !slices.ContainsFunc(assignment.NonVoters, func(nodeID meta.NodeID) bool {
 		node := p.getNode(nodeID)
 		hasReplica := slices.Contains(group.nonVoters, node) || p.policy.HasStandbys && slices.Contains(group.copyset.nodes, node)
-		return !hasReplica && !p.canTakeNonVoter(node)
+		return !hasReplica && !p.canTakeNonVoter(group, node)
 	})
 }

@@ -28,13 +28,16 @@ type ReplicationPolicy struct {
 	CanExpand bool
 	// HasStandbys gives a range a non-voter in each region in which it has only one other replica; see standbys.go.
 	HasStandbys bool
+	// CanAddExtras lets a hot range get further non-voters; see extras.go.
+	CanAddExtras bool
 }
 
 // NewReplicationPolicy returns the policy of a cluster with activeVersion.
 func NewReplicationPolicy(activeVersion clusterversion.Version, replicasPerRegion int) ReplicationPolicy {
 	return ReplicationPolicy{
-		CanExpand:   activeVersion >= clusterversion.ExpandedRanges,
-		HasStandbys: activeVersion >= clusterversion.Standbys && replicasPerRegion > 1,
+		CanExpand:    activeVersion >= clusterversion.ExpandedRanges,
+		HasStandbys:  activeVersion >= clusterversion.Standbys && replicasPerRegion > 1,
+		CanAddExtras: activeVersion >= clusterversion.Standbys,
 	}
 }
 

@@ -219,7 +219,8 @@ func (p *planner) findMovableGroup(m move) *groupState {
 	}
 	var best *groupState
 	for _, group := range m.source.groups {
-		if p.canSendReplica(group) && p.isPreferenceMet(group, m.target) && !group.isAwayFromHome() && p.canAddStandbys(group, m.standbys) && m.isGainFor(group) &&
+		isFree := group.hasUnpinnedRange() || m.source.isRetiring
+		if p.canSendReplica(group) && p.isPreferenceMet(group, m.target) && !group.isAwayFromHome() && isFree && p.canAddStandbys(group, m.standbys) && m.isGainFor(group) &&
 			(best == nil || group.leaseholder.leaseCount > best.leaseholder.leaseCount) {
 			best = group
 		}

@@ -75,7 +75,7 @@ func (g *groupState) replaceStandbys(standbys []*nodeState) []*nodeState {
 // canAddStandbys reports whether a range of group can get those of standbys that it lacks now.
 func (p *planner) canAddStandbys(group *groupState, standbys []*nodeState) bool {
 	return !slices.ContainsFunc(standbys, func(node *nodeState) bool {
-		return !group.hasReplicaOn(node) && (!p.canTakeNonVoter(node) || node.snapshotsReceived >= node.getAssignmentLimit())
+		return !group.hasReplicaOn(node) && (!p.canTakeNonVoter(group, node) || node.snapshotsReceived >= node.getAssignmentLimit())
 	})
 }
 

@@ -97,6 +97,8 @@ type groupState struct {
 	nonVoters     []*nodeState
 	// freeCount is the number of ranges that have no assignment.
 	freeCount int
+	// pinnedCount of the ranges have been placed by their reads or bytes, so the balance of the counts leaves them alone.
+	pinnedCount int
 	// isRetiring is true if the ranges move to other nodes, to free a node of a peer.
 	isRetiring bool
 }
@@ -120,6 +122,11 @@ func newPlanner(policy ReplicationPolicy, index *RangeIndex, nodes []Node, inFli
 	}
 	for _, set := range p.copysets {
 		set.outage = p.findOutageShape(set)
+	}
+	for rangeID, history := range index.histories {
+		if group := p.findGroup(rangeID); group != nil && history.isPinned {
+			group.pinnedCount++
+		}
 	}
 	for _, assignment := range inFlight {
 		if group := p.findGroup(assignment.RangeID); group != nil && p.isAssignmentPending(group, assignment) {
@@ -189,8 +196,8 @@ func (p *planner) addGroup(group *rangeGroup) {
 	if p.policy.HasStandbys && group.key.homeVoters != "" && p.getCopyset(group.key.homeVoters).isValid {
 		state.home = p.getCopyset(group.key.homeVoters)
 	}
-	p.addRanges(state.home, state.listReplicas(), len(group.ranges))
-	peers := p.selectPeers(state.home, state.listReplicas())
+	p.addRanges(state, state.home, state.listReplicas(), len(group.ranges))
+	peers := p.selectPeers(state, state.home, state.listReplicas())
 	addContacts(peers, peers)
 	state.leaseholder.leaseCount += len(group.ranges)
 }
@@ -203,6 +210,9 @@ func (g *groupState) listReplicas() []*nodeState {
 func (g *groupState) hasReplicaOn(node *nodeState) bool {
 	return slices.Contains(g.copyset.nodes, node) || slices.Contains(g.nonVoters, node)
 }
+
+// hasUnpinnedRange may be false although the pinned ranges have assignments, and another has none.
+func (g *groupState) hasUnpinnedRange() bool { return g.freeCount > g.pinnedCount }
 
 func (p *planner) getNodes(nodeIDs []meta.NodeID) (nodes []*nodeState) {
 	for _, nodeID := range nodeIDs {
@@ -254,19 +264,19 @@ func (p *planner) isValidCopyset(nodes []*nodeState) bool {
 		!slices.ContainsFunc(nodes, func(node *nodeState) bool { return !node.isMember() })
 }
 
-// addRanges counts delta more ranges whose home is c, and whose replicas of any role are on replicas.
-func (p *planner) addRanges(c *copysetState, replicas []*nodeState, delta int) {
+// addRanges counts delta more ranges of group whose home is c, and whose replicas of any role are on replicas.
+func (p *planner) addRanges(group *groupState, c *copysetState, replicas []*nodeState, delta int) {
 	c.rangeCount += delta
 	for _, node := range c.nodes {
 		node.replicaCount += delta
 	}
 	c.addNonVoters(replicas, delta)
-	addLinks(p.selectPeers(c, replicas), delta)
+	addLinks(p.selectPeers(group, c, replicas), delta)
 }
 
 // selectPeers returns those replicas of a range that count as peers. Standbys that are about to be removed do not.
-func (p *planner) selectPeers(home *copysetState, replicas []*nodeState) []*nodeState {
-	if !p.policy.HasStandbys {
+func (p *planner) selectPeers(group *groupState, home *copysetState, replicas []*nodeState) []*nodeState {
+	if !p.hasMemberNonVoters(group) {
 		return home.nodes
 	}
 	return slices.DeleteFunc(slices.Clone(replicas), func(node *nodeState) bool { return node.Record.IsReadOnly })

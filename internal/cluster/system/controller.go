@@ -33,7 +33,9 @@ type controller struct {
 	colocations []placement.Colocation
 	assignments []meta.Assignment
 	deliveries  map[meta.RangeID]delivery
-	meter       placement.AssignmentMeter
+	// hasBalancedLoad is true if it may have changed the extra non-voters that the next run places.
+	hasBalancedLoad bool
+	meter           placement.AssignmentMeter
 }
 
 type delivery struct {
@@ -64,7 +66,7 @@ func (c *controller) handleTick(now hlc.Instant) {
 	colocations := c.merges.advanceMerges(now)
 	isRebuild, isLoadDue := c.index == nil || c.needsRebuild || c.hasChangedPreferences(), c.isLoadBalancingDue(now)
 	policy := l.state.getReplicationPolicy()
-	isUnchanged := len(c.changes) == 0 && policy == c.policy && slices.Equal(colocations, c.colocations)
+	isUnchanged := len(c.changes) == 0 && !c.hasBalancedLoad && policy == c.policy && slices.Equal(colocations, c.colocations)
 	if !isRebuild && !isLoadDue && isUnchanged && len(c.assignments) == 0 && !c.hasChangedNodes() {
 		return
 	}
@@ -76,7 +78,7 @@ func (c *controller) handleTick(now hlc.Instant) {
 		c.nodes[i] = c.describeNode(node)
 	}
 	index, nodes, assignments, changes := c.index, c.nodes, c.assignments, c.changes
-	c.policy, c.colocations = policy, colocations
+	c.policy, c.colocations, c.hasBalancedLoad = policy, colocations, isLoadDue
 	snapshot := l.publishedDirectory.Load()
 	c.isRunning, c.changes, c.needsRebuild = true, nil, false
 	l.Executor.Go(func() {
@@ -112,13 +114,13 @@ func (s *state) getReplicationPolicy() placement.ReplicationPolicy {
 	return placement.NewReplicationPolicy(s.activeVersion, s.getSettings().GetReplicasPerRegion())
 }
 
-// isLoadBalancingDue is true once per placement.LoadInterval, unless no node has a hot range.
+// isLoadBalancingDue is true once per placement.LoadInterval, unless no range is hot or large, or has been lately.
 func (c *controller) isLoadBalancingDue(now hlc.Instant) bool {
 	if now < c.nextLoadBalancing {
 		return false
 	}
 	c.nextLoadBalancing = now.Add(placement.LoadInterval)
-	return slices.ContainsFunc(c.leader.sessions, func(s *session) bool { return len(s.hints.hotRanges) > 0 })
+	return c.index != nil && c.index.HasLoadHistory() || slices.ContainsFunc(c.leader.sessions, func(s *session) bool { return s.hints.hasMovableLoad() })
 }
 
 func (c *controller) describeNode(node *nodeState) placement.Node {

@@ -12,6 +12,7 @@ import (
 // placementHints are the part of a node's meta.NodeLoad that only the leader needs, so they are not logged.
 type placementHints struct {
 	hotRanges               []meta.RangeLoad
+	reads, bytes            meta.Usage
 	isBelowPlacementReserve bool
 	keptReplicaCount        int
 	awaitedNodes            []meta.NodeID
@@ -24,12 +25,13 @@ type placementHints struct {
 func newPlacementHints(load meta.NodeLoad, degradation *peerhealth.Degradation) placementHints {
 	return placementHints{
 		hotRanges: slices.Clone(load.HotRanges), awaitedNodes: load.AwaitedNodes, isBelowPlacementReserve: load.IsBelowPlacementReserve,
-		keptReplicaCount: load.KeptReplicaCount, degradation: degradation, health: load.Health,
+		keptReplicaCount: load.KeptReplicaCount, degradation: degradation, health: load.Health, reads: load.Reads, bytes: load.Bytes,
 	}
 }
 
 func (h *placementHints) addToLoad(load *meta.NodeLoad) {
 	load.AwaitedNodes, load.Health, load.KeptReplicaCount = h.awaitedNodes, h.health, h.keptReplicaCount
+	load.Reads, load.Bytes = h.reads, h.bytes
 	load.HotRanges, load.IsBelowPlacementReserve, load.IsDegraded = h.hotRanges, h.isBelowPlacementReserve, h.degradation != nil
 }
 
@@ -38,6 +40,8 @@ func (h *placementHints) toProto() *controlv1.PlacementHints {
 		HotRanges: wire.ConvertList(h.hotRanges, func(load meta.RangeLoad) *controlv1.PlacementHints_RangeLoad {
 			return &controlv1.PlacementHints_RangeLoad{RangeId: uint64(load.RangeID), RequestsPerSecond: load.RequestsPerSecond}
 		}),
+		Reads:                   convertUsage(h.reads),
+		Bytes:                   convertUsage(h.bytes),
 		IsBelowPlacementReserve: h.isBelowPlacementReserve,
 		KeptReplicaCount:        uint32(h.keptReplicaCount),
 		AwaitedNodes:            wire.ConvertInts[uint32](h.awaitedNodes),
@@ -53,6 +57,8 @@ func parsePlacementHints(v *wire.Validator, m *controlv1.PlacementHints) placeme
 		hotRanges: wire.ConvertList(m.GetHotRanges(), func(load *controlv1.PlacementHints_RangeLoad) meta.RangeLoad {
 			return meta.RangeLoad{RangeID: meta.RangeID(load.GetRangeId()), RequestsPerSecond: load.GetRequestsPerSecond()}
 		}),
+		reads:                   parseUsage(m.GetReads()),
+		bytes:                   parseUsage(m.GetBytes()),
 		isBelowPlacementReserve: m.GetIsBelowPlacementReserve(),
 		keptReplicaCount:        int(m.GetKeptReplicaCount()),
 		awaitedNodes:            wire.ParseList(v, m.GetAwaitedNodes(), parseNodeID),
@@ -63,6 +69,29 @@ func parsePlacementHints(v *wire.Validator, m *controlv1.PlacementHints) placeme
 			WritableRanges: wire.ConvertInts[meta.RangeID](m.GetWritableRanges()),
 		},
 		isReceived: true,
+	}
+}
+
+// hasMovableLoad reports whether the node lists a lease or a replica that placement.BalanceLoad may move.
+func (h *placementHints) hasMovableLoad() bool {
+	return len(h.hotRanges)+len(h.reads.Highest)+len(h.bytes.Highest) > 0
+}
+
+func convertUsage(usage meta.Usage) *controlv1.PlacementHints_Usage {
+	return &controlv1.PlacementHints_Usage{
+		Total: usage.Total,
+		Highest: wire.ConvertList(usage.Highest, func(entry meta.RangeUsage) *controlv1.PlacementHints_RangeUsage {
+			return &controlv1.PlacementHints_RangeUsage{RangeId: uint64(entry.RangeID), Amount: entry.Amount}
+		}),
+	}
+}
+
+func parseUsage(m *controlv1.PlacementHints_Usage) meta.Usage {
+	return meta.Usage{
+		Total: m.GetTotal(),
+		Highest: wire.ConvertList(m.GetHighest(), func(entry *controlv1.PlacementHints_RangeUsage) meta.RangeUsage {
+			return meta.RangeUsage{RangeID: meta.RangeID(entry.GetRangeId()), Amount: entry.GetAmount()}
+		}),
 	}
 }
 

@@ -23,7 +23,7 @@ type Replicas[R any] interface {
 	NewNoReplicaError(rangeID meta.RangeID) *meta.Error
 	NewMismatchError(info meta.RangeInfo) *meta.Error
 	// CountRead follows each successful Read. AddSample follows one in Config.SampleInterval of the reads of ReadPoints.
-	CountRead(replica *R, key []byte)
+	CountRead(replica *R, read *meta.Read)
 	AddSample(replica *R, key []byte)
 	// ReportFailure takes an error of the storage, which is fatal to the node.
 	ReportFailure(err error)
@@ -115,7 +115,7 @@ func (rd *Reader[R]) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult
 	if slices.ContainsFunc(addedViews, (*readview.View[R]).IsReplaced) {
 		return meta.ReadResult{}, rd.replicas.NewMismatchError(before.Info)
 	}
-	rd.replicas.CountRead(r, read.GetFirstKey())
+	rd.replicas.CountRead(r, read)
 	result = rd.newReadResult(before, result.Timestamp)
 	result.ResumeKey, result.Count = resumeKey, rowCount
 	result.IsFromOtherRange = read.RangeID != 0 && read.RangeID != before.Info.Descriptor.RangeID

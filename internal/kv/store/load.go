@@ -14,7 +14,7 @@ const (
 	// loadWindow is the period over which request rates are measured.
 	loadWindow = 5 * time.Second
 	// Load is counted in reads. A write costs its leaseholder about as much as eight.
-	readLoadUnits, writeLoadUnits = 1, 8
+	writeLoadUnits = 8
 	// unitsPerSample is the load between two sampled keys of a replica.
 	unitsPerSample = 2048
 	maxSampledKeys = 32
@@ -26,6 +26,7 @@ type loadMeter struct {
 	*environment
 	splitter     *splitter
 	mergeReports *mergeReporter
+	usage        usageMeter
 
 	windowStart hlc.Instant
 	// busy lists the leaders that have had requests in this window.
@@ -59,11 +60,14 @@ func (lm *loadMeter) countLeaseholderRequest(r *localReplica) {
 	}
 }
 
+// rollLoadWindow runs once per closing interval.
 func (lm *loadMeter) rollLoadWindow() {
+	lm.usage.advanceSizeSweep()
 	elapsed := lm.now.Sub(lm.windowStart)
 	if elapsed < loadWindow {
 		return
 	}
+	lm.usage.finishWindow(elapsed)
 	getRate := func(count uint32) uint32 { return uint32(float64(count) / elapsed.Seconds()) }
 	slices.SortStableFunc(lm.busy, func(a, b busyLease) int { return cmp.Compare(b.leader.requestCount, a.leader.requestCount) })
 	var totalCount uint32
@@ -86,6 +90,8 @@ func (s *Store) GetLoad() meta.NodeLoad {
 		RequestsPerSecond:       s.load.requestsPerSecond,
 		AwaitedNodes:            s.checks.absentVerifiers,
 		HotRanges:               s.load.hotRanges,
+		Reads:                   s.load.usage.reads,
+		Bytes:                   s.load.usage.bytes,
 		IsDiskLow:               s.health.detector.IsDiskLow,
 		KeptReplicaCount:        s.health.relief.keptReplicaCount,
 		IsBelowPlacementReserve: s.health.isBelowPlacementReserve(),
@@ -93,17 +99,37 @@ func (s *Store) GetLoad() meta.NodeLoad {
 	}
 }
 
-// sampleLoad counts a request, and passes on the key of every few thousandth. It is safe for concurrent use.
-func (lm *loadMeter) sampleLoad(r *localReplica, key []byte, units uint32) {
-	if r.loadUnits.Add(units)%unitsPerSample < units {
-		lm.postSample(r, key)
+// sampleWrite counts a write, and samples the key of every few hundredth.
+func (lm *loadMeter) sampleWrite(r *localReplica, key []byte) {
+	if r.loadUnits.Add(writeLoadUnits)%unitsPerSample < writeLoadUnits {
+		sample := bytes.Clone(key)
+		lm.postTask(func() { lm.addSample(r, sample) })
 	}
 }
 
-// postSample counts unitsPerSample of load at key. It is safe for concurrent use.
-func (lm *loadMeter) postSample(r *localReplica, key []byte) {
+// sampleRead counts each key of a get, or a scan as one, and samples every few thousandth. It is safe for concurrent use.
+func (lm *loadMeter) sampleRead(r *localReplica, read *meta.Read) {
+	keyCount := max(len(read.Keys), 1)
+	previousUnits := r.loadUnits.Add(uint32(keyCount)) - uint32(keyCount)
+	for count := int(unitsPerSample - previousUnits%unitsPerSample); count <= keyCount; count += unitsPerSample {
+		if keyCount == 1 {
+			lm.postReadSample(r, read.GetFirstKey())
+		} else {
+			// The key at count would always be the same one, if keyCount divides unitsPerSample.
+			const goldenRatio32 = 0x9e3779b9
+			fraction := (previousUnits + uint32(count)) / unitsPerSample * goldenRatio32
+			lm.postReadSample(r, read.Keys[uint64(fraction)*uint64(keyCount)>>32])
+		}
+	}
+}
+
+// postReadSample counts unitsPerSample reads of key. It is safe for concurrent use.
+func (lm *loadMeter) postReadSample(r *localReplica, key []byte) {
 	sample := bytes.Clone(key)
-	lm.postTask(func() { lm.addSample(r, sample) })
+	lm.postTask(func() {
+		lm.usage.countReads(r, unitsPerSample)
+		lm.addSample(r, sample)
+	})
 }
 
 func (lm *loadMeter) addSample(r *localReplica, key []byte) {

@@ -43,7 +43,7 @@ func (p *parts) connectSplitParts(env *environment) {
 		environment: env, replicas: &p.replicas, scheduler: &p.scheduler, health: &p.health, peers: &p.peers,
 		availability: &p.availability, outboxes: &p.outboxes, proposer: &p.proposer, splitter: &p.splitter,
 	}
-	p.load = loadMeter{environment: env, mergeReports: &p.mergeReports, splitter: &p.splitter}
+	p.load = loadMeter{environment: env, mergeReports: &p.mergeReports, splitter: &p.splitter, usage: usageMeter{environment: env, replicas: &p.replicas}}
 }
 
 // readParts serve reads, and close timestamps on demand.

@@ -38,11 +38,9 @@ func (rd *replicaReader) NewMismatchError(info meta.RangeInfo) *meta.Error {
 	return rd.replicas.newMismatchError(info)
 }
 
-func (rd *replicaReader) CountRead(r *localReplica, key []byte) {
-	rd.load.sampleLoad(r, key, readLoadUnits)
-}
+func (rd *replicaReader) CountRead(r *localReplica, read *meta.Read) { rd.load.sampleRead(r, read) }
 
-func (rd *replicaReader) AddSample(r *localReplica, key []byte) { rd.load.postSample(r, key) }
+func (rd *replicaReader) AddSample(r *localReplica, key []byte) { rd.load.postReadSample(r, key) }
 
 func (rd *replicaReader) ReportFailure(err error) { rd.postTask(func() { rd.recordFatalError(err) }) }
 

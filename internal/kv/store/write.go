@@ -186,7 +186,7 @@ func (wt *writer) proposeWrites(r *localReplica, writes []pendingWrite) []pendin
 		writes[stampedCount] = pending
 		stampedCount++
 		wt.load.countLeaseholderRequest(r)
-		wt.load.sampleLoad(r, pending.write.Key, writeLoadUnits)
+		wt.load.sampleWrite(r, pending.write.Key)
 		if wt.faults.HoldDuration > 0 && bytes.Equal(pending.write.Key, wt.faults.HoldKey) {
 			r.heldUntil = wt.now.Add(wt.faults.HoldDuration)
 		}

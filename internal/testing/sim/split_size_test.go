@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
-	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 // Each split halves the estimate of the first range's size, although it takes none of its rows.
@@ -155,7 +153,7 @@ type discardingRowWriter struct{}
 
 func (discardingRowWriter) WriteRow(_, _ []byte, _, _ hlc.Timestamp) {}
 
-func TestKnownIssueMultiKeyGetsSplitNoRange(t *testing.T) {
+func TestMultiKeyGetsSplitTheirRange(t *testing.T) {
 	t.Parallel()
 	const stepCount, getsPerStep, keysPerGet = 60, 300, 8
 	p := newParameters(3)
@@ -172,11 +170,7 @@ func TestKnownIssueMultiKeyGetsSplitNoRange(t *testing.T) {
 			}
 			s.runFor(100 * time.Millisecond)
 		}
-		var violation error
-		if len(s.listRanges()) == 1 {
-			violation = errors.New("the range has not split")
-		}
-		testkit.RequireKnownIssue(t, violation)
+		oracle.Require(len(s.listRanges()) > 1, "the range has not split")
 	})
 }
 

@@ -609,6 +609,8 @@ type PlacementHints struct {
 	Faults                  []*PlacementHints_FaultyRanges `protobuf:"bytes,6,rep,name=faults,proto3" json:"faults,omitempty"`
 	WritableRanges          []uint64                       `protobuf:"varint,7,rep,packed,name=writable_ranges,json=writableRanges,proto3" json:"writable_ranges,omitempty"`
 	KeptReplicaCount        uint32                         `protobuf:"varint,8,opt,name=kept_replica_count,json=keptReplicaCount,proto3" json:"kept_replica_count,omitempty"`
+	Reads                   *PlacementHints_Usage          `protobuf:"bytes,9,opt,name=reads,proto3" json:"reads,omitempty"`
+	Bytes                   *PlacementHints_Usage          `protobuf:"bytes,10,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -697,6 +699,20 @@ func (x *PlacementHints) GetKeptReplicaCount() uint32 {
 		return x.KeptReplicaCount
 	}
 	return 0
+}
+
+func (x *PlacementHints) GetReads() *PlacementHints_Usage {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
+func (x *PlacementHints) GetBytes() *PlacementHints_Usage {
+	if x != nil {
+		return x.Bytes
+	}
+	return nil
 }
 
 type Degradation struct {
@@ -1911,6 +1927,110 @@ func (x *PlacementHints_FaultyRanges) GetRangeCount() uint32 {
 	return 0
 }
 
+type PlacementHints_RangeUsage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RangeId       uint64                 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	Amount        int64                  `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlacementHints_RangeUsage) Reset() {
+	*x = PlacementHints_RangeUsage{}
+	mi := &file_tidemark_control_v1_agent_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlacementHints_RangeUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlacementHints_RangeUsage) ProtoMessage() {}
+
+func (x *PlacementHints_RangeUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_tidemark_control_v1_agent_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlacementHints_RangeUsage.ProtoReflect.Descriptor instead.
+func (*PlacementHints_RangeUsage) Descriptor() ([]byte, []int) {
+	return file_tidemark_control_v1_agent_proto_rawDescGZIP(), []int{6, 2}
+}
+
+func (x *PlacementHints_RangeUsage) GetRangeId() uint64 {
+	if x != nil {
+		return x.RangeId
+	}
+	return 0
+}
+
+func (x *PlacementHints_RangeUsage) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+type PlacementHints_Usage struct {
+	state         protoimpl.MessageState       `protogen:"open.v1"`
+	Total         int64                        `protobuf:"varint,1,opt,name=total,proto3" json:"total,omitempty"`
+	Highest       []*PlacementHints_RangeUsage `protobuf:"bytes,2,rep,name=highest,proto3" json:"highest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlacementHints_Usage) Reset() {
+	*x = PlacementHints_Usage{}
+	mi := &file_tidemark_control_v1_agent_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlacementHints_Usage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlacementHints_Usage) ProtoMessage() {}
+
+func (x *PlacementHints_Usage) ProtoReflect() protoreflect.Message {
+	mi := &file_tidemark_control_v1_agent_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlacementHints_Usage.ProtoReflect.Descriptor instead.
+func (*PlacementHints_Usage) Descriptor() ([]byte, []int) {
+	return file_tidemark_control_v1_agent_proto_rawDescGZIP(), []int{6, 3}
+}
+
+func (x *PlacementHints_Usage) GetTotal() int64 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
+func (x *PlacementHints_Usage) GetHighest() []*PlacementHints_RangeUsage {
+	if x != nil {
+		return x.Highest
+	}
+	return nil
+}
+
 var File_tidemark_control_v1_agent_proto protoreflect.FileDescriptor
 
 const file_tidemark_control_v1_agent_proto_rawDesc = "" +
@@ -1978,7 +2098,7 @@ const file_tidemark_control_v1_agent_proto_rawDesc = "" +
 	"\vlast_expiry\x18\x03 \x01(\x10R\n" +
 	"lastExpiry\x12'\n" +
 	"\x0fretention_nanos\x18\x04 \x01(\x03R\x0eretentionNanos\x120\n" +
-	"\x14flag_retention_nanos\x18\x05 \x01(\x03R\x12flagRetentionNanos\"\xff\x04\n" +
+	"\x14flag_retention_nanos\x18\x05 \x01(\x03R\x12flagRetentionNanos\"\xab\a\n" +
 	"\x0ePlacementHints\x12L\n" +
 	"\n" +
 	"hot_ranges\x18\x01 \x03(\v2-.tidemark.control.v1.PlacementHints.RangeLoadR\thotRanges\x12;\n" +
@@ -1988,7 +2108,10 @@ const file_tidemark_control_v1_agent_proto_rawDesc = "" +
 	"\fsilent_peers\x18\x05 \x03(\rR\vsilentPeers\x12H\n" +
 	"\x06faults\x18\x06 \x03(\v20.tidemark.control.v1.PlacementHints.FaultyRangesR\x06faults\x12'\n" +
 	"\x0fwritable_ranges\x18\a \x03(\x04R\x0ewritableRanges\x12,\n" +
-	"\x12kept_replica_count\x18\b \x01(\rR\x10keptReplicaCount\x1aV\n" +
+	"\x12kept_replica_count\x18\b \x01(\rR\x10keptReplicaCount\x12?\n" +
+	"\x05reads\x18\t \x01(\v2).tidemark.control.v1.PlacementHints.UsageR\x05reads\x12?\n" +
+	"\x05bytes\x18\n" +
+	" \x01(\v2).tidemark.control.v1.PlacementHints.UsageR\x05bytes\x1aV\n" +
 	"\tRangeLoad\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12.\n" +
 	"\x13requests_per_second\x18\x02 \x01(\rR\x11requestsPerSecond\x1a]\n" +
@@ -1996,7 +2119,14 @@ const file_tidemark_control_v1_agent_proto_rawDesc = "" +
 	"\x06voters\x18\x01 \x03(\rR\x06voters\x12\x14\n" +
 	"\x05fault\x18\x02 \x01(\rR\x05fault\x12\x1f\n" +
 	"\vrange_count\x18\x03 \x01(\rR\n" +
-	"rangeCount\"\xbc\x01\n" +
+	"rangeCount\x1a?\n" +
+	"\n" +
+	"RangeUsage\x12\x19\n" +
+	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x16\n" +
+	"\x06amount\x18\x02 \x01(\x03R\x06amount\x1ag\n" +
+	"\x05Usage\x12\x14\n" +
+	"\x05total\x18\x01 \x01(\x03R\x05total\x12H\n" +
+	"\ahighest\x18\x02 \x03(\v2..tidemark.control.v1.PlacementHints.RangeUsageR\ahighest\"\xbc\x01\n" +
 	"\vDegradation\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\rR\x05cause\x12%\n" +
 	"\x0emeasured_nanos\x18\x02 \x01(\x03R\rmeasuredNanos\x12*\n" +
@@ -2129,7 +2259,7 @@ func file_tidemark_control_v1_agent_proto_rawDescGZIP() []byte {
 	return file_tidemark_control_v1_agent_proto_rawDescData
 }
 
-var file_tidemark_control_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_tidemark_control_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_tidemark_control_v1_agent_proto_goTypes = []any{
 	(*AgentRequest)(nil),                // 0: tidemark.control.v1.AgentRequest
 	(*HeartbeatRequest)(nil),            // 1: tidemark.control.v1.HeartbeatRequest
@@ -2152,8 +2282,10 @@ var file_tidemark_control_v1_agent_proto_goTypes = []any{
 	(*MergeOrder)(nil),                  // 18: tidemark.control.v1.MergeOrder
 	(*PlacementHints_RangeLoad)(nil),    // 19: tidemark.control.v1.PlacementHints.RangeLoad
 	(*PlacementHints_FaultyRanges)(nil), // 20: tidemark.control.v1.PlacementHints.FaultyRanges
-	(*v1.VersionRange)(nil),             // 21: tidemark.v1.VersionRange
-	(*v1.TimeRestart)(nil),              // 22: tidemark.v1.TimeRestart
+	(*PlacementHints_RangeUsage)(nil),   // 21: tidemark.control.v1.PlacementHints.RangeUsage
+	(*PlacementHints_Usage)(nil),        // 22: tidemark.control.v1.PlacementHints.Usage
+	(*v1.VersionRange)(nil),             // 23: tidemark.v1.VersionRange
+	(*v1.TimeRestart)(nil),              // 24: tidemark.v1.TimeRestart
 }
 var file_tidemark_control_v1_agent_proto_depIdxs = []int32{
 	1,  // 0: tidemark.control.v1.AgentRequest.heartbeat:type_name -> tidemark.control.v1.HeartbeatRequest
@@ -2164,26 +2296,29 @@ var file_tidemark_control_v1_agent_proto_depIdxs = []int32{
 	5,  // 5: tidemark.control.v1.HeartbeatRequest.collection:type_name -> tidemark.control.v1.CollectionReport
 	6,  // 6: tidemark.control.v1.HeartbeatRequest.hints:type_name -> tidemark.control.v1.PlacementHints
 	8,  // 7: tidemark.control.v1.HeartbeatRequest.epoch_ends:type_name -> tidemark.control.v1.EpochEndRequest
-	21, // 8: tidemark.control.v1.Heartbeat.versions:type_name -> tidemark.v1.VersionRange
+	23, // 8: tidemark.control.v1.Heartbeat.versions:type_name -> tidemark.v1.VersionRange
 	19, // 9: tidemark.control.v1.PlacementHints.hot_ranges:type_name -> tidemark.control.v1.PlacementHints.RangeLoad
 	7,  // 10: tidemark.control.v1.PlacementHints.degradation:type_name -> tidemark.control.v1.Degradation
 	20, // 11: tidemark.control.v1.PlacementHints.faults:type_name -> tidemark.control.v1.PlacementHints.FaultyRanges
-	10, // 12: tidemark.control.v1.DirectoryBatch.update:type_name -> tidemark.control.v1.DirectoryUpdate
-	17, // 13: tidemark.control.v1.DirectoryBatch.merge_reports:type_name -> tidemark.control.v1.MergeReport
-	12, // 14: tidemark.control.v1.AgentReply.view:type_name -> tidemark.control.v1.ViewUpdate
-	4,  // 15: tidemark.control.v1.AgentReply.redundancy:type_name -> tidemark.control.v1.RedundancyReport
-	14, // 16: tidemark.control.v1.AgentReply.record:type_name -> tidemark.control.v1.LivenessRecord
-	15, // 17: tidemark.control.v1.AgentReply.time:type_name -> tidemark.control.v1.TimeSample
-	16, // 18: tidemark.control.v1.AgentReply.assignments:type_name -> tidemark.control.v1.Assignment
-	18, // 19: tidemark.control.v1.AgentReply.merge_orders:type_name -> tidemark.control.v1.MergeOrder
-	13, // 20: tidemark.control.v1.ViewUpdate.nodes:type_name -> tidemark.control.v1.NodeRecord
-	22, // 21: tidemark.control.v1.ViewUpdate.restarts:type_name -> tidemark.v1.TimeRestart
-	22, // 22: tidemark.control.v1.ViewUpdate.observed_restarts:type_name -> tidemark.v1.TimeRestart
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	22, // 12: tidemark.control.v1.PlacementHints.reads:type_name -> tidemark.control.v1.PlacementHints.Usage
+	22, // 13: tidemark.control.v1.PlacementHints.bytes:type_name -> tidemark.control.v1.PlacementHints.Usage
+	10, // 14: tidemark.control.v1.DirectoryBatch.update:type_name -> tidemark.control.v1.DirectoryUpdate
+	17, // 15: tidemark.control.v1.DirectoryBatch.merge_reports:type_name -> tidemark.control.v1.MergeReport
+	12, // 16: tidemark.control.v1.AgentReply.view:type_name -> tidemark.control.v1.ViewUpdate
+	4,  // 17: tidemark.control.v1.AgentReply.redundancy:type_name -> tidemark.control.v1.RedundancyReport
+	14, // 18: tidemark.control.v1.AgentReply.record:type_name -> tidemark.control.v1.LivenessRecord
+	15, // 19: tidemark.control.v1.AgentReply.time:type_name -> tidemark.control.v1.TimeSample
+	16, // 20: tidemark.control.v1.AgentReply.assignments:type_name -> tidemark.control.v1.Assignment
+	18, // 21: tidemark.control.v1.AgentReply.merge_orders:type_name -> tidemark.control.v1.MergeOrder
+	13, // 22: tidemark.control.v1.ViewUpdate.nodes:type_name -> tidemark.control.v1.NodeRecord
+	24, // 23: tidemark.control.v1.ViewUpdate.restarts:type_name -> tidemark.v1.TimeRestart
+	24, // 24: tidemark.control.v1.ViewUpdate.observed_restarts:type_name -> tidemark.v1.TimeRestart
+	21, // 25: tidemark.control.v1.PlacementHints.Usage.highest:type_name -> tidemark.control.v1.PlacementHints.RangeUsage
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_tidemark_control_v1_agent_proto_init() }
@@ -2202,7 +2337,7 @@ func file_tidemark_control_v1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidemark_control_v1_agent_proto_rawDesc), len(file_tidemark_control_v1_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
