@@ -34,6 +34,7 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 - [Placement](placement.md)
 - [Region outages](region-outages.md)
 - [Standbys](standbys.md)
+- [Placement by reads and bytes](load-placement.md)
 - [Read-only regions, zones and preference bounds](read-only-regions.md)
 - [Degraded nodes](degraded-nodes.md)
 - [Where a lease may move under load](lease-targets.md)
