@@ -58,12 +58,29 @@ func (e *Engine) moveNextSpan() (isFound bool, _ error) {
 	}
 	upper := slices.DeleteFunc(slices.Clone(tables), func(t tableSpan) bool { return t.level == lastLevel })
 	nextIndex := slices.IndexFunc(upper, func(t tableSpan) bool { return bytes.Compare(t.Start, e.nextMovedKey) >= 0 })
-	span := upper[max(nextIndex, 0)].KeyRange
+	span := extendToCoveredTables(upper[max(nextIndex, 0)].KeyRange, tables)
 	if e.nextMovedKey = span.End; e.canCompact(levels[0], span) {
 		return true, e.compactSpan(span)
 	}
 	// A rewrite needs the space of one slice only.
 	return true, e.rewriteSpan(span, tables)
+}
+
+// extendToCoveredTables adds the tables that end within the last-level table in which span ends.
+// The compaction rewrites that one anyway, and would otherwise do so again for each small table above it.
+func extendToCoveredTables(span pebble.KeyRange, tables []tableSpan) pebble.KeyRange {
+	limit := span.End
+	for _, table := range tables {
+		if table.level == lastLevel && bytes.Compare(table.Start, span.End) < 0 && bytes.Compare(table.End, limit) > 0 {
+			limit = table.End
+		}
+	}
+	for _, table := range tables {
+		if table.level != lastLevel && bytes.Compare(table.End, span.End) > 0 && bytes.Compare(table.End, limit) <= 0 {
+			span.End = table.End
+		}
+	}
+	return span
 }
 
 // findFormerLevelSpan returns one key of the highest table between level 0 and firstLevel, or the zero span.

@@ -91,6 +91,19 @@ func TestUpperLevelsTakeABoundedShareOfTheData(t *testing.T) {
 	}
 }
 
+func TestSmallTablesAboveOneLargeTableAreCompactedTogether(t *testing.T) {
+	makeTable := func(level int, start, end string) tableSpan {
+		return tableSpan{KeyRange: pebble.KeyRange{Start: []byte(start), End: []byte(end)}, level: level}
+	}
+	tables := []tableSpan{
+		makeTable(lastLevel, "a", "m"), makeTable(0, "b", "c"), makeTable(firstLevel, "d", "e"), makeTable(0, "f", "g"),
+		makeTable(0, "k", "p"), makeTable(lastLevel, "m", "z"),
+	}
+	if span := extendToCoveredTables(tables[1].KeyRange, tables); string(span.Start) != "b" || string(span.End) != "g" {
+		t.Errorf("the span is [%s, %s), expected [b, g)", span.Start, span.End)
+	}
+}
+
 // writeFormerLevels writes rows to a database with the shape of cluster version 8, at a sixteenth of its sizes or less.
 func writeFormerLevels(t *testing.T, fs vfs.FS) (rows map[string][]byte) {
 	t.Helper()
