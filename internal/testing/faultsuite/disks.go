@@ -82,23 +82,23 @@ func runCorruption(s *session) {
 	load.IsLoaded = true
 	s.runUnderLoad(load, func() {
 		nodes := s.listMembers()
-		s.verifyCorruption(nodes[0], "engine", ".sst")
+		s.verifyCorruption(nodes[0], "engine", ".sst", ".run")
 		s.verifyCorruption(nodes[1], "log", ".log")
 		s.verifyCorruption(nodes[2], "system-log", ".log")
 		// This node's data came from snapshots, so it has no log to replay, and a read finds the damage.
-		s.verifyCorruption(nodes[0], "engine", ".sst")
+		s.verifyCorruption(nodes[0], "engine", ".sst", ".run")
 	})
 }
 
-// verifyCorruption damages the largest file with the suffix in a directory of the target's store.
+// verifyCorruption damages the largest file with one of the suffixes in a directory of the target's store.
 // The target must serve only intact rows, and stop with a message that names the file.
-func (s *session) verifyCorruption(target *process, directory, suffix string) {
+func (s *session) verifyCorruption(target *process, directory string, suffixes ...string) {
 	s.killNodes(target)
 	files := slices.DeleteFunc(listFiles(filepath.Join(target.GetNode().DataDirectory, "store", directory)), func(file dataFile) bool {
-		return filepath.Ext(file.path) != suffix
+		return !slices.Contains(suffixes, filepath.Ext(file.path))
 	})
 	if len(files) == 0 {
-		s.requireNoError(fmt.Errorf("%s has no %s file in %s", formatNodes(target), suffix, directory))
+		s.requireNoError(fmt.Errorf("%s has no %s file in %s", formatNodes(target), strings.Join(suffixes, " or "), directory))
 	}
 	for i, file := range files {
 		content, err := os.ReadFile(file.path)
