@@ -121,6 +121,8 @@ func (e *Engine) newOptions() *pebble.Options {
 	options.Levels[0].FilterPolicy = filterPolicy // the other levels inherit both
 	options.Levels[lastLevel].FilterPolicy = lastLevelFilterPolicy
 	options.Experimental.LevelMultiplier = levelMultiplier
+	// A table that lies between two keys of an older one goes to the last level beside its two parts, and needs no compaction.
+	options.Experimental.IngestSplit = func() bool { return true }
 	// A compaction cannot fit its blocks to its keys. Its index blocks hold several of the longest, until a rewrite replaces them.
 	options.Levels[1].IndexBlockSize = 8 * meta.MaxKeyBytes
 	options.EnsureDefaults()

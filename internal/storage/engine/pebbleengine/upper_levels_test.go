@@ -91,6 +91,25 @@ func TestUpperLevelsTakeABoundedShareOfTheData(t *testing.T) {
 	}
 }
 
+func TestTablesBetweenTheKeysOfAnotherGoToTheLastLevel(t *testing.T) {
+	const seriesCount, seriesLength = 5, 100
+	f := newSpaceFixtureOf(t, openWithSmallTables(t, vfs.NewMem()))
+	f.mergeRows(0, seriesLength)
+	for series := range seriesCount {
+		ingestion := f.NewIngestion()
+		writer := ingestion.NewTableWriter()
+		for index := series*seriesLength + 1; index < (series+1)*seriesLength; index++ {
+			f.rows[string(makeBaseKey(index))] = makeValue(index)
+			writer.Set(makeBaseKey(index), makeValue(index))
+		}
+		testkit.RequireNoError(t, ingestion.Commit())
+	}
+	if levelCount := len(f.visibility.current.Load().levels); levelCount != 1 {
+		t.Errorf("the tables are in %d levels, expected 1", levelCount)
+	}
+	f.checkSpace(uint64(len(f.rows)) * levelValueBytes * 5 / 4)
+}
+
 func TestSmallTablesAboveOneLargeTableAreCompactedTogether(t *testing.T) {
 	makeTable := func(level int, start, end string) tableSpan {
 		return tableSpan{KeyRange: pebble.KeyRange{Start: []byte(start), End: []byte(end)}, level: level}
