@@ -163,6 +163,8 @@ type tableWriter struct {
 	deletedEnd []byte
 	// baseRows is nil until the table's first deletion in the base.
 	baseRows engine.Iterator
+	// vacancy is used only by a merge into the base.
+	vacancy vacancyTracker
 }
 
 func (w *tableWriter) Set(key, value []byte) {
@@ -207,6 +209,7 @@ func (w *tableWriter) DeleteRange(lower, upper []byte) {
 // prepareTable reports whether table can take an entry for key.
 func (w *tableWriter) prepareTable(key []byte, valueBytes int) bool {
 	isFull := w.freeBytes <= 0 || w.limitKey != nil && bytes.Compare(key, w.limitKey) >= 0
+	isFull = w.vacancy.endsTableBefore(key, w.ingestion.engine.maxTableBytes) || isFull
 	if (isFull || len(key) > w.maxKeyBytes) && bytes.Compare(key, w.deletedEnd) >= 0 {
 		w.closeTable()
 	}
@@ -215,9 +218,10 @@ func (w *tableWriter) prepareTable(key []byte, valueBytes int) bool {
 		w.createTable(engine.HasVersions(key[0]))
 		if key[0] == engine.PrefixBase && w.ingestion.purpose == engine.PurposeMerge {
 			w.alignTable(key)
+			w.ingestion.err = cmp.Or(w.ingestion.err, w.vacancy.startTable(w.ingestion.engine, key))
 		}
 	}
-	w.freeBytes -= len(key) + valueBytes
+	w.freeBytes, w.vacancy.sizeBytes = w.freeBytes-len(key)-valueBytes, w.vacancy.sizeBytes+len(key)+valueBytes
 	if key[0] >= rewritableSpan.Start[0] && key[0] < rewritableSpan.End[0] {
 		w.ingestion.entryCount++
 	}

@@ -110,6 +110,17 @@ func TestTablesBetweenTheKeysOfAnotherGoToTheLastLevel(t *testing.T) {
 	f.checkSpace(uint64(len(f.rows)) * levelValueBytes * 5 / 4)
 }
 
+func TestMergeOfLongSeriesBetweenFewRowsGoesToTheLastLevel(t *testing.T) {
+	const seriesLength = 400
+	f := newSpaceFixtureOf(t, openWithSmallTables(t, vfs.NewMem()))
+	f.mergeRows(seriesLength-1, seriesLength)
+	f.mergeRows(0, 2)
+	if levelCount := len(f.visibility.current.Load().levels); levelCount != 1 {
+		t.Errorf("the tables are in %d levels, expected 1", levelCount)
+	}
+	f.checkSpace(uint64(len(f.rows)) * levelValueBytes * 5 / 4)
+}
+
 func TestSmallTablesAboveOneLargeTableAreCompactedTogether(t *testing.T) {
 	makeTable := func(level int, start, end string) tableSpan {
 		return tableSpan{KeyRange: pebble.KeyRange{Start: []byte(start), End: []byte(end)}, level: level}
