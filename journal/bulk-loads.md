@@ -53,3 +53,36 @@ Only the sum was measured in alternating runs on a quiet machine. The evidence f
 - A new key that is soon overwritten or deleted reaches the base, where it used to end in a sorted run. Rows with a TTL below two retention periods are exempt.
 - Keys under a range tombstone take the old path until it is merged. That includes a restore just after `delete-range`.
 - In the scenario `ascending-local`, on an overloaded machine, nodes of 256 MiB peaked at 269, 270 and 271 MiB, against 259 with this path off and 250 at commit 2d09ae0a. The cause was not found, so nodes below 512 MiB keep the old path, and then peaked at 249 MiB in one run. Nodes of 512 MiB peaked at 489.
+
+## Many clients
+
+At full size, 30 loaders with 256 ascending streams each took 172 s, and a node wrote 45 GB for its 11.4: 13.4 to the log, 12.2 in checkpoints, 8 to 9 in joins, 7 in merges and 4 in compactions, with more to follow.
+Each checkpoint of 100 MB holds about a thousand pieces of 100 KB, which are far too short for a series.
+
+| Option | Verdict |
+|---|---|
+| A table in the base for each piece | Not built. It would reach 2.2, but leave 50,000 small tables per node, each with its own sync, index and descriptors, which every later miss pays for |
+| Fewer streams in `bench load` | No. It would change the benchmark, and help no user |
+| Leave the load in its sorted runs for good | Newer rows would reach the base below them |
+| **One merge after the load, and no join or compaction** | Chosen. Its floor is the log, the checkpoint and the merge: about 3.2. **The target of 2.5 holds only until that merge** |
+
+One node of 512 MiB loaded 1.6 GB from 640 streams into ranges of 480 rows, with a retention of 8 s. It then took 2,000 writes and 2,000 reads a second for 40 s, none of which failed. Those add about 0.2.
+
+| Build | Bytes per byte at the end of the load | After the 40 s | Joins | Compactions |
+|---|---|---|---|---|
+| Block files alone, three runs | 2.76, 2.85, 2.83 | 5.40, 5.52, 5.39 | 0.6 to 0.8 | 1.1 to 1.4 |
+| The expiry waits, sparse sorted runs count as an eighth, and the two changes below; alternating with the above | 2.27, 2.25, 2.26 | 4.49, 3.90, 4.68 | 0 | 0.5 to 1.2 |
+| A merge's tables also end with the base's vacancies, one run | 2.27 | 3.50 | 0 | 0 |
+
+The compactions of the second row surprised me. The first checkpoint finds the base empty, so all its pieces form one series. The load's merge then overlapped those few rows everywhere.
+My first version took a checkpoint for a load only if its buffer was full. At full size the log reaches its limit first, so that would never have applied.
+
+With 128 streams, most pieces are series. Two other costs showed there, in one run each with 1.2 GB:
+
+| Change | Compactions | Total |
+|---|---|---|
+| None | 1.77 | 4.67 |
+| The small tables above one large table are compacted together. Each had rewritten it again | 0.75 | 3.65 |
+| Pebble splits a table to ingest another between two of its keys. 40% of the series had gone to level 0 | 0 | 2.89 |
+
+The full-size load has not been repeated. Loads of random keys gain only the postponed expiry, and a load beyond 256 checkpoints is joined or merged in parts.

@@ -46,3 +46,5 @@ An independent tester (a model) found no wrong row.
 - The models of `history` and `mvcc` passed 400 runs each, and the simulation 200 seeds, with blocks of one version and a skip at every newer one. With the real constants, their keys are too few to reach a skip.
 - One real node took appends, overwrites, deletions, deleted intervals, TTLs and commits on 316,000 keys, through splits, four kills, an upgrade from release 0.6, a return to it and a second upgrade. 1,350 scans in both directions and counts, at past timestamps, agreed with a model.
 - `TestScanSeeksPastManyVersions` allows 45 moves instead of 32, which still fails for a scan that steps through its versions.
+
+[Block files](block-files.md) have since replaced the tables of sorted runs, and store their timestamp bounds.

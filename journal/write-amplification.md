@@ -114,3 +114,16 @@ Not tried: any node above 500 MB, a slow disk, a limit of the container that fal
 One of 14,000 new seeds (930011776) refused writes for over 5 s. Under a hold, an old version in a newer sorted run made an expiry due at each turn, although it had no input.
 Release 0.6 went on to a join in the same call. The new maintainer first measured the base in the background, and by then the next expiry was due, so the sorted runs passed their limit.
 A join now follows that measurement directly. The seed had a retention of 200 ms; with the default, the pause between two expiries leaves time for joins. `TestExpiriesWithoutAnInputLeaveTimeForJoins` failed before.
+
+## A write buffer of 1 GiB
+
+A stopping node now writes a checkpoint, so only a crash pays for a longer replay. With 1 GiB, a merge reaches its 48th of a terabyte before the limit on sorted runs forces it.
+The emulation ran at 8,000 writes a second, or 16,000 for 256 bytes, with a limit of 48 sorted runs for its unscaled lag. It also had [block files](block-files.md), and its log had less padding. Each figure is one run.
+
+| Bound on the upper levels | Total: skewed, uniform, 256 bytes | Compactions | Peak space |
+|---|---|---|---|
+| 36% | 4.3, 5.8, 6.4 | 1.3, 2.5, 2.8 | 1.35, 1.51, 1.53 |
+| **32%** | 4.4, 6.1, 7.0 | 1.4, 2.8, 3.5 | 1.32, 1.51, 1.48 |
+
+I had computed a gain of 0.7. It is 1.2 to 2.2, but I ran no control with 512 MiB and the same limit, so part of it may be the emulation's.
+The peak includes up to 61 sorted runs, where a real node has about 30, which adds about 0.06. Nodes below 32 GiB of memory or 512 GiB of disk have a smaller buffer, and gain less or nothing.

@@ -1,0 +1,55 @@
+# Sorted runs in block files
+
+## The problem
+
+Sorted runs were Pebble tables under a key prefix. A prototype suggested that plain files would halve the cost of flushes and merges, and a scan in a long history cost [42 µs per row](scans-by-timestamp.md), against a target of 5.
+
+I first took one profile of each load, in shares of a node's CPU time:
+
+| Load | Flushes | Merges and joins | Compactions | Samples for hidden rows | Lookups in sorted runs |
+|---|---|---|---|---|---|
+| `benchmarks/stores`, `batched/mix` | 6.4 | 1.4 | Not listed | | |
+| The slice at 0.4 of its rates, with 800,000 rows | 2.9 | 1.6 | 7.2 | 2.6 | 5.2 |
+| Full size, the steady mix, four nodes | 3.7 | 6.5 | 4.3 | 5.0 | |
+| Full size, the load | 22, of which 15 copy into the page cache | | | | |
+
+**The guess that block files would save an eighth of the CPU time was wrong.** Compactions and the base's tables stay Pebble's, and the kernel's part stays too. So the profile promised 3 to 5%.
+I built them for the scans, which need a layout that tables cannot have.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Two sorted runs per join: the newest versions, and the rest | Estimated at 9 µs. It needs a bound on when the rest was overwritten, and does nothing for the runs of flushes |
+| Keys apart from all values | A scan would read only keys in older runs, but each lookup two blocks |
+| **Two streams per file: each key with its newest version, and the overwritten versions without keys** | Chosen. The entry of a key locates its older versions, so they are read only on demand, and no bound is needed |
+| Reference counts of files in the history's layers | Another atomic operation per read, and a second protocol beside the engine's views |
+| **The engine's views keep the files** | Chosen. An ingestion commits them with their summary, and the memory engine stores them as keys, so the simulation's crashes needed no change |
+| Prefix compression of keys | Not built. It saves about 15 bytes per key, and costs a copy per step. S2 finds long prefixes |
+
+The index is used as it is stored, so a file beyond the memory for indexes costs one more read and no decoding. The old writer remains, because a node must be able to go back until the upgrade is finalized.
+
+## Results
+
+Old and new alternately, unless stated.
+
+| Measure | Tables | Block files |
+|---|---|---|
+| `BenchmarkScanOfLongHistory`, µs per row, one run each | 17 | 3.5 |
+| The same load on three nodes, 120 scans a second, one run each | 42 | **17.6; the target of 5 is missed** |
+| `benchmarks/stores`, `batched/mix`, µs per read, 8 shared cores | 2.00, 1.89, 1.84 | 1.82, 1.83, 1.75 |
+
+In a node, a scan every 8 ms finds the processor's caches cold, and the figure includes the node's idle work. A profile of one node had 11 µs per row in the scan itself:
+30% in reads from the page cache, 18% in the one block of overwritten versions per row that the run around the read's timestamp costs, and the rest in the heap of about a dozen older runs.
+Going further needs a record of which older runs are wholly overwritten in a span. Only a merge or a scan could learn that.
+
+## Large values
+
+A merge held one block per input, which is 1 MiB with the largest values. Nodes of 128 MiB then took up to 1.7 times their memory under commits of 7 MB.
+Counting those blocks would have limited a merge to eight inputs there, and left scans as they were. A value from 128 KiB on is instead a block of its own, which a cursor reads when its version comes first.
+In six alternating runs, the highest peak was 1.37, 1.35, 1.53, 1.42, 1.37 and 1.41 times the memory with tables, and 1.26, 1.22, 1.26, 1.27, 1.26 and 1.23 times with both changes.
+
+## Samples for hidden rows
+
+The engine samples tables that newer ones overlap, to find overwritten large values. Steady overwrites keep all samples outdated, so it always ran at its limit of 16 tables a second.
+It now does so only below tables that have deletions, or whose mean entry is a fifth smaller. It samples one other table per second.
