@@ -193,9 +193,27 @@ func (b *buffer) fillEntries(entries []sortEntry, depth int, shared []byte) []by
 }
 
 // minRadixCount is the number of entries from which a pass of the radix sort is cheaper than comparisons.
-const minRadixCount = 48
+const minRadixCount = 16
 
-// sortByWords is an in-place radix sort, from the most significant byte in which the entries differ.
+// radixDigit selects the eight most significant bits in which words differ, from up to two bytes. So one pass sorts by two decimal digits.
+type radixDigit struct{ highShift, highMask, lowShift, lowMask uint64 }
+
+func newRadixDigit(differences uint64) radixDigit {
+	highEnd := bits.Len64(differences)
+	lowDifferences := differences & (1<<((highEnd-1)&^7) - 1)
+	highStart, lowEnd := bits.TrailingZeros64(differences^lowDifferences), bits.Len64(lowDifferences)
+	lowWidth := min(8-(highEnd-highStart), lowEnd)
+	return radixDigit{
+		highShift: uint64(highStart - lowWidth), highMask: (1<<(highEnd-highStart) - 1) << lowWidth,
+		lowShift: uint64(lowEnd - lowWidth), lowMask: 1<<lowWidth - 1,
+	}
+}
+
+func (d radixDigit) extractFrom(word uint64) uint8 {
+	return uint8(word>>(d.highShift%64)&d.highMask | word>>(d.lowShift%64)&d.lowMask)
+}
+
+// sortByWords is an in-place radix sort, from the most significant bits in which the entries differ.
 func sortByWords(entries []sortEntry, wordIndex int) {
 	if len(entries) < minRadixCount || wordIndex == len(entries[0].words) {
 		slices.SortFunc(entries, compareSortEntries)
@@ -209,20 +227,21 @@ func sortByWords(entries []sortEntry, wordIndex int) {
 		sortByWords(entries, wordIndex+1)
 		return
 	}
-	shift := (bits.Len64(differences) - 1) &^ 7
+	radix := newRadixDigit(differences)
 	var starts, ends [256]int
 	for i := range entries {
-		ends[uint8(entries[i].words[wordIndex]>>shift)]++
+		ends[radix.extractFrom(entries[i].words[wordIndex])]++
 	}
 	for digit := 1; digit < len(ends); digit++ {
 		starts[digit], ends[digit] = ends[digit-1], ends[digit-1]+ends[digit]
 	}
 	start := 0
-	for digit, end := range ends {
-		for index := starts[digit]; index < end; {
-			if target := uint8(entries[index].words[wordIndex] >> shift); int(target) == digit {
-				index++
-			} else {
+	for digit := range ends {
+		end := ends[digit]
+		// Each swap puts one entry in its place. Unlike those of a cycle, consecutive swaps do not wait for each other.
+		for starts[digit] < end {
+			for index := starts[digit]; index < end; index++ {
+				target := radix.extractFrom(entries[index].words[wordIndex])
 				entries[index], entries[starts[target]] = entries[starts[target]], entries[index]
 				starts[target]++
 			}

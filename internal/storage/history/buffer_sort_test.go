@@ -52,6 +52,25 @@ func TestSortOrdersAscendingBatches(t *testing.T) {
 	}
 }
 
+func TestRadixSortOrdersWordsThatDifferInAnyBits(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 500 {
+		var masks [2]uint64
+		for range random.IntN(24) {
+			masks[random.IntN(len(masks))] |= 1 << random.IntN(64)
+		}
+		actual, shared := make([]sortEntry, random.IntN(2000)), random.Uint64()
+		for i := range actual {
+			words := [2]uint64{shared ^ random.Uint64()&masks[0], shared ^ random.Uint64()&masks[1]}
+			actual[i] = sortEntry{words: words, timestamp: hlc.Timestamp(i)}
+		}
+		expected := slices.SortedFunc(slices.Values(actual), compareSortEntries)
+		if sortByWords(actual, 0); !slices.Equal(actual, expected) {
+			t.Fatalf("%d entries that differ in the bits %x are not sorted", len(actual), masks)
+		}
+	}
+}
+
 func BenchmarkSortBuffer(b *testing.B) {
 	const recordCount = 430_000
 	filled := fillBuffer(recordCount, func(int) []byte { return fmt.Appendf(nil, "shipment/%010d", rand.IntN(500)*1600+rand.IntN(160)) })
