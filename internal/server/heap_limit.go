@@ -176,14 +176,15 @@ func (s *limitedStore) StartWrites(calls []meta.WriteCall) {
 			s.Store.StartWrites(calls[i : i+1])
 			continue
 		}
-		call.Write = *call.Clone() // The limiter may hold it.
+		// The limiter may hold the write, but only its key must outlast its start.
+		write, key, original := call.Clone(), slices.Clone(call.Key), call.Callback
 		deliver := func(result meta.WriteResult, err *meta.Error) {
-			result.Callback, result.Err, result.Key = call.Callback, err, call.Key
+			result.Callback, result.Err, result.Key = original, err, key
 			result.Deliver()
 		}
 		limitWrite(s.limiter, deliver, func(finish func(meta.WriteResult, *meta.Error)) {
 			callback := meta.NewWriteCallback(func(result meta.WriteResult) { finish(result, result.Err) })
-			s.Store.StartWrites([]meta.WriteCall{{RangeID: call.RangeID, Write: call.Write, Callback: callback}})
+			s.Store.StartWrites([]meta.WriteCall{{RangeID: call.RangeID, Write: *write, Callback: callback}})
 		})
 	}
 }

@@ -28,6 +28,10 @@ func LoadObject[T any](object *T) {
 // LoadSlice prefetches the first bytes of slice.
 func LoadSlice(slice []byte) { LoadWholeSlice(slice[:min(len(slice), maxSliceBytes)]) }
 
+// LoadSpare prefetches what the next appends to buffer will write. The processor's own prefetching stops at each page,
+// and does not follow several buffers that are appended to in turn.
+func LoadSpare(buffer []byte) { LoadSlice(buffer[len(buffer):cap(buffer)]) }
+
 // LoadWholeSlice prefetches all of a slice that will be accessed out of order.
 func LoadWholeSlice[T any](slice []T) {
 	if len(slice) > 0 {

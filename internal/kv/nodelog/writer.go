@@ -59,8 +59,8 @@ func (w *Writer[T]) AfterSync(done func()) { w.open.Callbacks = append(w.open.Ca
 // CanStartSync reports whether work waits for a sync, and none is in progress.
 func (w *Writer[T]) CanStartSync() bool { return w.syncStartedAt == 0 && !w.open.isEmpty() }
 
-// IsReady reports whether all work of the syncs that have started is finished.
-func (w *Writer[T]) IsReady() bool { return w.syncStartedAt == 0 && len(w.Durable.Items) == 0 }
+// IsSyncing reports whether a sync is in progress.
+func (w *Writer[T]) IsSyncing() bool { return w.syncStartedAt != 0 }
 
 // IsIdle reports whether no work waits for a sync, or in Durable.
 func (w *Writer[T]) IsIdle() bool {

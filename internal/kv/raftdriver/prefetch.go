@@ -27,6 +27,14 @@ func (g *Group) FindEntryToApply() *raftpb.Entry {
 	return nil
 }
 
+// FindDataToSend returns the data of the last entry that has been in a Ready, or nil.
+func (g *Group) FindDataToSend() []byte {
+	if entries := g.Log.GetEntriesAfter(0); len(entries) > 0 {
+		return entries[len(entries)-1].Data
+	}
+	return nil
+}
+
 // PrefetchLeader prefetches the last index, and the progress of two followers.
 func (g *Group) PrefetchLeader(batch *prefetch.Batch) {
 	prefetch.AddObject(batch, &g.lastIndex)

@@ -209,32 +209,36 @@ func (w *StampedWrite) decodeFrom(decoder *wire.Decoder) {
 
 func (m *Machine) applyWriteCommand(command *Command, data Data, effect *Effect) (err error) {
 	for i := 0; i < len(command.Writes) && err == nil; i++ {
-		var result Result
-		result, err = m.applyWrite(&command.Writes[i], data)
-		effect.Results = append(effect.Results, result)
+		effect.Results = append(effect.Results, Result{})
+		err = m.applyWrite(&command.Writes[i], data, &effect.Results[i])
 	}
 	m.Retries.releaseIfDue(m.State.LastWrite)
 	return err
 }
 
-func (m *Machine) applyWrite(write *StampedWrite, data Data) (Result, error) {
+// applyWrite sets result, which is zero. Returning it through each call would take a fifth of the time.
+func (m *Machine) applyWrite(write *StampedWrite, data Data, result *Result) (err error) {
 	if err := m.advanceLastWrite(write.Timestamp); err != nil {
-		return Result{}, err
+		return err
 	}
 	if !m.State.Descriptor.Span.ContainsKey(write.Key) {
-		return Result{Outcome: OutcomeOutsideRange}, nil
+		result.Outcome = OutcomeOutsideRange
+		return nil
 	}
 	if write.Step != nil && write.Step.Kind == meta.StepPrepare {
-		return m.applyPrepare(write, data)
+		*result, err = m.applyPrepare(write, data)
+		return err
 	}
-	result, isRepeat, err := m.findResult(write, data)
-	if isRepeat || err != nil {
-		return result, err
+	if write.HasRequestID() || m.Retries.mayHaveResult(write.IsRetry) {
+		if earlier, isRepeat, err := m.findResult(write, data); isRepeat || err != nil {
+			*result = earlier
+			return err
+		}
 	}
-	if result, err = m.evaluateWrite(write, data); err == nil && result.Outcome < OutcomePrepared {
+	if err = m.evaluateWrite(write, data, result); err == nil && result.Outcome < OutcomePrepared {
 		m.recordResult(write, result, write.Timestamp, data)
 	}
-	return result, err
+	return err
 }
 
 // findResult returns the result of an earlier attempt with the write's Nonce or RequestID.
@@ -248,33 +252,40 @@ func (m *Machine) findResult(write *StampedWrite, data Data) (result Result, isR
 	return result, isRepeat, nil
 }
 
-func (m *Machine) recordResult(write *StampedWrite, result Result, recordedAt hlc.Timestamp, data Data) {
+func (m *Machine) recordResult(write *StampedWrite, result *Result, recordedAt hlc.Timestamp, data Data) {
 	if write.HasRequestID() {
-		m.recordRequestResult(write, result, recordedAt, data)
+		m.recordRequestResult(write, *result, recordedAt, data)
 	} else if write.Nonce != 0 {
-		m.Retries.addRecord(retryRecord{nonce: write.Nonce, expiration: write.Expiration, result: result, isRetry: write.IsRetry})
+		m.Retries.addRecord(retryRecord{nonce: write.Nonce, expiration: write.Expiration, result: *result, isRetry: write.IsRetry})
 	}
 }
 
-func (m *Machine) evaluateWrite(write *StampedWrite, data Data) (Result, error) {
+func (m *Machine) evaluateWrite(write *StampedWrite, data Data, result *Result) (err error) {
 	if write.Step != nil {
-		return m.evaluateCommit(write, data), nil
+		*result = m.evaluateCommit(write, data)
+		return nil
 	}
+	result.Timestamp = write.Timestamp
 	if write.MaxTimestamp != 0 && write.Timestamp > write.MaxTimestamp {
-		return Result{Outcome: OutcomeAboveMaxTimestamp, Timestamp: write.Timestamp}, nil
+		result.Outcome = OutcomeAboveMaxTimestamp
+		return nil
 	}
 	if write.IsRangeDelete && !m.State.Descriptor.Span.ContainsSpan(write.GetDeletedSpan()) {
-		return Result{Outcome: OutcomeSpanDivided, Timestamp: write.Timestamp}, nil
+		result.Outcome = OutcomeSpanDivided
+		return nil
 	}
 	if write.HasCondition {
 		version, err := data.GetVersionTimestamp(write.Key, write.Timestamp)
 		if err != nil || version != write.IfTimestamp {
-			return Result{Outcome: OutcomeConditionFailed, Timestamp: version}, err
+			result.Outcome, result.Timestamp = OutcomeConditionFailed, version
+			return err
 		}
 	}
 	if write.IsIncrement {
-		return m.evaluateIncrement(write, data)
+		*result, err = m.evaluateIncrement(write, data)
+		return err
 	}
 	m.State.SizeBytes += data.WriteVersion(write)
-	return Result{Outcome: OutcomeCommitted, Timestamp: write.Timestamp}, nil
+	result.Outcome = OutcomeCommitted
+	return nil
 }

@@ -127,13 +127,17 @@ func (r *RetryRecords) retainIndex(until hlc.Timestamp) {
 	r.index.neededUntil = max(r.index.neededUntil, until)
 }
 
+// mayHaveResult is false if findResult has nothing to look up.
+func (r *RetryRecords) mayHaveResult(isRetry bool) bool { return isRetry || r.index != nil }
+
 // findResult returns the result that an attempt at the given timestamp repeats. A first attempt matches only
 // the record of a retry even if there is an index, because replicas may differ in whether they have one.
 func (r *RetryRecords) findResult(nonce meta.Nonce, at hlc.Timestamp, isRetry bool) (Result, bool) {
+	if !r.mayHaveResult(isRetry) {
+		return Result{}, false
+	}
 	if isRetry {
 		r.retainIndex(at)
-	} else if r.index == nil {
-		return Result{}, false
 	}
 	offset, isFound := r.index.offsets[nonce]
 	if !isFound {

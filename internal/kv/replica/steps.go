@@ -142,7 +142,7 @@ func (m *Machine) DecidePart(part *PreparedPart, commitTimestamp hlc.Timestamp, 
 	// The shared locks of the part protect its reads through the commit timestamp, so all later writes must be above it.
 	m.State.LastWrite, transactions.maxCommit = max(m.State.LastWrite, commitTimestamp), max(transactions.maxCommit, commitTimestamp)
 	m.writePart(step, commitTimestamp, data)
-	m.recordResult(&part.StampedWrite, Result{Outcome: OutcomeCommitted, Timestamp: commitTimestamp}, commitTimestamp, data)
+	m.recordResult(&part.StampedWrite, &Result{Outcome: OutcomeCommitted, Timestamp: commitTimestamp}, commitTimestamp, data)
 	var buffer [256]byte
 	encoded := bytes.Clone(meta.AppendParticipants(append(buffer[:0], part.Key...), step.Participants))
 	transactions.addVote(&DecidedPart{

@@ -41,7 +41,9 @@ func (wr *writeResults) acknowledgeWrite(w *pendingWrite, timestamp hlc.Timestam
 		wr.acknowledgementLimit = hlc.GetAcknowledgementLimit(wr.deps.Time, wr.now)
 	}
 	if timestamp > wr.acknowledgementLimit {
-		heap.Push(&wr.waitingCommits, waitingCommit{w.newResult(timestamp), w.sizeBytes})
+		commit := waitingCommit{sizeBytes: w.sizeBytes}
+		w.fillResult(&commit.WriteResult, timestamp)
+		heap.Push(&wr.waitingCommits, commit)
 	} else {
 		wr.finishWrite(w, timestamp, nil)
 	}
@@ -54,7 +56,7 @@ func (wr *writeResults) finishCommitWaits() hlc.Instant {
 		if lead := first.Timestamp.Sub(hlc.GetAcknowledgementLimit(wr.deps.Time, wr.now)); lead > 0 {
 			return wr.now.Add(max(lead, minCommitWait))
 		}
-		wr.addResult(first.WriteResult, first.sizeBytes)
+		*wr.addResult(first.sizeBytes) = first.WriteResult
 	}
 	return hlc.Never
 }

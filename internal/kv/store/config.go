@@ -47,6 +47,7 @@ type Config struct {
 	// FlushesToBase saves a bulk load a third of its disk writes. The smallest nodes lack its memory (journal/bulk-loads.md).
 	FlushesToBase bool
 	// MaxWritesPerPass is the number of applied rows after which the store starts a sync and sends its messages.
+	// As many new writes are proposed during a sync, instead of after it.
 	MaxWritesPerPass int
 	// MaxLockTimePerPass is the time on locks after which the writes that need them wait for the next pass.
 	MaxLockTimePerPass time.Duration

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
 	"github.com/tidemark-db/tidemark/internal/kv/peers"
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
@@ -50,6 +51,7 @@ func (ob *outboxSet) queueEnvelope(to meta.NodeID, e *envelope, level peers.Urge
 	message := ob.ReserveItem(p, level, e.estimateSize())
 	ob.SpendCredit(p, raftdriver.GetCreditBytes(e.message.Entries))
 	*message = e.appendTo(*message)
+	prefetch.LoadSpare(*message)
 }
 
 // getUrgency classifies an envelope from this replica to another.

@@ -86,6 +86,8 @@ func prefetchForWork(replicas []*localReplica, parts replicaParts) {
 		}
 		if entry := r.findEntryToPrefetch(parts); entry != nil {
 			prefetch.AddSlice(&batch, entry.Data)
+		} else if parts&partNextEntry != 0 && r.leader != nil {
+			prefetch.AddSlice(&batch, r.group.FindDataToSend())
 		}
 		prefetch.AddObject(&batch, r.findWriteToPrefetch(parts))
 	}

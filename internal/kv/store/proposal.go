@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
@@ -97,6 +98,7 @@ func (r *localReplica) recordOutcome(entry *raftpb.Entry, effect *replica.Effect
 		return
 	}
 	leader.appliedCount++
+	prefetch.LoadWholeSlice(p.writes)
 	p.isRejected = effect.IsRejected
 	for i := range p.writes {
 		if p.writes[i].result = effect.Results[i]; effect.Results[i].Outcome != replica.OutcomeCommitted {
@@ -194,7 +196,7 @@ func (pr *proposer) verifyZeroSum(r *localReplica, key []byte, timestamp hlc.Tim
 // answerWrite translates the result of an applied write. latency is that of the oldest write of its entry,
 // because the newest may have arrived just before its range's turn, and would hide a queue.
 func (pr *proposer) answerWrite(r *localReplica, pending *pendingWrite, latency time.Duration) {
-	result := pending.result
+	result := &pending.result
 	pr.admission.RecordAcknowledgement(pending.sizeBytes, latency)
 	if pending.step != nil && result.Outcome != replica.OutcomeOutsideRange && result.Outcome != replica.OutcomeLeaseChanged {
 		pr.answerStep(r, pending)

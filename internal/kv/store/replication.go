@@ -30,6 +30,9 @@ type replicator struct {
 	sources   *snapshotSource
 	// isAppendDelayed is appendQueues.isDelayed.
 	isAppendDelayed func(*localReplica, meta.NodeID) bool
+
+	// outgoing is of envelopeRaft, and saves each message the zeroing of all other fields.
+	outgoing envelope
 }
 
 func (r *localReplica) findFollower(id meta.ReplicaID) *raftdriver.Follower {
@@ -180,13 +183,13 @@ func (rp *replicator) sendRaftMessage(r *localReplica, message *raftpb.Message) 
 	if !isKnown {
 		return false
 	}
-	e := envelope{kind: envelopeRaft}
+	var compactable meta.LogIndex
 	switch message.Type {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if !rp.prepareLeaderMessage(r, message, to) {
 			return false
 		}
-		e.compactable = r.findCompactableIndex()
+		compactable = r.findCompactableIndex()
 	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
 		rp.elector.handleOwnVote(r, message)
 		fallthrough
@@ -197,8 +200,10 @@ func (rp *replicator) sendRaftMessage(r *localReplica, message *raftpb.Message) 
 	if observer := rp.deps.RaftObserver; observer != nil {
 		observer.ObserveSend(r.getRangeID(), message)
 	}
-	e.message = *message
-	rp.outboxes.sendToReplica(r, to, &e)
+	e := &rp.outgoing
+	e.compactable, e.message = compactable, *message
+	rp.outboxes.sendToReplica(r, to, e)
+	e.message.Entries = nil
 	if message.Type == raftpb.MsgApp && r.leader.handover.isEagerFor(to) {
 		rp.outboxes.requestCampaign(r)
 	}

@@ -72,11 +72,14 @@ func (w *pendingWrite) isResolution() bool { return w.step != nil && !w.step.Has
 
 // convertToStamped returns the write as a log entry has it.
 func (w *pendingWrite) convertToStamped(timestamp hlc.Timestamp) replica.StampedWrite {
-	stamped := replica.StampedWrite{Write: *w.write, Timestamp: timestamp}
-	if w.step != nil {
-		stamped.Step = &w.step.ValidatedStep
+	return replica.StampedWrite{Write: *w.write, Timestamp: timestamp, Step: w.getValidatedStep()}
+}
+
+func (w *pendingWrite) getValidatedStep() *replica.ValidatedStep {
+	if w.step == nil {
+		return nil
 	}
-	return stamped
+	return &w.step.ValidatedStep
 }
 
 // answerStep translates the result of an applied step whose anchor was in the range.
@@ -125,7 +128,7 @@ func (wt *writer) serveResolutions(r *localReplica) {
 func (wt *writer) proposeResolutions(r *localReplica, resolutions []pendingWrite) (remaining []pendingWrite) {
 	command, locks := &wt.command, wt.locks.getLocks(r)
 	*command = replica.Command{Kind: replica.CommandResolve, Writes: command.Writes[:0], Resolutions: command.Resolutions[:0]}
-	var proposed []pendingWrite
+	proposed := wt.proposer.freeWrites.takeSlice(max(len(resolutions), 1))
 	entryBytes := 0
 	for _, pending := range resolutions {
 		step := pending.step
@@ -138,7 +141,7 @@ func (wt *writer) proposeResolutions(r *localReplica, resolutions []pendingWrite
 			}
 			locks.recordDecision(r, lock, step.CommitTimestamp != 0)
 		}
-		command.Resolutions, proposed = append(command.Resolutions, resolution), wt.proposer.freeWrites.appendTo(proposed, pending)
+		command.Resolutions, proposed = append(command.Resolutions, resolution), append(proposed, pending)
 		entryBytes += len(resolution.Anchor) + replica.WriteOverheadBytes
 	}
 	if command.VoteExpiry = wt.takeVoteExpiry(r); len(proposed) > 0 || command.VoteExpiry != nil {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -149,41 +150,36 @@ func (wt *writer) proposeWrites(r *localReplica, writes []pendingWrite) []pendin
 		if consumedCount%prefetch.GroupSize == 0 && len(writes) > 1 && !writes[consumedCount].isBorrowed {
 			prefetchWrites(writes[consumedCount:min(consumedCount+prefetch.GroupSize, len(writes))])
 		}
-		pending := writes[consumedCount]
+		pending := &writes[consumedCount]
 		if wt.waiting.waitsForClusterTime(r, pending.getRequestedLowerBound()) {
-			wt.postponeWrite(r, pending)
+			wt.postponeWrite(r, *pending)
 			continue
 		}
 		if pending.step != nil || r.hasLocks() {
-			if wt.locks.deferToNextPass(r, &pending) {
+			if wt.locks.deferToNextPass(r, pending) {
 				break
 			}
 			pending.retainWrite()
-			if r.waiting.stamped = writes[:stampedCount]; !wt.locks.admitWriteWithinBudget(r, &pending) {
+			if r.waiting.stamped = writes[:stampedCount]; !wt.locks.admitWriteWithinBudget(r, pending) {
 				continue
 			}
-			writes[consumedCount] = pending
 		}
-		timestamp, requestErr := wt.stampWrite(r, &pending, present)
+		timestamp, requestErr := wt.stampWrite(r, pending, present)
 		if requestErr != nil {
-			wt.refuseWrite(&pending, requestErr)
+			wt.refuseWrite(pending, requestErr)
 			continue
 		}
 		if timestamp == 0 {
 			break
 		}
-		command.Writes = append(command.Writes, pending.convertToStamped(timestamp))
-		command.Writes[stampedCount].RecordsAbsentSum = wt.recordsAbsentSum(pending.write)
-		if timestamp < pending.write.MinTimestamp {
-			// The entry cannot commit the write. It finds the first result of the request ID, or records the refusal.
-			command.Writes[stampedCount].MaxTimestamp = timestamp - 1
-		}
-		if pending.lock != nil {
-			wt.locks.recordProposal(r, &pending, &command.Writes[stampedCount])
-		}
-		entryBytes += command.Writes[stampedCount].EstimateSize()
+		command.Writes = slices.Grow(command.Writes, 1)[:stampedCount+1]
+		stamped := &command.Writes[stampedCount]
+		wt.fillStamped(r, stamped, pending, timestamp)
+		entryBytes += stamped.EstimateSize()
 		admittedBytes += pending.sizeBytes
-		writes[stampedCount] = pending
+		if stampedCount != consumedCount {
+			writes[stampedCount] = *pending
+		}
 		stampedCount++
 		wt.load.countLeaseholderRequest(r)
 		wt.load.sampleWrite(r, pending.write.Key)
@@ -192,10 +188,23 @@ func (wt *writer) proposeWrites(r *localReplica, writes []pendingWrite) []pendin
 		}
 	}
 	if stampedCount > 0 {
-		wt.proposer.proposeCommand(r, command, entryBytes, proposal{writes: wt.proposer.freeWrites.appendTo(nil, writes[:stampedCount]...)})
+		wt.proposer.proposeCommand(r, command, entryBytes, proposal{writes: append(wt.proposer.freeWrites.takeSlice(stampedCount), writes[:stampedCount]...)})
 		wt.flow.recordInflightEntry(r, admittedBytes)
 	}
 	return writes[consumedCount:]
+}
+
+// fillStamped replaces stamped with pending as its entry has it.
+func (wt *writer) fillStamped(r *localReplica, stamped *replica.StampedWrite, pending *pendingWrite, timestamp hlc.Timestamp) {
+	stamped.Write, stamped.Timestamp, stamped.Step = *pending.write, timestamp, pending.getValidatedStep()
+	stamped.RecordsAbsentSum = wt.recordsAbsentSum(pending.write)
+	if timestamp < pending.write.MinTimestamp {
+		// The entry cannot commit the write. It finds the first result of the request ID, or records the refusal.
+		stamped.MaxTimestamp = timestamp - 1
+	}
+	if pending.lock != nil {
+		wt.locks.recordProposal(r, pending, stamped)
+	}
 }
 
 // stampWrite returns the write's timestamp, an error, or neither if the write must wait for the clock.
@@ -287,7 +296,7 @@ func (wt *writer) serveWaiting(r *localReplica) {
 	case !wt.availability.isRedundantEnough(r):
 		wt.mover.requestGrowth(r)
 		isGrowthSlow = wt.mover.measureGrowthWait(r) >= waitTimeout
-	case !r.isPersisting() && now >= r.heldUntil: // While a Ready is in the pipeline, writes collect into one entry.
+	case now >= r.heldUntil && (!r.isPersisting() || wt.canProposeDuringSync(r)): // Otherwise the writes collect into one entry.
 		for range maxCommitEntriesPerSync {
 			formerIndex := r.group.GetLastIndex()
 			waiting.writes = wt.proposeWrites(r, waiting.writes)

@@ -51,15 +51,17 @@ func (w *inboxWrite) getKey() []byte {
 	return w.content[:w.keyLength:w.keyLength]
 }
 
-// convertToPending returns the write as its range queues it. A plain write borrows buffer, which must be zero, and the inbox's chunk.
-func (w *inboxWrite) convertToPending(buffer *meta.Write) pendingWrite {
+// convertToPending sets pending to the write as its range queues it. A plain write borrows buffer and the inbox's chunk. Both arguments are zero.
+func (w *inboxWrite) convertToPending(pending *pendingWrite, buffer *meta.Write) {
 	if w.general != nil {
-		return *w.general
+		*pending = *w.general
+		return
 	}
 	buffer.Key, buffer.Value, buffer.IsDelete, buffer.IsRetry = w.getKey(), w.content[w.keyLength:], w.isDelete, w.isRetry
 	buffer.Nonce, buffer.PreviousCommit, buffer.Expiration = w.nonce, w.previousCommit, w.expiration
 	buffer.TTL, buffer.ExpiresAt = w.ttl, w.expiresAt
-	return pendingWrite{write: buffer, isBorrowed: true, callback: w.callback, admittedAt: w.admittedAt, sizeBytes: getAdmissionBytes(buffer)}
+	pending.write, pending.isBorrowed, pending.callback = buffer, true, w.callback
+	pending.admittedAt, pending.sizeBytes = w.admittedAt, getAdmissionBytes(buffer)
 }
 
 // inboxBuffer holds writes in the order of their arrival, and the content of the plain ones.
@@ -103,6 +105,12 @@ func (b *writeInbox) addWrites(add func(*inboxBuffer)) bool {
 	mustPost := !b.isPosted && len(b.open.writes) > 0
 	b.isPosted = b.isPosted || mustPost
 	return mustPost
+}
+
+func (b *writeInbox) countWrites() int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return len(b.taken.writes) - b.takenCount + len(b.open.writes)
 }
 
 // takeWrites returns the oldest writes, which are valid until releaseWrites, and whether the caller must take more without a notification.

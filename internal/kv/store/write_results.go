@@ -25,9 +25,11 @@ type writeResults struct {
 	waitingCommits       commitHeap
 }
 
-func (wr *writeResults) addResult(result meta.WriteResult, sizeBytes int64) {
-	wr.pending = append(wr.pending, result)
+// addResult returns a zero result for the caller to fill.
+func (wr *writeResults) addResult(sizeBytes int64) *meta.WriteResult {
+	wr.pending = append(wr.pending, meta.WriteResult{})
 	wr.admitted.AddRequest(sizeBytes)
+	return &wr.pending[len(wr.pending)-1]
 }
 
 // deliverResults empties the list before it runs the callbacks, so that none runs again after another has panicked.
@@ -44,8 +46,10 @@ func (wr *writeResults) deliverResults() {
 		return
 	}
 	runCallbacks(results)
-	clear(results)
-	wr.pending = results[:0]
+	if cap(results) <= maxIdleInboxLength {
+		clear(results)
+		wr.pending = results[:0]
+	}
 }
 
 // runCallbacks makes one call for consecutive results with the same receiver.
@@ -72,15 +76,15 @@ func (wr *writeResults) failProposal(p *proposal, requestErr *meta.Error) {
 // finishWrite needs w.write only with an error.
 func (wr *writeResults) finishWrite(w *pendingWrite, timestamp hlc.Timestamp, requestErr *meta.Error) {
 	w.releaseLock()
-	result := w.newResult(timestamp)
+	result := wr.addResult(w.sizeBytes)
+	w.fillResult(result, timestamp)
 	if result.Err = requestErr; w.step != nil {
 		wr.stepCount++
 	} else if requestErr != nil {
 		result.Key = bytes.Clone(w.write.Key)
 	}
-	wr.addResult(result, w.sizeBytes)
 }
 
-func (w *pendingWrite) newResult(timestamp hlc.Timestamp) meta.WriteResult {
-	return meta.WriteResult{Callback: w.callback, Timestamp: timestamp, Sum: w.result.Value, AdmittedAt: w.admittedAt}
+func (w *pendingWrite) fillResult(result *meta.WriteResult, timestamp hlc.Timestamp) {
+	result.Callback, result.Timestamp, result.Sum, result.AdmittedAt = w.callback, timestamp, w.result.Value, w.admittedAt
 }

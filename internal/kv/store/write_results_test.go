@@ -32,8 +32,8 @@ func TestAnswersAreDeliveredTogether(t *testing.T) {
 
 func TestCallbacksAreNotRepeatedAfterAPanic(t *testing.T) {
 	results, callCount := &openEmptyStore(t).results, 0
-	results.addResult(meta.WriteResult{Callback: meta.NewWriteCallback(func(meta.WriteResult) { callCount++ })}, 0)
-	results.addResult(meta.WriteResult{Callback: meta.NewWriteCallback(func(meta.WriteResult) { panic(callCount) })}, 0)
+	results.addResult(0).Callback = meta.NewWriteCallback(func(meta.WriteResult) { callCount++ })
+	results.addResult(0).Callback = meta.NewWriteCallback(func(meta.WriteResult) { panic(callCount) })
 	defer func() {
 		if value := recover(); value != 1 || callCount != 1 {
 			t.Errorf("the panic value is %v after %d calls of the first callback, expected 1 and 1", value, callCount)

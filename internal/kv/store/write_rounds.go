@@ -42,12 +42,30 @@ func (wt *writer) getRoundDeadline() hlc.Instant {
 	return min(wt.rounds.dueAt, wt.now.Add(-wt.log.GetSyncAge(wt.now))).Add(maxRoundDelay)
 }
 
-// runRound runs a round if one is due. No entry could be synced before the log is ready, so until then the writes collect into fewer entries.
+// isRoundDue is usually false until the log is ready. No entry could be synced sooner, so the writes collect into fewer entries.
+// A backlog already fills its entries, and is proposed during the sync, for which the thread would otherwise wait.
+func (wt *writer) isRoundDue() bool {
+	switch {
+	case wt.now >= wt.getRoundDeadline():
+		return true
+	case wt.rounds.dueAt == 0 || len(wt.log.Durable.Items) > 0:
+		return false
+	}
+	return !wt.log.IsSyncing() || wt.inbox.countWrites() >= wt.config.MaxWritesPerPass
+}
+
+// canProposeDuringSync reports whether the waiting writes of r, whose Ready is in the pipeline, become an entry of its next Ready.
+// That saves their copies. Behind a slow sync they wait instead, because only a write without a timestamp can still be refused.
+func (wt *writer) canProposeDuringSync(r *localReplica) bool {
+	return r.waiting.writes[0].isBorrowed && r.leader != nil && !r.hasLocks() && wt.log.GetSyncAge(wt.now) < maxRoundDelay
+}
+
+// runRound runs a round if one is due.
 func (wt *writer) runRound(process func(*localReplica)) {
-	rounds := &wt.rounds
-	if rounds.dueAt == 0 || !wt.log.IsReady() && wt.now < wt.getRoundDeadline() {
+	if !wt.isRoundDue() {
 		return
 	}
+	rounds := &wt.rounds
 	writes, hasMore := wt.inbox.takeWrites()
 	if rounds.dueAt = 0; hasMore {
 		wt.postTask(wt.requestRound)
@@ -56,13 +74,11 @@ func (wt *writer) runRound(process func(*localReplica)) {
 	prefetchedCount := 0
 	getReplica := func(run *writeRun) *localReplica { return wt.replicas.GetReplica(run.rangeID) }
 	for run := range visitPrefetched(rounds.runs, partsForMessages, getReplica) {
-		for ; prefetchedCount < min(int(run.end)+prefetch.GroupSize/4, len(writes)); prefetchedCount++ {
-			prefetch.LoadSlice(writes[uint32(rounds.order[prefetchedCount])].content)
-		}
+		prefetchedCount = rounds.prefetchWrites(writes, prefetchedCount, int(run.end))
 		count := int(run.end - run.start)
-		rounds.borrowed, rounds.pending = slices.Grow(rounds.borrowed[:0], count)[:count], rounds.pending[:0]
+		rounds.borrowed, rounds.pending = slices.Grow(rounds.borrowed[:0], count)[:count], slices.Grow(rounds.pending[:0], count)[:count]
 		for i, position := range rounds.order[run.start:run.end] {
-			rounds.pending = append(rounds.pending, writes[uint32(position)].convertToPending(&rounds.borrowed[i]))
+			writes[uint32(position)].convertToPending(&rounds.pending[i], &rounds.borrowed[i])
 		}
 		wt.serveRun(run.rangeID, rounds.pending, process)
 		clear(rounds.borrowed)
@@ -71,10 +87,23 @@ func (wt *writer) runRound(process func(*localReplica)) {
 	wt.inbox.releaseWrites()
 }
 
+// prefetchWrites continues from position start of order until well after end, and returns where it has stopped.
+func (wr *writeRounds) prefetchWrites(writes []inboxWrite, start, end int) int {
+	const distance = prefetch.GroupSize / 2
+	for ; start < min(end+distance, len(writes)); start++ {
+		if start+distance < len(writes) {
+			prefetch.LoadObject(&writes[uint32(wr.order[start+distance])])
+		}
+		prefetch.LoadSlice(writes[uint32(wr.order[start])].content)
+	}
+	return start
+}
+
 // sortByRange fills order and runs. The writes of a range keep their order.
 func (wt *writer) sortByRange(writes []inboxWrite) {
 	rounds := &wt.rounds
 	rounds.order, rounds.runs = rounds.order[:0], rounds.runs[:0]
+	var allIDs meta.RangeID
 	for i := range writes {
 		w := &writes[i]
 		if w.rangeID == 0 {
@@ -82,11 +111,15 @@ func (wt *writer) sortByRange(writes []inboxWrite) {
 				w.rangeID = r.getRangeID()
 			}
 		}
-		rounds.order = append(rounds.order, uint64(w.rangeID)<<32|uint64(i))
+		rounds.order, allIDs = append(rounds.order, uint64(w.rangeID)<<32|uint64(i)), allIDs|w.rangeID
 	}
 	rounds.sortOrder()
 	for i, position := range rounds.order {
-		if rangeID := writes[uint32(position)].rangeID; i == 0 || rangeID != rounds.runs[len(rounds.runs)-1].rangeID {
+		rangeID := meta.RangeID(position >> 32)
+		if allIDs>>32 != 0 {
+			rangeID = writes[uint32(position)].rangeID
+		}
+		if i == 0 || rangeID != rounds.runs[len(rounds.runs)-1].rangeID {
 			rounds.runs = append(rounds.runs, writeRun{rangeID: rangeID, start: int32(i)})
 		}
 		rounds.runs[len(rounds.runs)-1].end = int32(i + 1)
@@ -128,7 +161,10 @@ func (wt *writer) serveRun(rangeID meta.RangeID, writes []pendingWrite, process 
 		}
 		return
 	}
-	canBorrow := r.waiting == nil && !slices.ContainsFunc(writes, func(w pendingWrite) bool { return w.step != nil })
+	canBorrow := r.waiting == nil
+	for i := range writes {
+		canBorrow = canBorrow && writes[i].step == nil
+	}
 	waiting := wt.waiting.openWaiting(r)
 	if !canBorrow {
 		waiting.addWrites(writes)

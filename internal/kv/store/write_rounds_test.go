@@ -90,6 +90,28 @@ func TestWaitingWritesOutliveTheirRound(t *testing.T) {
 	}
 }
 
+func TestBacklogIsProposedDuringASync(t *testing.T) {
+	rt := newRoundTester(t)
+	s := rt.nodes[0].store
+	s.config.MaxWritesPerPass = 2
+	leader := s.replicas.GetReplica(1)
+	formerIndex := leader.group.GetLastIndex()
+	rt.nodes[0].isSyncStalled = true
+	for value := range 3 {
+		rt.startWrite(0, value, value, 0)
+		if value != 1 {
+			rt.runFor(maxRoundDelay / 4)
+		}
+	}
+	if entryCount := leader.group.GetLastIndex() - formerIndex; entryCount != 2 || leader.waiting != nil {
+		t.Errorf("the range has %d new entries and the waiting requests %+v, expected 2 and none", entryCount, leader.waiting)
+	}
+	rt.nodes[0].isSyncStalled = false
+	for value := range 3 {
+		rt.expectCommitted(0, value, value)
+	}
+}
+
 func TestPostponedWriteOutlivesItsRound(t *testing.T) {
 	rt := newRoundTester(t)
 	rt.startWrite(0, 1, 1, rt.ReadWall().Add(200*time.Millisecond))
@@ -136,7 +158,7 @@ func TestInboxKeepsEveryFieldOfAPlainWrite(t *testing.T) {
 		var inbox inboxBuffer
 		var restored meta.Write
 		inbox.addPlainWrite(&call, 0)
-		if inbox.writes[0].convertToPending(&restored); isPlainWrite(&call.Write) && !reflect.DeepEqual(restored, call.Write) {
+		if inbox.writes[0].convertToPending(&pendingWrite{}, &restored); isPlainWrite(&call.Write) && !reflect.DeepEqual(restored, call.Write) {
 			t.Errorf("the inbox changes a write with the field %s to %+v", field.Name, restored)
 		}
 	}

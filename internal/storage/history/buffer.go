@@ -59,9 +59,18 @@ func (r record) getVersion() Version {
 	return v
 }
 
-func (r record) getSize() int { return getRecordSize(r.getKey(), r.getVersion()) }
+func (r record) getSize() int {
+	sizeBytes, length := recordHeaderBytes+len(r.getKey()), binary.NativeEndian.Uint32(r[valueLengthOffset:])
+	switch {
+	case length == tombstoneLength:
+		return sizeBytes
+	case length&expiryLengthFlag != 0:
+		sizeBytes += timestampBytes
+	}
+	return sizeBytes + int(length&^expiryLengthFlag)
+}
 
-func getRecordSize(key []byte, v Version) int {
+func getRecordSize(key []byte, v *Version) int {
 	if v.ExpiresAt != 0 {
 		return recordHeaderBytes + len(key) + len(v.Value) + timestampBytes
 	}
@@ -120,7 +129,8 @@ func (b *buffer) getBucket(key []byte) *atomic.Uint64 {
 	return &b.buckets[index]
 }
 
-func (b *buffer) addVersion(key []byte, v Version) record {
+// addVersion returns the copies of key and v.Value.
+func (b *buffer) addVersion(key []byte, v *Version) (storedKey, storedValue []byte) {
 	sizeBytes := getRecordSize(key, v)
 	r := b.getRecord(b.pending.end)
 	if len(r) < sizeBytes {
@@ -137,14 +147,18 @@ func (b *buffer) addVersion(key []byte, v Version) record {
 	binary.NativeEndian.PutUint64(r[timestampOffset:], uint64(v.Timestamp))
 	binary.NativeEndian.PutUint32(r[valueLengthOffset:], valueLength)
 	binary.NativeEndian.PutUint16(r[keyLengthOffset:], uint16(len(key)))
-	copy(r[recordHeaderBytes+copy(r[recordHeaderBytes:], key):], v.Value)
+	storedKey = r[recordHeaderBytes:][:len(key)]
+	storedValue = r[recordHeaderBytes+len(key):][:len(v.Value)]
+	copy(storedKey, key)
+	copy(storedValue, v.Value)
 
+	prefetch.LoadSpare(r[:sizeBytes])
 	b.unlinked = append(b.unlinked, unlinkedRecord{b.pending.end, b.getBucket(key)})
 	b.pending.end += position(sizeBytes)
 	b.pending.newestRecord = max(b.pending.newestRecord, v.Timestamp)
 	b.sizeBytes += int64(sizeBytes)
 	b.oldest, b.newest = min(b.oldest, v.Timestamp), max(b.newest, v.Timestamp)
-	return r
+	return storedKey, storedValue
 }
 
 func (b *buffer) addChunk(minBytes int) []byte {

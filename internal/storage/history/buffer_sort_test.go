@@ -13,7 +13,7 @@ import (
 func fillBuffer(recordCount int, formatKey func(index int) []byte) *buffer {
 	b, value := newBuffer(&chunkPool{chunkBytes: 1 << 20}, 1), make([]byte, 256)
 	for index := range recordCount {
-		b.addVersion(formatKey(index), Version{Timestamp: hlc.Timestamp(index + 1), Value: value})
+		b.addVersion(formatKey(index), &Version{Timestamp: hlc.Timestamp(index + 1), Value: value})
 	}
 	return b
 }

@@ -235,10 +235,10 @@ func (s *Store) removeOrphanedTables(sortedRuns []*sortedRun) error {
 	return cmp.Or(iterator.Close(), err)
 }
 
-// AddVersion adds a version of key, which the store does not hold. It returns its copies of both, which are valid until the next Seal.
+// AddVersion adds a version of key, which the store does not hold. It returns its copies of key and v.Value, which are valid until the next Seal.
 // The version must be newer than those of key that preceded the last Seal, unless ClearSpan has hidden them.
 // That includes the range tombstones that contain key. The versions of different keys may arrive in any order.
-func (s *Store) AddVersion(key []byte, v Version) ([]byte, Version) {
+func (s *Store) AddVersion(key []byte, v Version) (storedKey, storedValue []byte) {
 	if v.Timestamp <= 0 {
 		panic(fmt.Sprintf("history: write to key %q at timestamp %d, which is not positive", key, v.Timestamp))
 	}
@@ -248,8 +248,7 @@ func (s *Store) AddVersion(key []byte, v Version) ([]byte, Version) {
 	if s.config.Observer != nil {
 		s.config.Observer.ObserveVersion(key, v)
 	}
-	added := s.active.versions.addVersion(key, v)
-	return added.getKey(), added.getVersion()
+	return s.active.versions.addVersion(key, &v)
 }
 
 // AddRangeTombstone is AddVersion for a tombstone of every key in a span. It reads nothing, and copies the span.

@@ -24,7 +24,7 @@ func (u Unversioned) Delete(key []byte) { u.addChange(key, Version{IsTombstone: 
 func (u Unversioned) addChange(key []byte, change Version) {
 	u.store.lastChange++
 	change.Timestamp = u.store.lastChange
-	u.store.active.unversioned.addVersion(key, change)
+	u.store.active.unversioned.addVersion(key, &change)
 }
 
 // ClearSpan removes the keys in span, which must lie within one prefix.

@@ -41,7 +41,7 @@ func (s *Store) NewBatch() *Batch { return &Batch{store: s} }
 
 // Put adds a version of key, above all that it has.
 func (b *Batch) Put(key, value []byte, at hlc.Timestamp) {
-	b.addWrite(key, history.Version{Timestamp: at, Value: value})
+	b.addWrite(key, &history.Version{Timestamp: at, Value: value})
 }
 
 // PutExpiring is Put for a value that is absent from expiresAt on, unless that is zero.
@@ -49,7 +49,7 @@ func (b *Batch) PutExpiring(key, value []byte, at, expiresAt hlc.Timestamp) {
 	if v := (history.Version{Timestamp: at, Value: value, ExpiresAt: expiresAt}); v.IsAbsentAt(at) {
 		b.Delete(key, at)
 	} else {
-		b.addWrite(key, v)
+		b.addWrite(key, &v)
 	}
 }
 
@@ -65,15 +65,17 @@ func (b *Batch) DeleteRange(span meta.Span, at hlc.Timestamp) {
 
 // Delete adds a tombstone of key, above all its versions.
 func (b *Batch) Delete(key []byte, at hlc.Timestamp) {
-	b.addWrite(key, history.Version{Timestamp: at, IsTombstone: true})
+	b.addWrite(key, &history.Version{Timestamp: at, IsTombstone: true})
 }
 
-func (b *Batch) addWrite(key []byte, v history.Version) {
+func (b *Batch) addWrite(key []byte, v *history.Version) {
 	if v.IsTombstone || v.ExpiresAt != 0 {
-		b.sampleAbsence(key, &v)
+		b.sampleAbsence(key, v)
 	}
-	if key, v = b.store.versions.AddVersion(key, v); b.store.cache != nil {
-		b.writes = append(b.writes, b.store.cache.PrepareWrite(key, v))
+	if key, value := b.store.versions.AddVersion(key, *v); b.store.cache != nil {
+		b.writes = append(b.writes, rowcache.Write{})
+		added := &b.writes[len(b.writes)-1]
+		added.Key, added.Value, added.Timestamp, added.ExpiresAt, added.IsTombstone = key, value, v.Timestamp, v.ExpiresAt, v.IsTombstone
 	}
 	if count := len(b.writes); count >= max(minOverlappedWrites, b.submittedCount+overlappedGroupWrites) && b.StartWorker != nil && len(b.replaced) == 0 {
 		group := b.writes[b.submittedCount:]
@@ -143,7 +145,7 @@ func (b *Batch) ImportIncrement(span meta.Span, blocks [][]byte) (err error) {
 	}
 	slices.SortStableFunc(writes, func(a, b rowcache.Write) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
 	for i := range writes {
-		b.addWrite(writes[i].Key, writes[i].Version)
+		b.addWrite(writes[i].Key, &writes[i].Version)
 	}
 	return err
 }

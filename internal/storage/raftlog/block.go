@@ -5,6 +5,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 )
 
@@ -49,6 +50,7 @@ func (b *block) appendRecord(record wire.Appender) int {
 	size := len(b.pages) - start - reservedBytes
 	var length [binary.MaxVarintLen64]byte
 	b.pages = slices.Replace(b.pages, start, start+reservedBytes, wire.AppendInt(length[:0], size)...)
+	prefetch.LoadSpare(b.pages)
 	return size
 }
 

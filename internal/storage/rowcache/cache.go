@@ -106,12 +106,8 @@ func hashKey(key []byte) keyHash { return keyHash(xxhash.Sum64(key)) }
 type Write struct {
 	Key []byte
 	history.Version
+	// hash is set by ApplyCommit, which may run on another thread than its caller's.
 	hash keyHash
-}
-
-// PrepareWrite returns a write for ApplyCommit.
-func (c *Cache) PrepareWrite(key []byte, v history.Version) Write {
-	return Write{Key: key, Version: v, hash: hashKey(key)}
 }
 
 // ApplyCommit makes the cache agree with a batch that storage has committed. A fill may have loaded the batch's result
@@ -136,12 +132,13 @@ func (c *Cache) ApplyCommit(writes []Write, replacedSpans []meta.Span) {
 	}
 }
 
-// prefetchForWritesLocked prefetches the buckets, the newest versions, their directories, and then all that the writes store to.
+// prefetchForWritesLocked hashes the keys. It prefetches the buckets, the newest versions, their directories, and then all that the writes store to.
 // Each atomic store waits for the plain ones before it.
 func (c *Cache) prefetchForWritesLocked(writes []Write) {
 	var batch prefetch.Batch
 	addedBytes := 0
 	for index := range writes {
+		writes[index].hash = hashKey(writes[index].Key)
 		prefetch.AddObject(&batch, c.table.getBuckets(writes[index].hash)[0])
 		prefetch.AddObject(&batch, c.admission.findGroup(writes[index].hash))
 		addedBytes += min(recordHeaderBytes+linkBytes+len(writes[index].Key)+len(writes[index].Value), maxPrefetchedRowBytes)

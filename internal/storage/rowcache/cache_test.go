@@ -50,7 +50,7 @@ func (c *testCache) writeKeys(interval time.Duration, indexes ...int) {
 		c.now = c.now.Add(interval)
 		c.buffer = append(binary.BigEndian.AppendUint64(appendKey(c.buffer, index), uint64(c.now)), make([]byte, valueBytes-8)...)
 		row := c.buffer[len(c.buffer)-keyBytes-valueBytes:]
-		c.writes = append(c.writes, c.PrepareWrite(row[:keyBytes], history.Version{Timestamp: c.now, Value: row[keyBytes:]}))
+		c.writes = append(c.writes, Write{Key: row[:keyBytes], Version: history.Version{Timestamp: c.now, Value: row[keyBytes:]}})
 	}
 	c.ApplyCommit(c.writes, nil)
 }

@@ -13,5 +13,7 @@ var writeRoundMutations = []Mutation{
 	newMutation("The inbox drops the sender's previous commit", inPackage("kv/store", "TestInboxKeepsEveryFieldOfAPlainWrite"),
 		newEdit("kv/store/write_inbox.go", "previousCommit: call.PreviousCommit, ", "")),
 	newMutation("A stalled sync keeps writes in the inbox", inPackage("kv/store", "TestWaitingWritesOutliveTheirRound"),
-		newEdit("kv/store/write_rounds.go", "!wt.log.IsReady() && wt.now < wt.getRoundDeadline()", "!wt.log.IsReady()")),
+		newEdit("kv/store/write_rounds.go", "case wt.now >= wt.getRoundDeadline():", "case false:")),
+	newMutation("Writes get timestamps behind a stalled sync", inPackage("kv/store", "TestWaitingWritesOutliveTheirRound"),
+		newEdit("kv/store/write_rounds.go", " && wt.log.GetSyncAge(wt.now) < maxRoundDelay", "")),
 }
