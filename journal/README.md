@@ -21,6 +21,7 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 - [The store's structure](store.md)
 - [Direct replication](direct-replication.md)
 - [Frames and cumulative acknowledgements](frames.md)
+- [Rounds of writes](write-rounds.md)
 - [Credit between peers](peer-credits.md)
 - [Failover of many ranges](mass-failover.md)
 - [Flow control](overload.md)

@@ -2,11 +2,63 @@
 
 ## Problem
 
+The targets were twice Valkey's reads per CPU-second in `benchmarks/stores`, and 700,000 writes a second on one node. [An earlier attempt](frames.md) trimmed the work per range, and gained nothing on whole nodes.
+
 A write had a pooled object of about 400 bytes, which the connection, the store's thread, a callback's goroutine and the replying goroutine each touched while it was cold.
 That took 29% of a node that was saturated with writes. The store's thread took 1,024 writes per pass, so with 1,000 ranges nearly every write paid for an entry of its own, however long the backlog was.
 
+## Where the time goes
+
+One `perf` profile each of `batched/mix`, with three nodes on one quiet core each. A read carries 0.24 writes on a replica. The last column also has the new [block files](../internal/storage/README.md#block-files) and the polling of connections.
+
+| Stage, in µs per read | Before | With rounds | And the cache's retention |
+|---|---|---|---|
+| Reads, with the clients' sockets | 0.57 | 0.56 | 0.54 |
+| Decoding and answering writes | 0.16 | 0.05 | 0.05 |
+| The store's thread | 0.87 | 0.78 | 0.68 |
+| Writing the log, and reading from peers | 0.13 | 0.11 | 0.09 |
+| Flushes and merges | 0.27 | 0.21 | 0.19 |
+| Page faults of the growing read cache | 0.22 | 0.09 | under 0.02 |
+| Runtime and the rest | 0.10 | 0.12 | 0.07 |
+| **Total** | **2.32** | **1.92** | **1.63** |
+
+The cost of a page fault varied by a factor of two between runs, because the hypervisor backs memory on demand.
+Twice Valkey would be 0.92 µs here. Reads and flushes alone take 0.73.
+
 ## Design
 
-A connection decodes the writes of one read into a reused array, and charges and submits them together. The store copies plain writes into the chunks of its inbox.
-A **round** sorts up to 8,192 of them by range, and stamps and logs those of one range in one visit. It starts when the log can start another sync, so it delays no write.
-A reply needs only a tag with the call's ID and its charge.
+- A connection decodes the writes of one read into a reused array, and charges and submits them together. A reply needs only a tag with the call's ID and its charge.
+- The store copies **plain** writes, which are small puts and deletes without a condition, into the chunks of its inbox. Any other is cloned, and takes the same functions.
+- A **round** sorts up to 8,192 writes by range, and stamps and logs those of one range in one visit. They are **borrowed**: only one that must wait is copied.
+  After the proposal the entry is the only copy, and an error decodes it again for the key.
+- A round starts when the log can start another sync, so it delays no write. A backlog of 2,048 writes is proposed during the sync instead, also to ranges that wait for it.
+
+I rejected one buffer per group that lives until its last answer: one write to an unavailable range would hold the memory, or the charge, of dozens of others.
+
+No format or protocol changed.
+
+## What did not help
+
+Three runs of `batched/mix`, with four or five clusters at once on separate cores of one quiet machine. They share its last-level cache, so compare within a column. In µs per read.
+
+| Experiment | Runs | Unchanged | Verdict |
+|---|---|---|---|
+| A pacing period of 8 ms instead of 4 | 2.42, 2.27, 2.03 | 2.61, 2.32, 2.09 | Too little for the latency |
+| 16 ms | 2.32, 2.11, 1.97 | The same | The median write takes 7 to 24 ms longer |
+| 32 ms, at which an entry has about three writes | 2.19, 1.96, 1.85 | The same | It takes 26 to 61 ms longer, and the rate does not rise |
+| Huge pages for the whole heap | 2.71, 2.41, 2.20 | 2.70, 2.45, 2.21 | No gain |
+| No prefetch before taking a Ready | 2.75, 2.41, 2.22 | The same | No gain: the misses move |
+| No prefetch of replicas at all | 2.96, 2.61, 2.40 | The same | So it is worth 8% |
+
+Prefetching the next object of the allocator did not change the 1.6% that allocating entries takes. Prefetching the spare capacity of the log, the messages and the write buffer took the thread from 41.7% of a node to 39.8%, in one profile each.
+
+My first round always waited up to 20 ms for the sync in progress. That shifted the phases of a leaseholder with syncs of over a second, and failed the scenario that times its transfers.
+A round now never waits for a sync that is older than 20 ms. That scenario fails at neighboring latencies without rounds too (1.225 s and 1.275 s).
+
+## Why there is still no dense record per range
+
+It could save only the work per entry. The period of 32 ms removes about two thirds of that, and most syncs and messages too, and gains 11 to 16%.
+So all of it is about a quarter of a node, and a record that halved it would reach about 1.3 times Valkey, not 2.
+In the thread's profile, no function has more than 1.4% of the node. It would also put a second copy of the Raft state beside the one that elections, catch-ups and placement use.
+
+Twice Valkey needs all of these at once: reads at the prototype's 0.5 µs with their sockets, no work per range, and versions that expire without ever being sorted or written a second time.

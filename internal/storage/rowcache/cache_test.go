@@ -190,3 +190,20 @@ func TestNearlyFullCacheKeepsRecentVersionsOfHotKeys(t *testing.T) {
 		t.Errorf("%d of %d reads missed, expected at most %d", missCount, keyCount, keyCount/300)
 	}
 }
+
+func TestCacheKeepsOverwrittenVersionsOnlyForAShortRetention(t *testing.T) {
+	const keyCount, interval, retention, duration = 1000, 100 * time.Microsecond, 2 * time.Second, 30 * time.Second
+	c := newTestCache(t, 128<<20)
+	c.SetRetention(retention)
+	c.loadKeys(keyCount)
+	for index := range int(duration / interval) {
+		c.writeKeys(interval, index%keyCount)
+		if oldest := c.now.Add(-retention); index%101 == 0 && c.findTimestamp(t, index%keyCount, oldest) == 0 && index > int(2*retention/interval) {
+			t.Fatalf("after %d writes, the cache lacks the version at the start of the retention", index)
+		}
+	}
+	const writtenBytes = int64(duration/interval) * int64(keyBytes+valueBytes)
+	if residentBytes := c.GetStats().ResidentBytes; residentBytes > writtenBytes/2 {
+		t.Errorf("the cache takes %d bytes after %d were written, expected at most half", residentBytes, writtenBytes)
+	}
+}
