@@ -167,7 +167,7 @@ func (m *machine) startProcess() {
 	config := s.parameters.node
 	p.versions = m.newVersionTracker(d)
 	config.System.Versions = p.versions
-	config.Store.NodeID, config.Store.RandomSeed = d.nodeID, s.random.Uint64()
+	config.Store.NodeID, config.Store.Generation, config.Store.RandomSeed = d.nodeID, d.generation, s.random.Uint64()
 	config.System.NodeID, config.System.RandomSeed = d.nodeID, s.random.Uint64()
 	config.System.Address, config.System.HTTPAddress, config.System.Zone = m.getAddress(), m.getAddress(), m.getZone()
 	ages, err := hlc.DecodeAgeLog(d.ages)
