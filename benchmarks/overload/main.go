@@ -6,10 +6,13 @@ package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"log"
+	"net/http"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -24,7 +27,10 @@ const (
 	bystanderReadsPerSecond       = 2000
 )
 
-var loadFactors = []float64{0.5, 1, 2, 4}
+var (
+	loadFactors     = []float64{0.5, 1, 2, 4}
+	refusalCounters = regexp.MustCompile(`(refusals|transaction_recoveries|transaction_steps|lease_transfers)_total\S* [1-9]\S*`)
+)
 
 // settings are the command's flags.
 type settings struct {
@@ -110,8 +116,8 @@ func (s *settings) measureOperation(ctx context.Context, environment *harness.En
 	environment.Table.CountChecks(report)
 	log.Printf("%s, %s: capacity %.1f/s; failures %v; failed reads %v, p99 %.1f ms; error after the overload: %v",
 		build.Name, current.name, capacity, g.failureCounts, report.ReadFailures, report.ReadP99Milliseconds, recoveryErr)
-	if g.wrongAnswer != nil {
-		return g.wrongAnswer
+	if err := errors.Join(g.wrongAnswer, logRefusals(ctx, (*harness.Node)(&demo.Manifest.Nodes[0]))); err != nil {
+		return err
 	}
 	goodputFraction, verdict := 1.0, "met"
 	for index, goodput := range goodputs {
@@ -127,6 +133,13 @@ func (s *settings) measureOperation(ctx context.Context, environment *harness.En
 	log.Printf("%q", cells)
 	environment.Table.AddCells(cells...)
 	return nil
+}
+
+// logRefusals logs the counters that explain a loss of goodput.
+func logRefusals(ctx context.Context, node *harness.Node) error {
+	_, metrics, err := node.CallHTTP(ctx, http.MethodGet, "/metrics", nil)
+	log.Printf("first node: %s", refusalCounters.FindAllString(metrics, -1))
+	return err
 }
 
 func formatRates(rates []float64) string {

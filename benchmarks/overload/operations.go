@@ -32,10 +32,10 @@ var operations = []operation{
 	{"scan-10000-rows", 24, runOnGoroutine(func(r request) error { return r.scanPage(meta.MaxRequestKeys) })},
 	{"http-scan", 48, runOnGoroutine(request.scanOverHTTP)},
 	{"count", 6, runOnGoroutine(request.countRows)},
-	{"put", 16384, func(r request, done func(error)) { r.startPut(smallValueBytes, done) }},
+	{"put", 32768, func(r request, done func(error)) { r.startPut(smallValueBytes, done) }},
 	{"put-1-mib", 24, func(r request, done func(error)) { r.startPut(meta.MaxValueBytes, done) }},
 	{"batch-10000-puts", 6, runOnGoroutine(request.writeLargestBatch)},
-	{"commit", 1024, runOnGoroutine(func(r request) error { return r.commitPuts(4, smallValueBytes) })},
+	{"commit", 2048, runOnGoroutine(func(r request) error { return r.commitPuts(4, smallValueBytes) })},
 	{"commit-10000-keys", 3, runOnGoroutine(func(r request) error { return r.commitPuts(meta.MaxRequestKeys, largestCommitValueBytes) })},
 }
 
@@ -78,8 +78,10 @@ func (r request) drawKey(followingCount int) []byte {
 	return sample.Shipments.AppendKey(nil, sample.KeyIndex(rand.IntN(r.manifest.Sample.KeyCount-followingCount)))
 }
 
-// drawWrittenKey returns a key between the sample keys, which the checked reads therefore never see.
-func (r request) drawWrittenKey(index int) []byte { return fmt.Appendf(r.drawKey(0), "/%d", index) }
+// drawWrittenKey returns a key between the sample keys, which the checked reads therefore never see. Concurrent commits seldom share one.
+func (r request) drawWrittenKey(index int) []byte {
+	return fmt.Appendf(r.drawKey(0), "/%d/%d", index, r.sequence%256)
+}
 
 func drawValue(byteCount int) []byte { return randomBytes[rand.IntN(meta.MaxValueBytes):][:byteCount] }
 

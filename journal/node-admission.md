@@ -1,0 +1,41 @@
+# A node finishes what it admits
+
+## Concurrent counts all timed out
+
+Twenty-four callers counted 1 M uncached rows through one gateway, with a timeout of eight times a lone count. None succeeded in 30 s, for 57 s of CPU time.
+Each part of a count queued by itself, so all counts advanced together. No read had a deadline, so the nodes then finished the parts of callers that had gone.
+
+| Option | Why not, or result |
+|---|---|
+| Earliest deadline first | Not built. The first call in line is always about to time out |
+| Fair turns among connections only | Not built. That is the old behavior with separate clients: all advance together |
+| Oldest call first, and nothing else | Not built. A count of a minute would stop a count of three ranges |
+| **Admit two to four calls, give every second turn to the oldest, and refuse the others after a quarter of their timeout** | 146 counts, where one caller completes 143. No timeout, and 45 s of CPU time |
+
+A large read now ends with its call's ID, age and remaining timeout, and a cancel frame follows a failed batch. Durations need no common clock.
+A call that has results from any node is never refused, so nodes need not agree. Point reads carry nothing: their queues are bounded by 50 ms.
+
+**Gone:** the two gates of large reads, each connection's two queues with their tokens and their estimator, the refusal `errLargeReadsCongested`, and the known issue about concurrent counts.
+
+## Writes on slow disks failed reads
+
+With disks of 1.5 MB/s and twice their capacity in puts, about 1% of the 3 s reads failed. My first guess, that the batches were too large, was only a part of it.
+A log of every sync showed the rest. Rows are cumulative, one run each.
+
+| Change | Failed reads of 120,000 | Unknown outcomes | What remained |
+|---|---|---|---|
+| None | 1,261; 1,278 | 2,340; 1,507 | Syncs of over 1.5 s looked like stalls, and peers took over |
+| The window shrinks while syncs exceed 300 ms | 1,567; 1,494 | 665; 940 | One sync formatted 1 MiB of the log's file, beside two writers of tables |
+| A slow log formats 128 KiB, and writers of tables take turns | 541 | 503 | The node whose checkpoint came first was degraded, and reads at the leaseholder were refused with the writes |
+| Peers' syncs count under overload, reads have their own limit, and busy disks need a ratio of eight | 0 | 6 | |
+
+**The price:** that run committed about 1,200 puts a second, against 1,600 before. A node whose syncs exceed 300 ms for another cause, and that cannot pass on its leases, now refuses most of its writes.
+The steps of the last row were not measured separately.
+
+## Slow followers stopped a healthy node
+
+On 30 machines at three times the load, a dozen had slow disks. A healthy node's one limit filled with 51 MB, mostly of reads for ranges whose two followers were both slow, and it led 500 writes a second instead of 12,500.
+Rejected reads also kept it in the limited mode. Reads now have their own limit, and ranges without a fast majority get half of each. Their followers' own reports decide that, because most of 14,000 ranges have no entry in flight whose age could.
+
+Nodes there also moved 10,000 leases each for syncs of 43 ms, where a round trip takes 64 ms. The limit is now two round trips, and the wait for a processor is subtracted.
+The same floor for late timers failed the simulation: a node with a tenth of a processor kept its leases.
