@@ -1,8 +1,6 @@
 package flowcontrol
 
 import (
-	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -18,8 +16,6 @@ const (
 	// targetSyncDuration bounds what writes add to one sync of the log. A closed timestamp needs about four in sequence,
 	// and a heartbeat waits for two, so a longer one fails follower reads and then looks like a stalled disk.
 	targetSyncDuration = 300 * time.Millisecond
-	// Slow syncs leave 1/minDiskLimitDivisor of Window.MinBytes, since they may have another cause.
-	minDiskLimitDivisor = 32
 )
 
 // Window holds the log entries that a node has proposed and its followers have yet to apply. E identifies an entry.
@@ -33,8 +29,8 @@ type Window[E any] struct {
 	inflightBytes int64
 	// replicated measures the entries that leave before maxInflightAge.
 	replicated throughputMeter
-	// diskLimitBytes is zero unless the node's own syncs have been slow. It then bounds the capacity, even below MinBytes.
-	diskLimitBytes int64
+	// diskLimit bounds the capacity, even below MinBytes.
+	diskLimit SyncLimit
 	// examinedAt is the start of the last examinationInterval in which the entries were examined.
 	examinedAt hlc.Instant
 }
@@ -54,25 +50,18 @@ func (w *Window[E]) AddEntry(entry E, sizeBytes int64, now hlc.Instant) {
 // IsFull reports whether further writes should wait.
 func (w *Window[E]) IsFull() bool { return w.inflightBytes >= w.getCapacityBytes() }
 
-func (w *Window[E]) getCapacityBytes() int64 {
-	return cmp.Or(w.diskLimitBytes, max(w.replicated.averageBytes, w.MinBytes))
-}
+func (w *Window[E]) getCapacityBytes() int64 { return w.diskLimit.GetBytes(w.getUsualBytes()) }
+
+func (w *Window[E]) getUsualBytes() int64 { return max(w.replicated.averageBytes, w.MinBytes) }
 
 // IsLimitedByDisk reports whether further entries would make the syncs of the log too long.
-func (w *Window[E]) IsLimitedByDisk() bool { return w.diskLimitBytes != 0 && w.IsFull() }
+func (w *Window[E]) IsLimitedByDisk() bool { return w.diskLimit.limitBytes != 0 && w.IsFull() }
 
-// RecordSync follows each sync of the log. A change of the capacity shows only two syncs later, so each corrects half of the ratio.
+// RecordSync follows each sync of the log.
 func (w *Window[E]) RecordSync(duration time.Duration) {
-	limitBytes := w.diskLimitBytes
-	if duration > targetSyncDuration {
-		limitBytes = min(w.getCapacityBytes(), w.inflightBytes)
-	} else if limitBytes == 0 {
-		return
-	}
-	scaledBytes := float64(limitBytes) * math.Sqrt(float64(targetSyncDuration)/float64(max(duration, time.Millisecond)))
-	if w.diskLimitBytes = max(int64(scaledBytes), w.MinBytes/minDiskLimitDivisor); w.diskLimitBytes >= max(w.replicated.averageBytes, w.MinBytes) {
-		w.diskLimitBytes = 0
-	}
+	w.diskLimit.RecordSync(SyncSample{
+		Duration: duration, TargetDuration: targetSyncDuration, UsedBytes: w.inflightBytes, UsualBytes: w.getUsualBytes(), MinBytes: w.MinBytes,
+	})
 }
 
 // UpdateCapacity runs once per interval.

@@ -128,7 +128,7 @@ func (aq *appendQueues) updateCredit() {
 		return
 	}
 	aq.nextIntervalAt = aq.now.Add(aq.config.CloseInterval / 2)
-	aq.outboxes.DivideBudget(aq.peers.All, aq.config.IntakeBytes)
+	aq.outboxes.DivideBudget(aq.peers.All, aq.log.getIntakeBytes())
 	for _, queue := range aq.blocked {
 		if aq.canReach(queue.peer) {
 			aq.outboxes.SetBlocked(queue.peer, true)

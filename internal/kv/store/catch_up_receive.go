@@ -19,13 +19,16 @@ type catchUpDestination struct {
 	replicas   *replicaIndex
 	peers      *peerSet
 	storage    *storage
+	log        *logWriter
 	checks     *restartChecks
 	dispatcher *dispatcher
 
 	envelope envelope
 }
 
-func (cd *catchUpDestination) HasCapacity() bool { return !cd.storage.versions.IsOverloaded() }
+func (cd *catchUpDestination) HasCapacity() bool {
+	return !cd.storage.versions.IsOverloaded() && !cd.log.isNextSyncFull()
+}
 
 func (cd *catchUpDestination) DeliverAppend(from meta.NodeID, a *catchup.Append, hasPendingAppends bool) bool {
 	r := cd.replicas.GetReplica(a.RangeID)

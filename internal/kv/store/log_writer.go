@@ -6,11 +6,16 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
 	"github.com/tidemark-db/tidemark/internal/kv/nodelog"
 	"github.com/tidemark-db/tidemark/internal/kv/peers"
 	"github.com/tidemark-db/tidemark/internal/kv/restartcheck"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
 )
+
+// maxIntakeSyncDuration bounds what the entries of peers add to one sync. A heartbeat waits for two, so a follower
+// whose disk is too slow for them lags, but keeps its epoch and its peers.
+const maxIntakeSyncDuration = 500 * time.Millisecond
 
 // logWriter writes the records of the replicas and of the node to its log, and tracks what the next checkpoint must save.
 type logWriter struct {
@@ -27,6 +32,10 @@ type logWriter struct {
 	dirty []*localReplica
 	// hasUnsavedSize means that a restart would restore an outdated size, and keep a range from merging.
 	hasUnsavedSize bool
+
+	// intakeLimit lowers Config.IntakeBytes. The last sync to start has syncingBytes, and began at a SizeBytes of sizeBytesAtSync.
+	intakeLimit                   flowcontrol.SyncLimit
+	syncingBytes, sizeBytesAtSync int64
 
 	acknowledgedCounter meta.DiskCounter
 	incarnations        []uint64
@@ -52,8 +61,25 @@ func (lw *logWriter) startSync() hlc.Instant {
 		return lw.pacer.endsAt
 	}
 	peers.RecordSyncStart(lw.peers.All)
+	lw.syncingBytes, lw.sizeBytesAtSync = lw.getUnsyncedBytes(), lw.SizeBytes
 	lw.StartSync(lw.now)
 	return hlc.Never
+}
+
+// getUnsyncedBytes returns the size of the records that wait for the next sync, or of those since a checkpoint.
+func (lw *logWriter) getUnsyncedBytes() int64 {
+	if lw.SizeBytes < lw.sizeBytesAtSync {
+		return lw.SizeBytes
+	}
+	return lw.SizeBytes - lw.sizeBytesAtSync
+}
+
+// getIntakeBytes returns the budget for the entries of peers.
+func (lw *logWriter) getIntakeBytes() int64 { return lw.intakeLimit.GetBytes(lw.config.IntakeBytes) }
+
+// isNextSyncFull is false unless syncs have been slow.
+func (lw *logWriter) isNextSyncFull() bool {
+	return lw.getIntakeBytes() < lw.config.IntakeBytes && 2*lw.getUnsyncedBytes() >= lw.getIntakeBytes()
 }
 
 func (lw *logWriter) handleSync(counter meta.DiskCounter, err error) {
@@ -62,7 +88,12 @@ func (lw *logWriter) handleSync(counter meta.DiskCounter, err error) {
 		return
 	}
 	lw.health.diskCounter = counter
-	lw.observeSync(lw.GetSyncAge(lw.deps.Time.ReadMonotonic()))
+	duration := lw.GetSyncAge(lw.deps.Time.ReadMonotonic())
+	lw.observeSync(duration)
+	// The credit covers this sync and the next.
+	lw.intakeLimit.RecordSync(flowcontrol.SyncSample{
+		Duration: duration, TargetDuration: maxIntakeSyncDuration, UsedBytes: 2 * lw.syncingBytes, UsualBytes: lw.config.IntakeBytes, MinBytes: lw.config.IntakeBytes,
+	})
 	peers.RecordSyncEnd(lw.peers.All)
 }
 

@@ -67,7 +67,7 @@ func (p *parts) connectPersistenceParts(env *environment) {
 		merges: &p.merges, checkpoints: &p.checkpoints, incoming: &p.incoming,
 	}
 	p.streamDestination = catchUpDestination{
-		environment: env, replicas: &p.replicas, peers: &p.peers, storage: &p.storage, checks: &p.checks, dispatcher: &p.dispatcher,
+		environment: env, log: &p.log, replicas: &p.replicas, peers: &p.peers, storage: &p.storage, checks: &p.checks, dispatcher: &p.dispatcher,
 	}
 }
 
