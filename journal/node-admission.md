@@ -39,3 +39,13 @@ Rejected reads also kept it in the limited mode. Reads now have their own limit,
 
 Nodes there also moved 10,000 leases each for syncs of 43 ms, where a round trip takes 64 ms. The limit is now two round trips, and the wait for a processor is subtracted.
 The same floor for late timers failed the simulation: a node with a tenth of a processor kept its leases.
+
+Nine local nodes, four of them with disks of 600 KB/s under 12,000 puts a second, did **not** reproduce that: before and after, the ranges with a healthy majority took their writes. So only a unit test shows this change.
+The model showed something else: a slow follower granted credit for 13 s of its disk, and seemed stalled. The credit now follows the duration of syncs too. One run each:
+
+| Credit | Elections | Failed reads | Failed writes, of which unknown | Epochs of the slow nodes |
+|---|---|---|---|---|
+| A 32nd of the memory | 8,228 | 43,591 | 134,704; 62,132 | 8 |
+| What syncs in 500 ms | 2,609 | 34,982 | 120,685; 89,803 | 6 to 10 |
+
+The slow nodes still lose their epochs. The cause was not traced.
