@@ -138,7 +138,7 @@ func (s *Store) loadLastExpiry() (err error) {
 	return err
 }
 
-// GetLastExpiry returns the highest ExpiresAt above the base, or in the base at Open. It is zero if there is none.
+// GetLastExpiry returns a timestamp at or above every ExpiresAt. It is zero if no row has had one since Open.
 func (s *Store) GetLastExpiry() hlc.Timestamp {
 	last, layers := s.lastBaseExpiry, s.layers.Load()
 	for _, pair := range layers.buffers {

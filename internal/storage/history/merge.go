@@ -310,6 +310,7 @@ func (m *Merge) Discard() error {
 
 // Publish makes readers use the result of the slice.
 func (m *Merge) Publish() {
+	m.store.lastBaseExpiry = m.store.GetLastExpiry() // The rows of the inputs may enter the base.
 	layers, results := m.store.layers.Load(), m.remainders
 	if m.written != nil {
 		results = slices.Concat([]*sortedRun{m.written}, results)

@@ -80,7 +80,7 @@ type Store struct {
 	// sweepLimits maps each unfinished *Stage or *Flush to its sweepLimit. sweptThrough is the highest threshold of any sweep or expiry.
 	sweepLimits  sync.Map
 	sweptThrough hlc.Timestamp
-	// lastBaseExpiry is the highest ExpiresAt in the base at Open or in any stage or flush to it since, or zero.
+	// lastBaseExpiry is at or above every ExpiresAt in the base. It is zero if no row has had one since Open.
 	lastBaseExpiry hlc.Timestamp
 	newestWrite    atomic.Int64
 	gaps           gapCache
