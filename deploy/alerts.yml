@@ -59,7 +59,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The wall clock of {{ $labels.instance }} differs from the cluster time."
-          description: Check its time synchronization. If all nodes report this, timestamps are off from the time of day by tidemark_clock_offset_milliseconds.
+          description: Check its time synchronization. If all nodes report this, run tidemark status, because a step of the cluster time may await your decision.
 
       - alert: TidemarkDiskFillingUp
         expr: tidemark_disk_available_bytes / tidemark_disk_total_bytes < 0.15

@@ -177,7 +177,7 @@ func (n *testNode) getAdmin() tidemarkv1.AdminClient { return tidemarkv1.NewAdmi
 // callHTTP sends a POST if body is not empty. The status is zero if there was no reply.
 // It obtains the tickets of the commands that require them, and sends all other requests without any.
 func (n *testNode) callHTTP(path, body string) (status int, reply string) {
-	if path != "/v1/admin/setting" && path != "/v1/admin/decommission" {
+	if path != "/v1/admin/setting" && path != "/v1/admin/decommission" && path != "/v1/admin/clock-step" {
 		status, reply, _ = n.sendHTTP(path, body, nil)
 		return status, reply
 	}

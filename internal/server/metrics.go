@@ -107,6 +107,7 @@ func (o metricOutput) addStoreStatus(status *store.Status) {
 	o.addCounter("tidemark_history_postponed_merges_total", "Merges that have found too little disk space.", status.NoSpaceCount)
 	o.addFlag("tidemark_clock_healthy", "1 if the wall clock is within the clock bound of the cluster time.", status.IsClockHealthy)
 	o.addGauge("tidemark_clock_offset_milliseconds", "The wall clock minus the cluster time.", status.WallClockOffset.Milliseconds())
+	o.addGauge("tidemark_clock_step_pending_seconds", "The step of the cluster time that waits for 'tidemark clock confirm' or 'reject', or 0.", int64(status.PendingClockStep.Seconds()))
 	o.addFlag("tidemark_disk_low", "1 while the disk is nearly full.", status.IsDiskLow)
 	o.addFlag("tidemark_disk_stalled", "1 while a sync is overdue.", status.IsDiskStalled)
 	o.addDegradation(status.Degradation)

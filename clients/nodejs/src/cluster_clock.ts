@@ -18,11 +18,12 @@ const maxCorrectionGapMs = 120_000;
 
 /** Returns the lead over the cluster time. If that may be ahead, a larger one over the node's wall clock counts. */
 function measureWallLeadMs(topology: Topology): number {
-  const leadMs = Date.now() - Number(topology.clock) / 1e6;
+  const toMs = ({ seconds = 0n, nanos = 0 } = {}) => Number(seconds) * 1000 + nanos / 1e6;
+  const pendingLeadMs = toMs(topology.timeOfDayOffset);
+  const leadMs = Date.now() - Number(topology.clock) / 1e6 - pendingLeadMs;
   const correctionAgeMs = (Number(topology.ageExpiration) - Number(topology.timeOfDayFloor)) / 1e6;
   const mayBeAhead = leadMs < -toleranceMs || correctionAgeMs < maxCorrectionGapMs;
-  const { seconds = 0n, nanos = 0 } = topology.excessClockOffset ?? {};
-  return mayBeAhead ? Math.max(leadMs, leadMs - Number(seconds) * 1000 - nanos / 1e6) : leadMs;
+  return mayBeAhead ? Math.max(leadMs, leadMs + pendingLeadMs - toMs(topology.excessClockOffset)) : leadMs;
 }
 
 /** A lower bound of the cluster time. All times are milliseconds, and local times are those of performance.now. */

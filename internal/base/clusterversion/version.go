@@ -67,6 +67,8 @@ const (
 	Aggregates Version = 9
 	// BlockFiles lets a store write its sorted runs to block files instead of the engine's tables.
 	BlockFiles Version = 9
+	// ConfirmedClockSteps lets a large step of the cluster time wait for an operator, while nodes refuse the rows that it would expire.
+	ConfirmedClockSteps Version = 9
 
 	// Oldest is the lowest version that this binary can write. It is at most the Latest of the previous release.
 	Oldest = First

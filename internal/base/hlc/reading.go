@@ -48,6 +48,8 @@ type Sample struct {
 	Held time.Duration
 	// Uncertainty is that of Time at the sender. Only a system leader sets it.
 	Uncertainty Uncertainty
+	// PendingStep is set only by a system leader too.
+	PendingStep PendingStep
 }
 
 // ClusterSource supplies the cluster time. Implementations are safe for concurrent use.

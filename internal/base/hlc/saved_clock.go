@@ -10,13 +10,14 @@ type SavedClock struct {
 	SampleAge time.Duration
 	// Uncertainty is that at the last sample.
 	Uncertainty Uncertainty
+	PendingStep PendingStep
 }
 
 // SaveState returns the clock's present state.
 func (c *ClusterClock) SaveState() (saved SavedClock) {
 	c.updateState(func(s *clockState) {
 		saved = SavedClock{Reading: s.sampled, Wall: s.wall, SampleAge: s.wallReadAt.Sub(s.sampledAt), Uncertainty: s.uncertainty}
-		saved.Reading.Time = s.getTime(s.wallReadAt)
+		saved.Reading.Time, saved.PendingStep = s.getTime(s.wallReadAt), s.pendingStep
 	})
 	return saved
 }
@@ -28,7 +29,7 @@ func (c *ClusterClock) RestoreState(saved SavedClock, age time.Duration) {
 		if saved.Reading.IsTrusted() && (s.wall.Sub(saved.Wall)-age).Abs() <= GetMaxClockError(age) {
 			s.sampled, s.sampledAt, s.uncertainty = saved.Reading, s.wallReadAt.Add(-age-saved.SampleAge), saved.Uncertainty
 			s.sampled.Time, s.sampled.IsRestored = saved.Reading.Time.Add(-saved.SampleAge), true
-			s.sampledWall = saved.Wall.Add(-saved.SampleAge)
+			s.sampledWall, s.pendingStep = saved.Wall.Add(-saved.SampleAge), saved.PendingStep
 			s.carryWallLead(saved.Wall, age)
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
 // Follower keeps a node's clock and age log on the cluster time. It is not safe for concurrent use.
@@ -25,7 +26,13 @@ func NewFollower(config Config, clock *hlc.ClusterClock, ages hlc.AgeLog, logger
 // HandleSample takes the answer to a heartbeat that has applied.
 func (f *Follower) HandleSample(sample hlc.Sample) {
 	now := f.clock.ReadMonotonic()
+	formerStep := f.clock.GetPendingStep()
 	f.clock.Synchronize(sample, now)
+	if step := f.clock.GetPendingStep(); step.Lead != 0 && step != formerStep {
+		f.logger.Warn("a step of the cluster time is pending, so rows with a TTL are refused; "+meta.ClockStepAdvice, "step", step.Lead)
+	} else if step != formerStep {
+		f.logger.Info("no step of the cluster time is pending any more")
+	}
 	// Unlike sample.Time, this time is committed, so no later leader starts more than MaxClockOffset below it.
 	f.ages.RecordTime(sample.Expiration.Add(-f.config.LivenessTTL), now)
 

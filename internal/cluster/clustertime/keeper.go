@@ -18,6 +18,8 @@ const (
 	maxStartNodeCount = 3
 	// stalenessTolerance is the documented error of a staleness: that of the reader's sample, and that of the writer's.
 	stalenessTolerance = 2 * hlc.MaxSampleError
+	// probeIntervalTTLs separates the stops in which too few nodes prove that no row has a TTL, since each interrupts writes.
+	probeIntervalTTLs = 20
 )
 
 // stopReason says why a Keeper has stopped. A higher value replaces a lower one.
@@ -62,10 +64,14 @@ type Keeper struct {
 	// lastGrantAt is no earlier than the last expiration that any leader has granted. It is valid while the keeper is stopped.
 	lastGrantAt hlc.Instant
 	// wallLead is the smallest lead of most wall clocks since wallLeadSince, or zero while they are within the clock bound.
-	// It is negative if they are behind.
+	// It is negative if they are behind, and omits the lead in limit.
 	wallLead      time.Duration
 	wallLeadSince hlc.Instant
 	reports       map[meta.NodeID]receivedReport
+	limit         StepLimit
+	expiries      map[meta.NodeID]expiryReport
+	// Until nextProbeAt, the running keeper assumes that some row has a TTL.
+	nextProbeAt hlc.Instant
 }
 
 type receivedReport struct {
@@ -79,7 +85,7 @@ func NewKeeper(config Config, clock *hlc.ClusterClock, highestExpiration hlc.Tim
 	now := clock.ReadMonotonic()
 	k := &Keeper{
 		config: config, clock: clock, logger: logger, highestExpiration: highestExpiration,
-		startedAt: now, updatedAt: now, reports: make(map[meta.NodeID]receivedReport),
+		startedAt: now, updatedAt: now, reports: make(map[meta.NodeID]receivedReport), expiries: make(map[meta.NodeID]expiryReport),
 	}
 	clock.CompareWithWall()
 	// No other leader has determined the time since lastGrantAt, so the convergence starts there.
@@ -210,7 +216,13 @@ func (k *Keeper) isCorrection(offset time.Duration) bool {
 
 func (k *Keeper) followWallClocks(now hlc.Instant, elapsed time.Duration, nodeCount int) {
 	lead, hasQuorum := k.measureWallLead(now, nodeCount)
-	completesStep := k.awaitsMajority && lead > 0
+	hasKnownLead := k.limit.State.Step.Lead != 0
+	completesStep := k.awaitsMajority && (lead > 0 || hasKnownLead)
+	if hasKnownLead && hasQuorum && !k.isCorrection(lead) || k.limit.State.Decision == Confirmed {
+		if k.followLead(now, 0); k.stopReason != notStopped {
+			return
+		}
+	}
 	k.awaitsMajority = k.awaitsMajority && !hasQuorum
 	switch {
 	case !k.isCorrection(lead):
@@ -225,8 +237,8 @@ func (k *Keeper) followWallClocks(now hlc.Instant, elapsed time.Duration, nodeCo
 	case k.wallLead == 0:
 	case isLarge && !completesStep && now.Sub(k.wallLeadSince) < k.config.StepDelay:
 		return
-	case isLarge && lead > 0:
-		k.stopTime(stoppedForWallClocks, now)
+	case isLarge && (lead > 0 || hasKnownLead):
+		k.followLead(now, k.wallLead)
 		return
 	default:
 		k.reading.MinTimeOfDay = k.reading.Time
@@ -266,24 +278,37 @@ func (k *Keeper) tryStep(now hlc.Instant, nodeCount int, voters []meta.NodeID) {
 			return
 		}
 	}
+	countedLead, _ := k.findMajorityLead(now, electorateCount, func(r receivedReport) (time.Duration, bool) {
+		reported, _ := getLead(r)
+		return reported, r.StepID != 0
+	})
+	counted, target := start.Add(max(min(countedLead, lead), 0)), start.Add(lead)
 	if k.stopReason == stoppedForWallClocks {
 		wallLead, _ := k.measureWallLead(now, nodeCount)
-		start = max(start, k.reading.Time.Add(max(min(wallLead, k.wallLead), 0)))
-	} else {
-		start, k.reading.MinStalenessTimestamp = start.Add(max(lead, 0)), k.highestExpiration
-		if k.reading.IsSynchronized() || isNewCluster && !hasQuorum {
-			start = max(start, k.reading.Time)
+		counted, target = start, k.reading.Time.Add(k.limit.State.Step.Lead+min(wallLead, k.wallLead))
+	}
+	if k.reading.IsSynchronized() || isNewCluster && !hasQuorum {
+		counted = max(counted, k.reading.Time)
+	}
+	start, stepState := max(counted, target), k.limit.State
+	if !isNewCluster {
+		var isKnown bool
+		if start, stepState, isKnown = k.limitStep(now, counted, start); !isKnown {
+			return
 		}
-		k.reading.MinStalenessTimestamp += hlc.ChooseFloorOffset(now)
+	}
+	if k.stopReason != stoppedForWallClocks {
+		k.reading.MinStalenessTimestamp = k.highestExpiration + hlc.ChooseFloorOffset(now)
 		start = max(start, k.reading.MinStalenessTimestamp+1)
 	}
 	if !isNewCluster {
-		if k.mayHaveMissedStep || k.isCorrection(start.Sub(k.reading.Time)) {
+		if k.mayHaveMissedStep || stepState.Step != k.limit.State.Step || k.isCorrection(start.Sub(k.reading.Time)) {
 			k.reading.MinTimeOfDay = start
 		}
 		k.logger.Warn("stepped the cluster time", "cluster_time", start.Time(), "reason", stopMessages[k.stopReason])
 	}
-	k.reading.Time, k.reading.StepID, k.awaitsMajority = start, hlc.StepID(start), !hasQuorum && !isNewCluster
+	k.reading.Time, k.reading.StepID, k.limit.State = start, hlc.StepID(start), stepState
+	k.awaitsMajority = !hasQuorum && !isNewCluster || stepState.Step.Lead != 0
 	k.startedAt, k.stopReason, k.wallLead, k.mayHaveMissedStep = now, notStopped, 0, false
 	k.uncertainty = hlc.Uncertainty{}
 }
@@ -293,10 +318,10 @@ func (k *Keeper) mayHaveTrustedClock(nodeID meta.NodeID) bool {
 	return !hasReported || report.Expiration != 0
 }
 
-// measureWallLead compares the two times of each report, so that its delay does not count.
+// measureWallLead compares the two times of each report, so that its delay does not count. It omits the known lead.
 func (k *Keeper) measureWallLead(now hlc.Instant, nodeCount int) (lead time.Duration, hasQuorum bool) {
 	return k.findMajorityLead(now, nodeCount, func(r receivedReport) (time.Duration, bool) {
-		return r.Wall.Sub(r.Time), r.StepID == k.reading.StepID && r.Expiration != 0
+		return r.Wall.Sub(r.Time) - k.limit.State.Step.Lead, r.StepID == k.reading.StepID && r.Expiration != 0
 	})
 }
 

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/clustertime"
 	"github.com/tidemark-db/tidemark/internal/cluster/collection"
 	"github.com/tidemark-db/tidemark/internal/cluster/placement"
 	"github.com/tidemark-db/tidemark/internal/cluster/settings"
@@ -34,6 +36,8 @@ type Plan struct {
 	CompleteThrough hlc.Timestamp
 	// WriteLowerBound is below every write of the new generation.
 	WriteLowerBound hlc.Timestamp
+	// UnconfirmedStep is the step of the cluster time if it needs an operator's confirmation, and otherwise zero.
+	UnconfirmedStep time.Duration
 	Outcome         *Outcome
 	Transactions    TransactionLosses
 
@@ -90,6 +94,7 @@ func makePlan(reports []*Report, minWriteLowerBound hlc.Timestamp) *Plan {
 		p.NewClusterID = meta.NewClusterID()
 	}
 	p.chooseLowerBounds(formerView)
+	p.UnconfirmedStep = p.measureUnconfirmedStep(formerView)
 	indexed := indexSurvivors(reports)
 	view := p.planView(formerView, indexed.reports)
 	var candidates []*candidate
@@ -153,6 +158,21 @@ func (p *planner) getTimeStep() collection.RecoveryStep {
 		step.From, step.LastExpiry = max(step.From, report.Store.HighestTimestamp), max(step.LastExpiry, report.Store.LastExpiry)
 	}
 	return step
+}
+
+// measureUnconfirmedStep counts only the part of the step for which no survivor's monotonic clock vouches.
+func (p *planner) measureUnconfirmedStep(view *system.View) time.Duration {
+	step := p.getTimeStep()
+	for _, report := range p.reports {
+		step.From = max(step.From, report.Member.HighestExpiration)
+		if report.HasClusterTime {
+			step.From = max(step.From, report.MaxExpiration)
+		}
+	}
+	if lead := step.To.Sub(step.From); step.NeedsHold() && lead > clustertime.GetStepBudget(view.Settings[settings.Retention]) {
+		return lead
+	}
+	return 0
 }
 
 // planView removes the lost nodes, ends every epoch, and chooses the system group's voters.

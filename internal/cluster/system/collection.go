@@ -103,7 +103,10 @@ func (l *leader) addCollectionReport(node *nodeState, report meta.CollectionRepo
 func (l *leader) enqueueCollectionBound() {
 	if l.pendingRaise != nil {
 		reading := l.timekeeper.GetReading(0, l.Time.ReadMonotonic())
-		observation := collection.ObserveTime{Time: reading.Time, StepStart: hlc.Timestamp(reading.StepID), LastExpiry: l.lastExpiry}
+		observation := collection.ObserveTime{Time: reading.Time, LastExpiry: l.lastExpiry}
+		if l.addsStepHolds() {
+			observation.StepStart = hlc.Timestamp(reading.StepID)
+		}
 		if l.config.Versions.IsActive(clusterversion.LastingStepHolds) {
 			observation.Retention = l.state.getSettings()[settings.Retention]
 		}
@@ -113,11 +116,16 @@ func (l *leader) enqueueCollectionBound() {
 	}
 }
 
+// addsStepHolds is true while a large step cannot wait for an operator. The holds of steps can be deleted once clusterversion.Oldest has passed that.
+func (l *leader) addsStepHolds() bool {
+	return !l.config.Versions.IsActive(clusterversion.ConfirmedClockSteps)
+}
+
 // enqueueStepHoldExtension precedes the heartbeat. A node's first one after a step of the cluster time reports its rows from before that step.
 // A process that has survived the step can also report later rows, which only prolong the hold.
 func (l *leader) enqueueStepHoldExtension(received *receivedHeartbeat) {
 	node, retention := l.state.getNode(received.command.nodeID), l.state.getSettings()[settings.Retention]
-	if node.checkRevocation() != nil || retention == 0 || !l.config.Versions.IsActive(clusterversion.LastingStepHolds) {
+	if node.checkRevocation() != nil || retention == 0 || !l.config.Versions.IsActive(clusterversion.LastingStepHolds) || !l.addsStepHolds() {
 		return
 	}
 	reading, expiration := l.timekeeper.GetReading(0, l.Time.ReadMonotonic()), max(node.liveness.Expiration, node.liveness.EndedExpiration)

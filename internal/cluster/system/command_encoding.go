@@ -7,6 +7,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/cluster/backupstate"
+	"github.com/tidemark-db/tidemark/internal/cluster/clustertime"
 	"github.com/tidemark-db/tidemark/internal/cluster/collection"
 	"github.com/tidemark-db/tidemark/internal/cluster/settings"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
@@ -68,6 +69,8 @@ func parseCommand(v *wire.Validator, m *controlv1.Command) command {
 		return finalizeUpgradeCommand{clusterversion.Version(m.GetFinalizeVersion())}
 	case *controlv1.Command_Collection:
 		return collectionCommand{collection.ParseCommand(v, m.GetCollection())}
+	case *controlv1.Command_SetStepState:
+		return stepStateCommand{clustertime.ParseStepState(v, m.GetSetStepState())}
 	case *controlv1.Command_Backup:
 		return backupCommand{backupstate.ParseCommand(m.GetBackup())}
 	case *controlv1.Command_SetSetting_:

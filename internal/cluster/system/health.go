@@ -3,7 +3,9 @@ package system
 import (
 	"slices"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/clustertime"
 	"github.com/tidemark-db/tidemark/internal/cluster/collection"
 	"github.com/tidemark-db/tidemark/internal/cluster/directory"
 	"github.com/tidemark-db/tidemark/internal/cluster/placement"
@@ -24,6 +26,9 @@ type Health struct {
 	RegionHealth
 	// HasDirectoryGap is true if some keys have been in no listed range for longer than a split explains. UnavailableCount is then at least 1.
 	HasDirectoryGap bool
+	// ClockStep has the lead of most wall clocks over Time, which is the cluster time.
+	Time      hlc.Timestamp
+	ClockStep clustertime.StepState
 	// TimeStepHolds lists the holds that steps of the cluster time have added.
 	TimeStepHolds []collection.Hold
 	// ReadOnlyRegions is in ascending order. Their replicas have no part in the other fields.
@@ -54,7 +59,8 @@ func (m *Member) CheckStop(nodeID meta.NodeID, unreachableNodes []meta.NodeID, d
 
 // assessHealth counts a node as a voter only while there is no sign that its disk is gone. Liveness alone outlasts a process by the TTL.
 func (l *leader) assessHealth(unreachableNodes []meta.NodeID) (health Health) {
-	health.TimeStepHolds = l.state.collection.ListTimeStepHolds()
+	health.ClockStep, health.TimeStepHolds = l.state.clockStep, l.state.collection.ListTimeStepHolds()
+	health.Time = hlc.ReadTime(l.Clock)
 	health.RequiredZones, health.RegionHealth = l.listRequiredZones(), l.assessRegions()
 	now, liveNodes, nodeCount := l.Time.ReadMonotonic(), map[meta.NodeID]directory.NodeHealth{}, 0
 	for _, node := range l.state.nodes {

@@ -21,6 +21,8 @@ type request struct {
 	acknowledgedCounter meta.DiskCounter
 	// storeID is zero while the node is live.
 	storeID StoreID
+	// cannotWrite is true if the node is not live. Earlier releases never set it.
+	cannotWrite bool
 	// sentAt, on the origin's monotonic clock, returns in the reply.
 	sentAt hlc.Instant
 	clocks clustertime.Report

@@ -70,6 +70,8 @@ func convertTimeSample(sample hlc.Sample) *controlv1.TimeSample {
 		HeldNanos:             int64(sample.Held),
 		MaxLagNanos:           int64(sample.Uncertainty.MaxLag),
 		MaxLeadNanos:          int64(sample.Uncertainty.MaxLead),
+		PendingFrom:           int64(sample.PendingStep.From),
+		PendingLeadNanos:      int64(sample.PendingStep.Lead),
 	}
 }
 
@@ -86,6 +88,7 @@ func parseTimeSample(m *controlv1.TimeSample) hlc.Sample {
 		SentAt:      hlc.Instant(m.GetSentAt()),
 		Held:        time.Duration(m.GetHeldNanos()),
 		Uncertainty: hlc.Uncertainty{MaxLag: time.Duration(m.GetMaxLagNanos()), MaxLead: time.Duration(m.GetMaxLeadNanos())},
+		PendingStep: hlc.PendingStep{From: hlc.Timestamp(m.GetPendingFrom()), Lead: time.Duration(m.GetPendingLeadNanos())},
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/backupstate"
+	"github.com/tidemark-db/tidemark/internal/cluster/clustertime"
 	"github.com/tidemark-db/tidemark/internal/cluster/collection"
 	"github.com/tidemark-db/tidemark/internal/cluster/directory"
 	"github.com/tidemark-db/tidemark/internal/cluster/liveness"
@@ -43,6 +44,7 @@ type state struct {
 	// previousStepID is at or above the step before the last one of restarts, which omits it if both have the same floor.
 	// A snapshot lacks it, so members can differ, and only the leader's proposals may depend on it.
 	previousStepID hlc.StepID
+	clockStep      clustertime.StepState
 	// explicitSettings has the values that an operator has set.
 	explicitSettings settings.Values
 	// activeVersion is the highest cluster version that was finalized.

@@ -7,6 +7,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/cluster/backupstate"
+	"github.com/tidemark-db/tidemark/internal/cluster/clustertime"
 	"github.com/tidemark-db/tidemark/internal/cluster/collection"
 	"github.com/tidemark-db/tidemark/internal/cluster/liveness"
 	"github.com/tidemark-db/tidemark/internal/cluster/placement"
@@ -33,6 +34,7 @@ func (s *state) encodeCore() []byte {
 		ExplicitSettings: s.explicitSettings.ToProto(),
 		ActiveVersion:    uint32(s.activeVersion),
 		Restarts:         apiconvert.EncodeRestarts(s.restarts),
+		ClockStep:        s.clockStep.ToProto(),
 		ReadOnlyRegions:  wire.ConvertList(s.readOnlyRegions, func(region meta.Region) string { return string(region) }),
 	}
 	return wire.AppendBytes([]byte(corePrefix), s.nextVersion.appendToCore(wire.AppendProto(nil, core)))
@@ -69,6 +71,7 @@ func parseCore(v *wire.Validator, m *controlv1.SystemCore) *state {
 	s.explicitSettings = settings.ParseValues(m.GetExplicitSettings())
 	s.activeVersion = clusterversion.Version(m.GetActiveVersion())
 	s.restarts = apiconvert.DecodeRestarts(m.GetRestarts())
+	s.clockStep = clustertime.ParseStepState(v, m.GetClockStep())
 	s.previousStepID = s.restarts.GetLast().StepID
 	return s
 }

@@ -17,7 +17,7 @@ import (
 func missTwoSteps(t *testing.T) []collection.Hold {
 	t.Helper()
 	c := startTestCluster(t, 7, 1, func(config *Config) {
-		config.Versions = clusterversion.NewTracker(clusterversion.Range{Min: clusterversion.Latest, Max: clusterversion.Latest}, nil)
+		config.Versions = clusterversion.NewTracker(clusterversion.Range{Min: clusterversion.LastingStepHolds, Max: clusterversion.LastingStepHolds}, nil)
 	})
 	start, late, leader := c.nodes[0].ReadWall(), c.listNonMembers()[0], c.getLeaderNode()
 	reportExpiry := func(ttl time.Duration, nodes ...*testNode) {

@@ -50,7 +50,7 @@ func rebootWithClocksAhead(t *testing.T, version clusterversion.Version, rowTTL 
 }
 
 func TestStepHoldIsAboveEveryEarlierWrite(t *testing.T) {
-	for _, version := range []clusterversion.Version{clusterversion.Oldest, clusterversion.Latest} {
+	for _, version := range []clusterversion.Version{clusterversion.Oldest, clusterversion.LastingStepHolds} {
 		if hold, expiration := rebootWithClocksAhead(t, version, 30*time.Minute); hold.Timestamp < expiration || hold.Timestamp > expiration.Add(time.Second) {
 			t.Errorf("in version %d, the hold is %v from the highest expiration, expected 0 to 1s", version, hold.Timestamp.Sub(expiration))
 		}
@@ -66,7 +66,7 @@ func TestStepHoldLastsForLaterRowsOnceTheVersionAllowsIt(t *testing.T) {
 
 func TestStepHoldCoversTheRowsOfANodeThatReturnsLate(t *testing.T) {
 	c := startTestCluster(t, 7, 1, func(config *Config) {
-		config.Versions = clusterversion.NewTracker(clusterversion.Range{Min: clusterversion.Latest, Max: clusterversion.Latest}, nil)
+		config.Versions = clusterversion.NewTracker(clusterversion.Range{Min: clusterversion.LastingStepHolds, Max: clusterversion.LastingStepHolds}, nil)
 	})
 	start, late := c.nodes[0].ReadWall(), c.listNonMembers()[0]
 	reportExpiry := func(node *testNode, ttl time.Duration) {
@@ -109,7 +109,7 @@ func TestStepHoldCoversTheRowsOfANodeThatReturnsLate(t *testing.T) {
 // A row from between the steps has a later expiry, but the hold of the second step lacks the rows that the first has expired.
 func TestStepHoldCoversTheRowsOfANodeThatMissesTwoRestarts(t *testing.T) {
 	c := startTestCluster(t, 7, 1, func(config *Config) {
-		config.Versions = clusterversion.NewTracker(clusterversion.Range{Min: clusterversion.Latest, Max: clusterversion.Latest}, nil)
+		config.Versions = clusterversion.NewTracker(clusterversion.Range{Min: clusterversion.LastingStepHolds, Max: clusterversion.LastingStepHolds}, nil)
 	})
 	start, late := c.nodes[0].ReadWall(), c.listNonMembers()[0]
 	restartNodes := func(nodes []*testNode, clockOffset, ttl time.Duration) {
@@ -139,7 +139,7 @@ func TestStepHoldCoversTheRowsOfANodeThatMissesTwoRestarts(t *testing.T) {
 func stepTimeWithoutNode(t *testing.T, stopNode func(*testCluster, *testNode)) (c *testCluster, late *testNode, start hlc.Timestamp) {
 	t.Helper()
 	c = startTestCluster(t, 7, 1, func(config *Config) {
-		config.Versions = clusterversion.NewTracker(clusterversion.Range{Min: clusterversion.Latest, Max: clusterversion.Latest}, nil)
+		config.Versions = clusterversion.NewTracker(clusterversion.Range{Min: clusterversion.LastingStepHolds, Max: clusterversion.LastingStepHolds}, nil)
 	})
 	start, late = c.nodes[0].ReadWall(), c.listNonMembers()[0]
 	// As in a real cluster, the retention is known before the first row.
@@ -213,7 +213,7 @@ func TestStepHoldCoversTheRowsOfANodeThatMissesAStepToTheWallClocks(t *testing.T
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startTestCluster(t, 7, 1, func(config *Config) {
-				config.Versions = clusterversion.NewTracker(clusterversion.Range{Min: clusterversion.Latest, Max: clusterversion.Latest}, nil)
+				config.Versions = clusterversion.NewTracker(clusterversion.Range{Min: clusterversion.LastingStepHolds, Max: clusterversion.LastingStepHolds}, nil)
 			})
 			start, late := c.nodes[0].ReadWall(), c.listNonMembers()[0]
 			others := slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node == late })

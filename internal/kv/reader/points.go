@@ -75,7 +75,8 @@ func (rd *Reader[R]) readPointGroup(reads []meta.PointRead, output meta.PointWri
 			if version.IsTombstone {
 				version.Timestamp = 0
 			}
-			read.IsAnswered = output.WritePoint(read, rd.newReadResult(v, lookup.At), version.Value, version.Timestamp, version.ExpiresAt)
+			read.IsAnswered = isDecided(rd.config.Time, version.ExpiresAt, lookup.At) &&
+				output.WritePoint(read, rd.newReadResult(v, lookup.At), version.Value, version.Timestamp, version.ExpiresAt)
 			if index == sampledIndex && read.IsAnswered {
 				rd.replicas.AddSample(v.Replica, read.Key)
 			}

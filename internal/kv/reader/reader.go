@@ -99,6 +99,12 @@ func (rd *Reader[R]) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult
 	case read.RowLimit > 0:
 		resumeKey, rowCount, err = rd.config.Data.ReadSpan(read, result.Timestamp, rows)
 	}
+	if through := rd.config.Time.GetUndecidedThrough(result.Timestamp); through != 0 && err == nil {
+		var isUndecided bool
+		if isUndecided, err = rd.hasUndecidedRow(read, result.Timestamp, through, resumeKey); isUndecided && err == nil {
+			return meta.ReadResult{}, meta.NewUndecidedExpiryError(through)
+		}
+	}
 	if errors.Is(err, mvcc.ErrNotCached) {
 		return meta.ReadResult{}, meta.ErrNotCached
 	}

@@ -38,6 +38,9 @@ func (p Policy) DecideRetry(state State, failure Failure) (State, Action) {
 	}
 	switch cause.Code {
 	case meta.CodeOutcomeUnknown, meta.CodeNotLeaseholder, meta.CodeUnavailable:
+		if cause.AwaitsClockDecision() {
+			action = ActionFail
+		}
 	case meta.CodeWriteExpired:
 		if !state.IsAmbiguous && !state.hasLastCode(meta.CodeWriteExpired) {
 			// Only a leaseholder checks the expiration, so it gets the new one at once.

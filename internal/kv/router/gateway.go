@@ -43,6 +43,8 @@ type GatewayConfig struct {
 	Versions *clusterversion.Tracker
 	// GetExcessClockOffset returns the argument of meta.CheckTimeOfDay. If it is nil, that is zero.
 	GetExcessClockOffset func() time.Duration
+	// GetTimeOfDayOffset, unless nil, is that of the node's hlc.ClusterClock.
+	GetTimeOfDayOffset func() time.Duration
 	// EarlierCommitsEnd is when Clock has passed every commit that an earlier process of the node has acknowledged, or zero if there was none.
 	EarlierCommitsEnd hlc.Instant
 	Local             LocalNode
@@ -89,7 +91,7 @@ func (c *Client) CheckTimeOfDay(options *ReadOptions) error {
 	if c.gateway == nil || c.gateway.GetExcessClockOffset == nil {
 		return nil
 	}
-	if err := meta.CheckTimeOfDay(c.gateway.NodeID, c.gateway.GetExcessClockOffset()); err != nil {
+	if err := meta.CheckTimeOfDay(c.gateway.NodeID, c.gateway.GetExcessClockOffset()); err != nil && c.GetTimeOfDayOffset() == 0 {
 		return err
 	}
 	floor := c.gateway.Clock.GetReading(c.time.ReadMonotonic()).MinTimeOfDay
@@ -98,6 +100,14 @@ func (c *Client) CheckTimeOfDay(options *ReadOptions) error {
 	}
 	options.MinTimestamp = max(options.MinTimestamp, floor)
 	return nil
+}
+
+// GetTimeOfDayOffset returns what a gateway subtracts from an RFC 3339 time, before CheckTimeOfDay. Only a pending step of the cluster time makes it nonzero.
+func (c *Client) GetTimeOfDayOffset() time.Duration {
+	if c.gateway == nil || c.gateway.GetTimeOfDayOffset == nil {
+		return 0
+	}
+	return c.gateway.GetTimeOfDayOffset()
 }
 
 // WaitForNodeClock returns the rest of the timeout once a gateway's node has the cluster time. It fails at the deadline, or at once with RouteLocal or RouteNearestOnly.

@@ -134,7 +134,7 @@ func (w *watcher) runWatch(ctx context.Context) *Error {
 }
 
 func isWatchRetryable(err *Error) bool {
-	return err.Code == meta.CodeUnavailable || err.Code == meta.CodeOverloaded || err.Code == meta.CodeNotClosed
+	return err.Code == meta.CodeUnavailable && !err.AwaitsClockDecision() || err.Code == meta.CodeOverloaded || err.Code == meta.CodeNotClosed
 }
 
 // listWatchGateways returns the region's known replica of key, the configured addresses if they lead to the region, its other nodes, and then the rest.

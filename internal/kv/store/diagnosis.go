@@ -48,6 +48,7 @@ func (dg *diagnostics) describeStore() Status {
 	status.ExpiryCount, status.JoinCount, status.NoSpaceCount = merges.ExpiryCount, merges.JoinCount, merges.NoSpaceCount
 	status.ReplicaCount, status.PendingBytes = dg.replicas.GetCount(), dg.admission.GetPendingBytes()
 	status.IsVerified = dg.health.isVerified()
+	status.PendingClockStep = dg.deps.Time.GetPendingStep().Lead
 	status.WallClockOffset, status.IsClockHealthy = dg.deps.Time.MeasureWallOffset()
 	status.AwaitedNodes = dg.checks.listAwaitedNodes()
 	status.Cache, status.History = dg.storage.data.GetCacheStats(), dg.storage.versions.GetStats()

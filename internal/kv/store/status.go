@@ -29,6 +29,8 @@ type Status struct {
 	LiveVotingPeerCount int
 	PendingBytes        int64
 	IsVerified          bool
+	// PendingClockStep is hlc.PendingStep.Lead.
+	PendingClockStep time.Duration
 	// WallClockOffset is the wall clock minus the cluster time, and IsClockHealthy is true if that is within the clock bound.
 	WallClockOffset         time.Duration
 	IsClockHealthy          bool

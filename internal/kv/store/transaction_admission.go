@@ -90,7 +90,7 @@ func (lm *lockManager) admitWrite(r *localReplica, pending *pendingWrite) bool {
 		return true
 	}
 	if pending.lock == nil {
-		if step == nil && !locks.held.CoversWrite(pending.write) && !locks.queued.CoversWrite(pending.write) {
+		if step == nil && !lm.dependsOnStep(pending.write) && !locks.held.CoversWrite(pending.write) && !locks.queued.CoversWrite(pending.write) {
 			return true
 		}
 		if requestErr := lm.checkStep(r, step); requestErr != nil {
@@ -100,7 +100,12 @@ func (lm *lockManager) admitWrite(r *localReplica, pending *pendingWrite) bool {
 		pending.lock = lm.createLock(locks, pending)
 	}
 	if lm.acquireLock(r, pending) && (step == nil || lm.validateStep(r, pending)) {
-		return true
+		if isDone, requestErr := lm.checkExpiries(r, pending); requestErr != nil {
+			lm.results.finishWrite(pending, 0, requestErr)
+			return false
+		} else if isDone {
+			return true
+		}
 	}
 	blocked := r.waiting.blocked
 	index := sort.Search(len(blocked), func(i int) bool { return blocked[i].lock.Priority > pending.lock.Priority })

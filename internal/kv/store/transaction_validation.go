@@ -96,7 +96,7 @@ func (lm *lockManager) startValidation(r *localReplica, lock *rangeLock, part *m
 	if part.IsInsertion() {
 		data = mvcc.NewStore(lm.storage.versions) // The cache would remember an empty span that is about to fill.
 	} else if len(part.ReadSpans) == 0 && part.CountItems()-len(part.Writes) <= maxInlineValidationItems {
-		if verdict, err := transaction.Validate(part, at, transaction.Rows{Get: data.GetCached, ReadChanges: refuseUncachedChanges}); err == nil {
+		if verdict, err := lm.validatePart(part, at, transaction.Rows{Get: data.GetCached, ReadChanges: refuseUncachedChanges}); err == nil {
 			return &validation{Verdict: verdict, isDone: true}
 		}
 		queue = &lm.keyValidations
@@ -104,7 +104,7 @@ func (lm *lockManager) startValidation(r *localReplica, lock *rangeLock, part *m
 	// The request's memory is the caller's again if it fails during the read.
 	reads, result := part.CloneReads(), &validation{}
 	queue.addJobIf(lm.environment, func() bool { return lock.Owner.state == lockValidating }, func() func() {
-		verdict, err := transaction.Validate(&reads, at, transaction.Rows{
+		verdict, err := lm.validatePart(&reads, at, transaction.Rows{
 			Get: data.Get, Scan: data.Scan, ReadChanges: lm.storage.versions.ReadChanges, VisitExpiryCandidates: lm.storage.versions.VisitExpiryCandidates,
 		})
 		return func() {

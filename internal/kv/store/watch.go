@@ -20,7 +20,8 @@ func (s *Store) GetFeed() *watch.Feed { return s.views.feed }
 func (s *Store) connectFeed() {
 	feed := watch.NewFeed(watch.Config{
 		Versions: watch.LimitScans(s.storage.versions), ListReplicas: s.replicas.listWatchedReplicas, Time: s.deps.Time,
-		MemoryBytes: int(s.config.BufferBytes), BatchBytes: min(int(s.config.BufferBytes/watchBatchShareDivisor)+1, maxWatchBatchBytes),
+		GetUndecidedThrough: s.deps.Time.GetUndecidedThrough,
+		MemoryBytes:         int(s.config.BufferBytes), BatchBytes: min(int(s.config.BufferBytes/watchBatchShareDivisor)+1, maxWatchBatchBytes),
 	})
 	s.views.feed, s.storage.batch.feed = feed, feed
 }

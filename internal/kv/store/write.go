@@ -155,7 +155,7 @@ func (wt *writer) proposeWrites(r *localReplica, writes []pendingWrite) []pendin
 			wt.postponeWrite(r, *pending)
 			continue
 		}
-		if pending.step != nil || r.hasLocks() {
+		if pending.step != nil || r.hasLocks() || wt.locks.dependsOnStep(pending.write) {
 			if wt.locks.deferToNextPass(r, pending) {
 				break
 			}

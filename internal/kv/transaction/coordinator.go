@@ -222,7 +222,7 @@ func (c *Coordinator) HandleError(request *meta.StepRequest, requestErr *meta.Er
 	c.tally.Decision = DecisionAbort
 	c.hasLatePart = request.Kind == meta.StepPrepare && requestErr.Code == meta.CodeWriteExpired && requestErr.Timestamp > request.ID.Attempt.Expiration
 	switch c.status, c.err = StatusNeedsAttempt, requestErr; {
-	case isTransient(requestErr.Code):
+	case isTransient(requestErr.Code) && !requestErr.AwaitsClockDecision():
 	case c.hasShortAnchors && mayRefuseShortAnchor(requestErr.Code):
 		c.needsFullAnchors, c.err = true, nil
 	case c.failure == nil && MustRecordRefusal(&c.header, requestErr):

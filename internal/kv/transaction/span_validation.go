@@ -27,7 +27,7 @@ func (r Rows) validateSpans(spans []meta.Span, readAt, at, validUntil hlc.Timest
 		}
 	}
 	first := firstExpiration{expiresAt: validUntil}
-	err := r.findFirstExpiration(spans, readAt, at.Add(expiryHorizon), &first)
+	err := r.findFirstExpiration(spans, readAt, max(at, r.UndecidedThrough).Add(expiryHorizon), &first)
 	if first.expiresAt <= at {
 		return Verdict{Failure: meta.NewConflict(first.key, 0), ValidUntil: validUntil}, err
 	}

@@ -21,6 +21,9 @@ type Rows struct {
 	ReadChanges func(query meta.ChangeQuery) (meta.ChangePage, error)
 
 	VisitExpiryCandidates func(span meta.Span, after, through hlc.Timestamp, visit func(key []byte, expiresAt hlc.Timestamp) hlc.Timestamp) error
+
+	// UndecidedThrough is meta.ExpiryCheck.Through.
+	UndecidedThrough hlc.Timestamp
 }
 
 // findInChanges passes find the pages of query, until it returns a key or an error.
@@ -83,11 +86,27 @@ type Verdict struct {
 	Failure *meta.Failure
 	// ValidUntil is at most the lowest expiration of a validated row, or hlc.MaxTimestamp.
 	ValidUntil hlc.Timestamp
+	// IsUndecided is true if a pending step of the cluster time would change the verdict.
+	IsUndecided bool
 }
 
 // Validate evaluates the checks of part at a timestamp above all versions, and requires that no row of its reads has changed.
 // The caller's lock keeps those from changing.
 func Validate(part *meta.Transaction, at hlc.Timestamp, rows Rows) (Verdict, error) {
+	if rows.UndecidedThrough == 0 {
+		return validateRows(part, at, rows)
+	}
+	check, get := &meta.ExpiryCheck{At: at, Through: rows.UndecidedThrough}, rows.Get
+	rows.Get = func(keys [][]byte, readAt hlc.Timestamp, output meta.RowWriter) error {
+		check.Rows = output
+		return get(keys, readAt, check)
+	}
+	verdict, err := validateRows(part, at, rows)
+	verdict.IsUndecided = check.HasUndecidedRow || verdict.Failure == nil && verdict.ValidUntil <= check.Through
+	return verdict, err
+}
+
+func validateRows(part *meta.Transaction, at hlc.Timestamp, rows Rows) (Verdict, error) {
 	v := &validator{verdict: Verdict{ValidUntil: hlc.MaxTimestamp}}
 	var err error
 	for i := 0; i < part.CountChecks() && v.verdict.Failure == nil && err == nil; i++ {

@@ -43,6 +43,8 @@ type Config struct {
 	// ListReplicas returns the first readable replicas that overlap span, in key order, up to any positive number.
 	ListReplicas func(span meta.Span) []Replica
 	Time         hlc.ClusterSource
+	// GetUndecidedThrough, unless nil, is that of the node's hlc.ClusterClock.
+	GetUndecidedThrough func(at hlc.Timestamp) hlc.Timestamp
 	// MemoryBytes bounds the buffers of all subscriptions together. The intake, and their upcoming expirations, each take up to half as much.
 	MemoryBytes int
 	// BatchBytes is the size at which a batch ends.

@@ -31,6 +31,8 @@ type Subscription struct {
 	nextDeliveryDispatch, nextProgressDispatch int
 
 	expiries expirySchedule
+	// decidedThrough is the timestamp through which checkExpiries has found no expiration.
+	decidedThrough hlc.Timestamp
 	// formerExpiries is what the batch in progress has replaced, or nil.
 	formerExpiries *expirySchedule
 	windowLength   time.Duration
@@ -56,6 +58,9 @@ func (s *Subscription) pollIfAdmitted(admit func(*Batch) bool) (*Batch, *meta.Er
 	closed, batch, requestErr := s.beginBatch()
 	if batch != nil || requestErr != nil || closed <= s.Resolved || closed < s.Through {
 		return batch, requestErr
+	}
+	if requestErr := s.checkExpiries(closed); requestErr != nil {
+		return nil, requestErr
 	}
 	windowLength, windowBytes := s.windowLength, s.windowBytes
 	batch, err := s.readBatch(closed)

@@ -31,9 +31,10 @@ func FindPossiblePause(topology *tidemarkv1.Topology, wall hlc.Timestamp) Possib
 	}
 	// A pause adds to the lead over both the node's cluster time and its wall clock. The former follows most wall clocks,
 	// so one wrong wall clock does not count. If the cluster time may be ahead, which would hide a pause, the larger lead counts.
-	lead := wall.Sub(hlc.Timestamp(topology.GetClock()))
+	pendingLead := topology.GetTimeOfDayOffset().AsDuration()
+	lead := wall.Sub(hlc.Timestamp(topology.GetClock())) - pendingLead
 	if lead < -2*hlc.MaxSampleError || time.Duration(topology.GetAgeExpiration()-topology.GetTimeOfDayFloor()) < maxCorrectionGap {
-		lead = max(lead, lead-topology.GetExcessClockOffset().AsDuration())
+		lead = max(lead, lead+pendingLead-topology.GetExcessClockOffset().AsDuration())
 	}
 	return PossiblePause{}.AddLag(max(lead, 0), hlc.Timestamp(topology.GetAgeClock()))
 }

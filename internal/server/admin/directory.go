@@ -47,6 +47,9 @@ func (s *Service) GetTopology(_ context.Context, request *tidemarkv1.GetTopology
 	if offset := s.config.GetExcessClockOffset(); offset != 0 {
 		topology.ExcessClockOffset = durationpb.New(offset)
 	}
+	if offset := clock.GetTimeOfDayOffset(); offset != 0 {
+		topology.TimeOfDayOffset = durationpb.New(offset)
+	}
 	isLive := s.config.Node.IsLive()
 	for _, record := range s.config.Node.GetView().Nodes {
 		// Without a majority, the system group cannot record that a node has restarted at another address.

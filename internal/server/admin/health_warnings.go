@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/clustertime"
 	"github.com/tidemark-db/tidemark/internal/cluster/placement"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 )
@@ -21,6 +22,13 @@ var unavailabilityCauses = [meta.RangeFaultCount]string{
 }
 
 func listHealthWarnings(health system.Health) (warnings []string) {
+	switch lead := health.ClockStep.Step.Lead.Round(time.Second); {
+	case health.ClockStep.Decision == clustertime.Rejected:
+		warnings = append(warnings, fmt.Sprintf("Most wall clocks are %v ahead of the cluster time, which an operator has rejected. Correct them.", lead))
+	case health.ClockStep.Step.Lead != 0:
+		warnings = append(warnings, fmt.Sprintf("A step of the cluster time by %v is pending, so rows with a TTL are refused. Most wall clocks show %s; %s.",
+			lead, health.Time.Add(lead).Time().Format(time.RFC3339), meta.ClockStepAdvice))
+	}
 	for fault, rangeCount := range health.UnavailableByFault {
 		if rangeCount > 0 {
 			warnings = append(warnings, fmt.Sprintf("%d ranges are unavailable, because %s.", rangeCount, unavailabilityCauses[fault]))

@@ -37,6 +37,7 @@ func (s *Service) RegisterHTTP(mux *http.ServeMux) {
 	mux.HandleFunc("GET /v1/status/key", newProtoHandler(s.serveDiagnosis))
 	mux.HandleFunc("GET /v1/status/settings", newProtoHandler(s.serveSettings))
 	mux.HandleFunc("POST /v1/admin/setting", newProtoHandler(s.serveSetSetting))
+	mux.HandleFunc("POST /v1/admin/clock-step", newProtoHandler(s.serveClockStep))
 	mux.HandleFunc("POST /v1/admin/finalize-upgrade", newProtoHandler(s.serveFinalizeUpgrade))
 	mux.HandleFunc("GET /v1/admin/top", newProtoHandler(s.serveTop))
 	mux.HandleFunc("GET /v1/admin/holds", newProtoHandler(s.serveHolds))

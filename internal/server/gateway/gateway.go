@@ -16,6 +16,7 @@ type Planner interface {
 	GetTimeout(ctx context.Context, elapsed time.Duration) time.Duration
 	ReadClock() router.Timestamp
 	CheckTimeOfDay(options *router.ReadOptions) error
+	GetTimeOfDayOffset() time.Duration
 	WaitForNodeClock(ctx context.Context, route router.Route) (time.Duration, error)
 	PlanLocalPoints(reads []meta.PointRead, keys [][]byte, options router.ReadOptions) bool
 	PlanLocalRead(keys [][]byte, options router.ReadOptions) (read meta.Read, isLocal bool)

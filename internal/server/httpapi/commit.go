@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -84,12 +85,13 @@ func (h *handler) serveCommit(w http.ResponseWriter, r *http.Request) error {
 }
 
 // ParseCommit decodes the body of POST /v1/commit. encoding is the parameter of that name, or empty.
-func ParseCommit(text []byte, encoding Encoding) (router.CommitRequest, WriteTimesOfDay, error) {
+// timeOfDayOffset is that of the node's topology.
+func ParseCommit(text []byte, encoding Encoding, timeOfDayOffset time.Duration) (router.CommitRequest, WriteTimesOfDay, error) {
 	var body commitBody
 	if err := decodeJSON(text, &body, nil); err != nil {
 		return router.CommitRequest{}, WriteTimesOfDay{}, err
 	}
-	q := &query{}
+	q := &query{timeOfDayOffset: timeOfDayOffset}
 	if encoding != "" {
 		q.mergeField("encoding", new(string(encoding)))
 	}

@@ -45,6 +45,8 @@ type query struct {
 	keyTexts   []string
 	encoding   Encoding
 	timeout    time.Duration
+	// timeOfDayOffset is subtracted from each RFC 3339 time but a version.
+	timeOfDayOffset time.Duration
 	// timesOfDay describes the fields of a write.
 	timesOfDay WriteTimesOfDay
 	err        error
@@ -180,9 +182,9 @@ func (q *query) getReadOptions() router.ReadOptions {
 	case "max_staleness":
 		options.MaxStaleness = cmp.Or(q.getDuration(selected), 1)
 	case "min_timestamp":
-		options.MinTimestamp = cmp.Or(q.parseTimestamp(selected, q.getText(selected)), 1)
+		options.MinTimestamp = cmp.Or(q.parseTime(selected, q.getText(selected)), 1)
 	case "timestamp":
-		if options.Timestamp = q.parseTimestamp(selected, q.getText(selected)); options.Timestamp == 0 {
+		if options.Timestamp = q.parseTime(selected, q.getText(selected)); options.Timestamp == 0 {
 			q.recordError(newArgumentError("timestamp is 0, expected a positive value"))
 		}
 	}

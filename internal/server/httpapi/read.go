@@ -55,6 +55,9 @@ func (h *handler) getReadOptions(q *query, r *http.Request) router.ReadOptions {
 	// A refusal needs no wait. Only the second check raises a bound, because the wait can change the floor.
 	if q.recordError(h.gateway.CheckTimeOfDay(new(options))); q.err == nil {
 		q.timeout, q.err = h.gateway.WaitForNodeClock(q.newContext(r), options.Route)
+		if q.timeOfDayOffset = h.gateway.GetTimeOfDayOffset(); q.timeOfDayOffset != 0 {
+			options = q.getReadOptions()
+		}
 		q.recordError(h.gateway.CheckTimeOfDay(&options))
 	}
 	return options

@@ -107,7 +107,7 @@ func (h *handler) receiveWrite(w http.ResponseWriter, r *http.Request, body requ
 	if parseFields(q); q.err != nil {
 		return nil, q.err
 	}
-	if err := h.checkWriteTimesOfDay(q, r); err != nil {
+	if err := h.checkWriteTimesOfDay(q, r, parseFields); err != nil {
 		return nil, err
 	}
 	if err := CheckClientConnected(r); err != nil {

@@ -35,7 +35,16 @@ func (t WriteTimesOfDay) CheckTimes(checkExactTime func(router.Timestamp) error)
 
 func (q *query) parseWriteTime(name, text string) router.Timestamp {
 	q.timesOfDay.IsUsed = q.timesOfDay.IsUsed || hlc.IsTimeOfDay(text)
-	return q.parseTimestamp(name, text)
+	return q.parseTime(name, text)
+}
+
+// parseTime is parseTimestamp for a time that names no version.
+func (q *query) parseTime(name, text string) router.Timestamp {
+	timestamp := q.parseTimestamp(name, text)
+	if hlc.IsTimeOfDay(text) {
+		return timestamp.ConvertTimeOfDay(q.timeOfDayOffset)
+	}
+	return timestamp
 }
 
 // parseReadTime is for a time whose rows the request relies on. It returns zero for nil.
@@ -48,11 +57,14 @@ func (q *query) parseReadTime(name string, text *string) router.Timestamp {
 }
 
 // checkWriteTimesOfDay leaves q.timeout unchanged, because the age of the request includes its wait.
-func (h *handler) checkWriteTimesOfDay(q *query, r *http.Request) error {
+func (h *handler) checkWriteTimesOfDay(q *query, r *http.Request, parseFields func(*query)) error {
 	return q.timesOfDay.CheckTimes(func(timestamp router.Timestamp) error {
 		if _, err := h.gateway.WaitForNodeClock(q.newContext(r), ""); err != nil {
 			return err
 		}
-		return h.gateway.CheckTimeOfDay(&router.ReadOptions{Timestamp: timestamp})
+		if q.timeOfDayOffset = h.gateway.GetTimeOfDayOffset(); q.timeOfDayOffset != 0 {
+			parseFields(q)
+		}
+		return h.gateway.CheckTimeOfDay(&router.ReadOptions{Timestamp: timestamp.ConvertTimeOfDay(q.timeOfDayOffset)})
 	})
 }

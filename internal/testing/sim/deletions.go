@@ -7,10 +7,14 @@ import (
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 )
 
-// drawTTL returns zero, or a TTL that ends during a transaction, within the retention, or in the base.
+// drawTTL returns zero, or a TTL that ends during a transaction, within the retention, in the base, or after the run.
 func (s *simulation) drawTTL() time.Duration {
 	if r := s.random; s.parameters.hasExpiryAndRangeDeletes && r.drawChance(40) {
-		return time.Nanosecond + r.drawDuration(0, drawElement(r, 300*time.Millisecond, 2*time.Second, 15*time.Second))
+		ttl := time.Nanosecond + r.drawDuration(0, drawElement(r, 300*time.Millisecond, 2*time.Second, 15*time.Second))
+		if ttl > 12*time.Second {
+			return 100 * ttl
+		}
+		return ttl
 	}
 	return 0
 }

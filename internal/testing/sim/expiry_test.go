@@ -47,6 +47,7 @@ func TestClockStepKeepsARowUntilItsTTLHasElapsed(t *testing.T) {
 	t.Parallel()
 	const ttl = 90 * time.Second
 	p := newParameters(3)
+	p.startsOnPreviousRelease = true // Later, the step waits for an operator.
 	p.node.Store.Retention, p.node.System.ClockStepDelay = 2*time.Second, 5*time.Second
 	for _, restartsAll := range []bool{false, true} {
 		runScenario(t, p, func(s *scenario) {
@@ -111,6 +112,7 @@ func TestClockStepKeepsARowThatOutlivesItUntilItsTTLHasElapsed(t *testing.T) {
 	t.Parallel()
 	const ttl, clockStep = 100 * time.Second, 30 * time.Second
 	p := newParameters(3)
+	p.startsOnPreviousRelease = true // Later, the step waits for an operator.
 	p.node.Store.Retention, p.node.System.ClockStepDelay = 2*time.Second, 5*time.Second
 	runScenario(t, p, func(s *scenario) {
 		s.requireExpiringPut(ttl)
@@ -128,6 +130,7 @@ func TestClockStepKeepsARowFromJustBeforeAPowerLoss(t *testing.T) {
 	t.Parallel()
 	const ttl, clockStep = 90 * time.Second, 24 * time.Hour
 	p := newParameters(3)
+	p.startsOnPreviousRelease = true // Later, the step waits for an operator.
 	p.node.Store.Retention = 2 * time.Second
 	for lateIndex := range 3 {
 		runScenario(t, p, func(s *scenario) {

@@ -38,6 +38,8 @@ type parameters struct {
 	// transactionInterval is zero in a run without transactions and increments.
 	transactionInterval      time.Duration
 	hasExpiryAndRangeDeletes bool
+	// startsOnPreviousRelease is for scenarios. A random run draws it in drawProtocol.
+	startsOnPreviousRelease bool
 	// realTimeCallInterval is zero in a run without read-only transactions and watches from now.
 	realTimeCallInterval time.Duration
 	// mergeInterval is zero in a run in which only the planner merges ranges.

@@ -111,7 +111,7 @@ func (p *process) serveRead(call *oracle.ReadCall, read meta.Read) (requestErr *
 	s := p.machine.simulation
 	var result meta.ReadResult
 	rangeKeys := p.checker.FindRangeKeys(call) // A split or merge can follow during a suspension.
-	wasSuspended := p.runSuspendable(func() { result, requestErr = p.readStore(&read, call) })
+	wasSuspended := p.runSuspendable(func() { result, requestErr = p.readDecidedRows(&read, call) })
 	if s.trace != nil {
 		s.tracef("%v: read of %q %q at %d: timestamp %d, error %v", p.machine, read.Keys, read.Span, read.Timestamp, result.Timestamp, requestErr)
 	}

@@ -34,6 +34,7 @@ func runScenario(t *testing.T, p parameters, script func(s *scenario)) {
 func runScenarioSeed(t *testing.T, seed Seed, p parameters, script func(s *scenario)) {
 	t.Helper()
 	s := &scenario{simulation: newSimulation(newRandom(seed), p, nil)}
+	s.upgrade.isFromPreviousRelease = p.startsOnPreviousRelease
 	err := s.runScript(func() {
 		s.runFor(p.node.System.LivenessTTL)
 		s.requireProgress()

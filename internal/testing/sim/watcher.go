@@ -181,6 +181,10 @@ func (s *simulation) pollWatchSource(w *watcher, source *watchSource) bool {
 	}
 	for pollCount := drawElement(s.watchers.random, 1, 4, 100); pollCount > 0; pollCount-- {
 		batch, requestErr, _ := source.poll()
+		if requestErr != nil && (requestErr.AwaitsClockDecision() || requestErr.Message == meta.NewUndecidedExpiryError(hlc.MaxTimestamp).Message) {
+			s.counts[CounterUndecidedWatch]++
+			break // The next poll stands for a new watch from the cursor.
+		}
 		if requestErr != nil {
 			oracle.Require(requestErr.Code == meta.CodeHistoryCollected, "a watch on node %d fails: %v", source.NodeID, requestErr)
 			w.checker.CheckResolved(w.session.GetResolved())

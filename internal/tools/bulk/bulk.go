@@ -27,6 +27,9 @@ func newLineError(line int, err error) error { return fmt.Errorf("line %d: %w", 
 
 // isTransient reports whether repeating a request may succeed.
 func isTransient(err error) bool {
+	if requestErr, hasCode := errors.AsType[*client.Error](err); hasCode && requestErr.AwaitsClockDecision() {
+		return false
+	}
 	return errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOverloaded) || errors.Is(err, client.ErrNotClosed) ||
 		errors.Is(err, client.ErrOutcomeUnknown) || errors.Is(err, client.ErrTimestampRefused)
 }

@@ -26,7 +26,7 @@ type backupFlags struct {
 }
 
 // runWithCluster calls run with a connection to all nodes, once the cluster can tell the times of day among timestamps.
-func (f *backupFlags) runWithCluster(run func(*backup.Cluster) error, timestamps ...timestampValue) error {
+func (f *backupFlags) runWithCluster(run func(*backup.Cluster) error, timestamps ...*timestampValue) error {
 	config, err := f.host.loadConfig()
 	if err != nil {
 		return err
@@ -49,7 +49,7 @@ func (f *backupFlags) runWithCluster(run func(*backup.Cluster) error, timestamps
 		return err
 	}
 	for _, value := range timestamps {
-		if err := checkClockOffset(cluster.GetTopology(), value.timestamp); err != nil && value.isTimeOfDay {
+		if err := value.convertTimeOfDay(cluster.GetTopology(), false); err != nil {
 			return err
 		}
 	}

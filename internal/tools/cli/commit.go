@@ -37,25 +37,15 @@ Put -- before the operations if a key or value starts with a dash.
 	path := command.Flags().String("file", "", "`file` with the JSON body of POST /v1/commit, in place of operations; - is standard input")
 	markReplacedByArgument(command.Flags(), "file", 1)
 	runWithNode(command, dataTimeout, func(node *rpcclient.Client, arguments []string) error {
-		request, requestErr := flags.readCommit(command, arguments, *path)
 		options, optionsErr := flags.buildOptions()
+		encoded, requestErr := flags.buildCommit(command, arguments, *path, time.Duration(ttl), options)
 		if err := errors.Join(requestErr, optionsErr); err != nil {
 			return err
 		}
-		for i, write := range request.Writes {
-			if !write.IsDelete {
-				request.Writes[i].TTL = cmp.Or(write.TTL, time.Duration(ttl))
-			}
-		}
-		encoded := dataservice.EncodeCommit(&request)
-		if err := errors.Join(
-			mergeOption("--min-timestamp", &encoded.MinTimestamp, options.GetMinTimestamp()),
-			mergeOption("--max-timestamp", &encoded.MaxTimestamp, options.GetMaxTimestamp()),
-			mergeOption("--request-id", &encoded.RequestId, options.GetRequestId()),
-		); err != nil {
-			return err
-		}
 		ctx, err := flags.beginTimedWrite(command, node)
+		if err == nil && flags.timeOfDayOffset != 0 {
+			encoded, err = flags.buildCommit(command, arguments, *path, time.Duration(ttl), options)
+		}
 		if err != nil {
 			return err
 		}
@@ -66,6 +56,27 @@ Put -- before the operations if a key or value starts with a dash.
 		return flags.printCommit(command, response.GetTimestamp())
 	})
 	return command
+}
+
+// buildCommit converts the times of --file by the present timeOfDayOffset.
+func (f *writeFlags) buildCommit(
+	command *cobra.Command, arguments []string, path string, ttl time.Duration, options *tidemarkv1.WriteOptions,
+) (*tidemarkv1.KVCommitRequest, error) {
+	request, err := f.readCommit(command, arguments, path)
+	if err != nil {
+		return nil, err
+	}
+	for i, write := range request.Writes {
+		if !write.IsDelete {
+			request.Writes[i].TTL = cmp.Or(write.TTL, ttl)
+		}
+	}
+	encoded := dataservice.EncodeCommit(&request)
+	return encoded, errors.Join(
+		mergeOption("--min-timestamp", &encoded.MinTimestamp, options.GetMinTimestamp()),
+		mergeOption("--max-timestamp", &encoded.MaxTimestamp, options.GetMaxTimestamp()),
+		mergeOption("--request-id", &encoded.RequestId, options.GetRequestId()),
+	)
 }
 
 func mergeOption[Value comparable](flagName string, field *Value, flagValue Value) error {
@@ -84,15 +95,16 @@ func (f *writeFlags) readCommit(command *cobra.Command, arguments []string, path
 	if path == "" {
 		return parseOperations(arguments, f.encoding)
 	}
-	text, err := readInput(command, path, httpapi.MaxCommitBodyBytes)
-	if err != nil {
-		return router.CommitRequest{}, newUsageError("--file %s: %w", path, err)
+	if f.fileText == nil {
+		if f.fileText, err = readInput(command, path, httpapi.MaxCommitBodyBytes); err != nil {
+			return router.CommitRequest{}, newUsageError("--file %s: %w", path, err)
+		}
 	}
 	var encoding httpapi.Encoding
 	if f.encoding != encodingText {
 		encoding = httpapi.EncodingBase64
 	}
-	request, f.fileTimesOfDay, err = httpapi.ParseCommit(text, encoding)
+	request, f.fileTimesOfDay, err = httpapi.ParseCommit(f.fileText, encoding, f.timeOfDayOffset)
 	return request, err
 }
 

@@ -54,6 +54,7 @@ After exit code 5 some ranges may be deleted, and the command can be repeated. A
 		if err := flags.beginWrite(command, node); err != nil {
 			return err
 		}
+		request.MinTimestamp, request.MaxTimestamp = options.GetMinTimestamp(), options.GetMaxTimestamp() // beginWrite may have converted them.
 		response, err := runBoundedDeletion(command, node, request)
 		if err != nil {
 			return err

@@ -86,7 +86,7 @@ func (r *exportRun) exportPath(path string) error {
 		return err
 	}
 	defer cluster.Close()
-	if err := checkClockOffset(cluster.GetTopology(), r.timestamp.timestamp); err != nil && r.timestamp.isTimeOfDay {
+	if err := r.timestamp.convertTimeOfDay(cluster.GetTopology(), false); err != nil {
 		return err
 	}
 

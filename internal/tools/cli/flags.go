@@ -80,6 +80,9 @@ func (*byteSizeValue) Type() string { return "size" }
 type timestampValue struct {
 	timestamp          hlc.Timestamp
 	isSet, isTimeOfDay bool
+	// offset is the time_of_day_offset that has been subtracted from timestamp.
+	offset      time.Duration
+	isConverted bool
 }
 
 func (t *timestampValue) Set(text string) (err error) {
@@ -116,22 +119,32 @@ func (t *timestampValue) checkAgainstTopology(
 			}
 			return cmp.Or(refusal, err)
 		}
-		timestamp := t.timestamp
-		if isBound {
-			timestamp = max(timestamp, hlc.Timestamp(topology.GetTimeOfDayFloor()))
-		}
-		refusal = checkClockOffset(topology, timestamp)
+		converted := *t
+		refusal = converted.convertTimeOfDay(topology, isBound)
 		if !topology.GetIsClockEstimated() || !canWait || retry.SleepFor(ctx, pollInterval) != nil {
-			t.timestamp = timestamp
+			*t = converted
 			return refusal
 		}
 	}
 }
 
-func checkClockOffset(topology *tidemarkv1.Topology, timestamp hlc.Timestamp) error {
-	nodeID := meta.NodeID(topology.GetNodeId())
-	err := cmp.Or(meta.CheckTimeOfDay(nodeID, topology.GetExcessClockOffset().AsDuration()),
-		meta.CheckPastTimeOfDay(timestamp, hlc.Timestamp(topology.GetTimeOfDayFloor())))
+// convertTimeOfDay is one attempt of checkTimeOfDay. A later call keeps the offset, since a request may have used the result.
+func (t *timestampValue) convertTimeOfDay(topology *tidemarkv1.Topology, isBound bool) error {
+	if !t.isTimeOfDay {
+		return nil
+	}
+	nodeID, floor := meta.NodeID(topology.GetNodeId()), hlc.Timestamp(topology.GetTimeOfDayFloor())
+	offset, excessOffset := topology.GetTimeOfDayOffset().AsDuration(), topology.GetExcessClockOffset().AsDuration()
+	if !t.isConverted {
+		t.timestamp, t.offset, t.isConverted = t.timestamp.ConvertTimeOfDay(offset), offset, true
+	}
+	if offset != 0 && offset == t.offset {
+		excessOffset = 0
+	}
+	if isBound {
+		t.timestamp = max(t.timestamp, floor)
+	}
+	err := cmp.Or(meta.CheckTimeOfDay(nodeID, excessOffset), meta.CheckPastTimeOfDay(t.timestamp, floor))
 	if err == nil && topology.GetIsClockEstimated() {
 		return meta.NewUncheckedTimeOfDayError(nodeID)
 	}

@@ -27,7 +27,7 @@ type recoverRun struct {
 	lostNodes, lostRegions, otherHosts []string
 	isConfirmed, allowsEmptyRanges     bool
 	allowsPartialTransactions          bool
-	allowsUnchecked                    bool
+	allowsUnchecked, isClockConfirmed  bool
 
 	command *cobra.Command
 }
@@ -58,6 +58,7 @@ The command connects to each of them, and waits until all ranges take writes. If
 	flags.StringSliceVar(&r.lostRegions, "lost-regions", nil, "`regions` whose nodes are all lost")
 	flags.StringSliceVar(&r.otherHosts, "other-hosts", nil, "`addresses` of survivors that no other survivor knows")
 	flags.BoolVar(&r.isConfirmed, "confirm-stopped", false, "confirm that the lost nodes and the originals of copies stay stopped, and recover")
+	flags.BoolVar(&r.isClockConfirmed, "confirm-clock", false, "confirm that the survivors' wall clocks are right, if they expire rows with a TTL")
 	flags.BoolVar(&r.allowsPartialTransactions, "allow-partial-transactions", false, "keep the transactions of which only some ranges survive")
 	flags.BoolVar(&r.allowsEmptyRanges, "allow-empty-ranges", false, "restart the ranges without a survivor empty")
 	flags.BoolVar(&r.allowsUnchecked, "allow-unchecked", false, "count a lost node as stopped if its name does not resolve or its network has no route")
@@ -170,6 +171,11 @@ func (r *recoverRun) waitForWritableRanges(coordinator *recovery.Coordinator) er
 }
 
 func (r *recoverRun) checkPlan(plan *recovery.Plan) error {
+	if plan.UnconfirmedStep != 0 && !r.isClockConfirmed {
+		return meta.NewError(meta.CodeConditionFailed, "the survivors' wall clocks show %s, which would shorten every TTL by %v; "+
+			"add --confirm-clock if that time is right, and otherwise correct the clocks",
+			plan.WriteLowerBound.Time().Format(time.RFC3339), plan.UnconfirmedStep.Round(time.Second))
+	}
 	if emptyCount := len(plan.ListEmptyRanges()); emptyCount > 0 && !r.allowsEmptyRanges {
 		return meta.NewError(meta.CodeConditionFailed,
 			"no replica of %s survives; list them without --confirm-stopped, and add --allow-empty-ranges to give up their data", formatQuantity(emptyCount, "range"))

@@ -63,7 +63,7 @@ func (r *revertRun) runCommand() error {
 	if err := errors.Join(err, checkTimestampUnit("--from", r.from), checkTimestampUnit("--to", r.to)); err != nil {
 		return err
 	}
-	return r.runWithCluster(func(cluster *backup.Cluster) error { return r.revertPrefix(cluster, prefix) }, r.from, r.to)
+	return r.runWithCluster(func(cluster *backup.Cluster) error { return r.revertPrefix(cluster, prefix) }, &r.from, &r.to)
 }
 
 func (r *revertRun) revertPrefix(cluster *backup.Cluster, prefix []byte) (err error) {

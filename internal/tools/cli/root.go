@@ -36,7 +36,7 @@ Only the command line says what delete-range, decommission and unsplit remove.`,
 	addCommandGroup(root, "Move data in and out", newImportCommand(), newExportCommand(), newBackupCommand(), newRestoreCommand(), newRevertCommand())
 	addCommandGroup(root, "Inspect and administer", newStatusCommand(), newTopCommand(), newRangesCommand(), newSplitCommand(), newUnsplitCommand(),
 		newTransferLeaseCommand(), newLeasePreferenceCommand(), newRegionCommand(), newHoldCommand(),
-		newSettingCommand(), newDrainCommand(), newDecommissionCommand(), newRecoverCommand())
+		newSettingCommand(), newClockCommand(), newDrainCommand(), newDecommissionCommand(), newRecoverCommand())
 	addCommandGroup(root, "Measure", newBenchCommand())
 	root.AddCommand(newVersionCommand())
 	return root

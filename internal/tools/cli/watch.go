@@ -133,6 +133,7 @@ func runWatch(command *cobra.Command, flags *watchFlags) error {
 		return err
 	}
 	defer cluster.Close()
+	request.Timestamp = flags.timestamp.timestamp // dialCluster may have converted it.
 	saver := cursorSaver{path: flags.cursorPath, output: command.OutOrStdout()}
 	for batch, err := range cluster.Watch(command.Context(), request) {
 		// An interruption is the normal end only without --until.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -28,6 +29,10 @@ type writeFlags struct {
 	requestID                               string
 	// fileTimesOfDay describes the --file of a commit.
 	fileTimesOfDay httpapi.WriteTimesOfDay
+	fileText       []byte
+	// options is the result of buildOptions, whose RFC 3339 times beginWrite converts by timeOfDayOffset.
+	options         *tidemarkv1.WriteOptions
+	timeOfDayOffset time.Duration
 }
 
 func (f *writeFlags) registerFlags(command *cobra.Command) {
@@ -58,6 +63,7 @@ func (f *writeFlags) buildOptions() (*tidemarkv1.WriteOptions, error) {
 	if f.ifTimestamp.isSet {
 		options.IfTimestamp = new(int64(f.ifTimestamp.timestamp))
 	}
+	f.options = options
 	return options, nil
 }
 
@@ -70,7 +76,15 @@ func (f *writeFlags) beginWrite(command *cobra.Command, node *rpcclient.Client) 
 	return times.CheckTimes(func(timestamp hlc.Timestamp) error {
 		ctx, cancel := newReadContext(command)
 		defer cancel()
-		return (&timestampValue{timestamp: timestamp, isTimeOfDay: true}).checkTimeOfDay(ctx, node, false, true)
+		checked := timestampValue{timestamp: timestamp, isTimeOfDay: true}
+		err := checked.checkTimeOfDay(ctx, node, false, true)
+		if f.timeOfDayOffset = checked.offset; f.minTimestamp.isTimeOfDay {
+			f.options.MinTimestamp = int64(f.minTimestamp.timestamp.ConvertTimeOfDay(checked.offset))
+		}
+		if f.maxTimestamp.isTimeOfDay {
+			f.options.MaxTimestamp = int64(f.maxTimestamp.timestamp.ConvertTimeOfDay(checked.offset))
+		}
+		return err
 	})
 }
 

@@ -148,7 +148,7 @@ func isWrite(method string, request any) bool {
 		tidemarkv1.KV_Commit_FullMethodName, tidemarkv1.KV_Increment_FullMethodName, tidemarkv1.KV_DeleteRange_FullMethodName,
 		tidemarkv1.Admin_SetSetting_FullMethodName, tidemarkv1.Admin_SetLeasePreference_FullMethodName, tidemarkv1.Admin_SetReadOnlyRegion_FullMethodName,
 		tidemarkv1.Admin_Split_FullMethodName, tidemarkv1.Admin_Unsplit_FullMethodName, tidemarkv1.Admin_TransferLease_FullMethodName,
-		tidemarkv1.Admin_FinalizeUpgrade_FullMethodName, tidemarkv1.Directory_ReleaseHold_FullMethodName:
+		tidemarkv1.Admin_FinalizeUpgrade_FullMethodName, tidemarkv1.Admin_DecideClockStep_FullMethodName, tidemarkv1.Directory_ReleaseHold_FullMethodName:
 		return true
 	case tidemarkv1.Admin_Drain_FullMethodName, tidemarkv1.Admin_Decommission_FullMethodName:
 		return !request.(interface{ GetIsCheckOnly() bool }).GetIsCheckOnly()

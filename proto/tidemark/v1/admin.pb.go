@@ -919,6 +919,96 @@ func (x *ListSettingsResponse) GetSettings() []*Setting {
 	return nil
 }
 
+type DecideClockStepRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "confirm" if most wall clocks are right, or "reject".
+	Decision      string `protobuf:"bytes,1,opt,name=decision,proto3" json:"decision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DecideClockStepRequest) Reset() {
+	*x = DecideClockStepRequest{}
+	mi := &file_tidemark_v1_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DecideClockStepRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DecideClockStepRequest) ProtoMessage() {}
+
+func (x *DecideClockStepRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tidemark_v1_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DecideClockStepRequest.ProtoReflect.Descriptor instead.
+func (*DecideClockStepRequest) Descriptor() ([]byte, []int) {
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *DecideClockStepRequest) GetDecision() string {
+	if x != nil {
+		return x.Decision
+	}
+	return ""
+}
+
+type DecideClockStepResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The lead of most wall clocks over the cluster time.
+	Step          *durationpb.Duration `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DecideClockStepResponse) Reset() {
+	*x = DecideClockStepResponse{}
+	mi := &file_tidemark_v1_admin_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DecideClockStepResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DecideClockStepResponse) ProtoMessage() {}
+
+func (x *DecideClockStepResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tidemark_v1_admin_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DecideClockStepResponse.ProtoReflect.Descriptor instead.
+func (*DecideClockStepResponse) Descriptor() ([]byte, []int) {
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *DecideClockStepResponse) GetStep() *durationpb.Duration {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
 type SetSettingRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -931,7 +1021,7 @@ type SetSettingRequest struct {
 
 func (x *SetSettingRequest) Reset() {
 	*x = SetSettingRequest{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[15]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1033,7 @@ func (x *SetSettingRequest) String() string {
 func (*SetSettingRequest) ProtoMessage() {}
 
 func (x *SetSettingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[15]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1046,7 @@ func (x *SetSettingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSettingRequest.ProtoReflect.Descriptor instead.
 func (*SetSettingRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetSettingRequest) GetName() string {
@@ -989,7 +1079,7 @@ type SetSettingResponse struct {
 
 func (x *SetSettingResponse) Reset() {
 	*x = SetSettingResponse{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[16]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1091,7 @@ func (x *SetSettingResponse) String() string {
 func (*SetSettingResponse) ProtoMessage() {}
 
 func (x *SetSettingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[16]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1104,7 @@ func (x *SetSettingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSettingResponse.ProtoReflect.Descriptor instead.
 func (*SetSettingResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetSettingResponse) GetSetting() *Setting {
@@ -1034,7 +1124,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[17]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1136,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[17]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1149,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FinalizeUpgradeRequest) GetVersion() uint32 {
@@ -1078,7 +1168,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[18]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1180,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[18]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1193,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FinalizeUpgradeResponse) GetActiveVersion() uint32 {
@@ -1123,7 +1213,7 @@ type LeasePreference struct {
 
 func (x *LeasePreference) Reset() {
 	*x = LeasePreference{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[19]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1225,7 @@ func (x *LeasePreference) String() string {
 func (*LeasePreference) ProtoMessage() {}
 
 func (x *LeasePreference) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[19]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1238,7 @@ func (x *LeasePreference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeasePreference.ProtoReflect.Descriptor instead.
 func (*LeasePreference) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LeasePreference) GetPrefix() []byte {
@@ -1175,7 +1265,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[20]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1277,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[20]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1290,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetNodeStatusRequest) GetUnreachableNodeIds() []uint32 {
@@ -1221,7 +1311,7 @@ type GetNodeStatusResponse struct {
 
 func (x *GetNodeStatusResponse) Reset() {
 	*x = GetNodeStatusResponse{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[21]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1323,7 @@ func (x *GetNodeStatusResponse) String() string {
 func (*GetNodeStatusResponse) ProtoMessage() {}
 
 func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[21]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1336,7 @@ func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetNodeStatusResponse) GetStatus() *NodeStatus {
@@ -1310,7 +1400,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[22]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1412,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[22]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1425,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -1538,7 +1628,7 @@ type Degradation struct {
 
 func (x *Degradation) Reset() {
 	*x = Degradation{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[23]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1640,7 @@ func (x *Degradation) String() string {
 func (*Degradation) ProtoMessage() {}
 
 func (x *Degradation) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[23]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1653,7 @@ func (x *Degradation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Degradation.ProtoReflect.Descriptor instead.
 func (*Degradation) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Degradation) GetCause() string {
@@ -1620,7 +1710,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[24]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1722,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[24]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1735,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Traffic) GetFollowerReadsPerSecond() float64 {
@@ -1720,7 +1810,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[25]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1822,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[25]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1835,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReplicaStatus) GetNodeId() uint32 {
@@ -1869,7 +1959,7 @@ type DiagnoseKeyRequest struct {
 
 func (x *DiagnoseKeyRequest) Reset() {
 	*x = DiagnoseKeyRequest{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[26]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +1971,7 @@ func (x *DiagnoseKeyRequest) String() string {
 func (*DiagnoseKeyRequest) ProtoMessage() {}
 
 func (x *DiagnoseKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[26]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +1984,7 @@ func (x *DiagnoseKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnoseKeyRequest.ProtoReflect.Descriptor instead.
 func (*DiagnoseKeyRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DiagnoseKeyRequest) GetKey() []byte {
@@ -1914,7 +2004,7 @@ type DiagnoseKeyResponse struct {
 
 func (x *DiagnoseKeyResponse) Reset() {
 	*x = DiagnoseKeyResponse{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[27]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +2016,7 @@ func (x *DiagnoseKeyResponse) String() string {
 func (*DiagnoseKeyResponse) ProtoMessage() {}
 
 func (x *DiagnoseKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[27]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2029,7 @@ func (x *DiagnoseKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnoseKeyResponse.ProtoReflect.Descriptor instead.
 func (*DiagnoseKeyResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DiagnoseKeyResponse) GetRange() *Range {
@@ -1965,7 +2055,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[28]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2067,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[28]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2080,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SplitRequest) GetKey() []byte {
@@ -2010,7 +2100,7 @@ type SplitResponse struct {
 
 func (x *SplitResponse) Reset() {
 	*x = SplitResponse{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[29]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2112,7 @@ func (x *SplitResponse) String() string {
 func (*SplitResponse) ProtoMessage() {}
 
 func (x *SplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[29]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2125,7 @@ func (x *SplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitResponse.ProtoReflect.Descriptor instead.
 func (*SplitResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SplitResponse) GetRange() *Range {
@@ -2055,7 +2145,7 @@ type UnsplitRequest struct {
 
 func (x *UnsplitRequest) Reset() {
 	*x = UnsplitRequest{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[30]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2157,7 @@ func (x *UnsplitRequest) String() string {
 func (*UnsplitRequest) ProtoMessage() {}
 
 func (x *UnsplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[30]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2170,7 @@ func (x *UnsplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsplitRequest.ProtoReflect.Descriptor instead.
 func (*UnsplitRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *UnsplitRequest) GetKey() []byte {
@@ -2100,7 +2190,7 @@ type UnsplitResponse struct {
 
 func (x *UnsplitResponse) Reset() {
 	*x = UnsplitResponse{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[31]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2202,7 @@ func (x *UnsplitResponse) String() string {
 func (*UnsplitResponse) ProtoMessage() {}
 
 func (x *UnsplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[31]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2215,7 @@ func (x *UnsplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsplitResponse.ProtoReflect.Descriptor instead.
 func (*UnsplitResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *UnsplitResponse) GetRange() *Range {
@@ -2145,7 +2235,7 @@ type TransferLeaseRequest struct {
 
 func (x *TransferLeaseRequest) Reset() {
 	*x = TransferLeaseRequest{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[32]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2247,7 @@ func (x *TransferLeaseRequest) String() string {
 func (*TransferLeaseRequest) ProtoMessage() {}
 
 func (x *TransferLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[32]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2260,7 @@ func (x *TransferLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaseRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *TransferLeaseRequest) GetKey() []byte {
@@ -2196,7 +2286,7 @@ type TransferLeaseResponse struct {
 
 func (x *TransferLeaseResponse) Reset() {
 	*x = TransferLeaseResponse{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[33]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2298,7 @@ func (x *TransferLeaseResponse) String() string {
 func (*TransferLeaseResponse) ProtoMessage() {}
 
 func (x *TransferLeaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[33]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2311,7 @@ func (x *TransferLeaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaseResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeaseResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *TransferLeaseResponse) GetRange() *Range {
@@ -2243,7 +2333,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[34]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2345,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[34]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2358,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DrainRequest) GetNodeId() uint32 {
@@ -2294,7 +2384,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[35]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2306,7 +2396,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[35]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2319,7 +2409,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DrainResponse) GetProgress() *Progress {
@@ -2345,7 +2435,7 @@ type DecommissionRequest struct {
 
 func (x *DecommissionRequest) Reset() {
 	*x = DecommissionRequest{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[36]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2357,7 +2447,7 @@ func (x *DecommissionRequest) String() string {
 func (*DecommissionRequest) ProtoMessage() {}
 
 func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[36]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2370,7 +2460,7 @@ func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionRequest.ProtoReflect.Descriptor instead.
 func (*DecommissionRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DecommissionRequest) GetNodeId() uint32 {
@@ -2410,7 +2500,7 @@ type DecommissionResponse struct {
 
 func (x *DecommissionResponse) Reset() {
 	*x = DecommissionResponse{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[37]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2422,7 +2512,7 @@ func (x *DecommissionResponse) String() string {
 func (*DecommissionResponse) ProtoMessage() {}
 
 func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[37]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2435,7 +2525,7 @@ func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionResponse.ProtoReflect.Descriptor instead.
 func (*DecommissionResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DecommissionResponse) GetProgress() *Progress {
@@ -2464,7 +2554,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[38]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2566,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[38]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2579,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Progress) GetNode() *Node {
@@ -2552,7 +2642,7 @@ type SetLeasePreferenceRequest struct {
 
 func (x *SetLeasePreferenceRequest) Reset() {
 	*x = SetLeasePreferenceRequest{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[39]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2564,7 +2654,7 @@ func (x *SetLeasePreferenceRequest) String() string {
 func (*SetLeasePreferenceRequest) ProtoMessage() {}
 
 func (x *SetLeasePreferenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[39]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2577,7 +2667,7 @@ func (x *SetLeasePreferenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLeasePreferenceRequest.ProtoReflect.Descriptor instead.
 func (*SetLeasePreferenceRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SetLeasePreferenceRequest) GetPrefix() []byte {
@@ -2602,7 +2692,7 @@ type SetLeasePreferenceResponse struct {
 
 func (x *SetLeasePreferenceResponse) Reset() {
 	*x = SetLeasePreferenceResponse{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[40]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2614,7 +2704,7 @@ func (x *SetLeasePreferenceResponse) String() string {
 func (*SetLeasePreferenceResponse) ProtoMessage() {}
 
 func (x *SetLeasePreferenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[40]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2627,7 +2717,7 @@ func (x *SetLeasePreferenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLeasePreferenceResponse.ProtoReflect.Descriptor instead.
 func (*SetLeasePreferenceResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 type ReadOnlyRegion struct {
@@ -2641,7 +2731,7 @@ type ReadOnlyRegion struct {
 
 func (x *ReadOnlyRegion) Reset() {
 	*x = ReadOnlyRegion{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[41]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2653,7 +2743,7 @@ func (x *ReadOnlyRegion) String() string {
 func (*ReadOnlyRegion) ProtoMessage() {}
 
 func (x *ReadOnlyRegion) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[41]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2666,7 +2756,7 @@ func (x *ReadOnlyRegion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadOnlyRegion.ProtoReflect.Descriptor instead.
 func (*ReadOnlyRegion) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReadOnlyRegion) GetRegion() string {
@@ -2695,7 +2785,7 @@ type SetReadOnlyRegionRequest struct {
 
 func (x *SetReadOnlyRegionRequest) Reset() {
 	*x = SetReadOnlyRegionRequest{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[42]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2707,7 +2797,7 @@ func (x *SetReadOnlyRegionRequest) String() string {
 func (*SetReadOnlyRegionRequest) ProtoMessage() {}
 
 func (x *SetReadOnlyRegionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[42]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2720,7 +2810,7 @@ func (x *SetReadOnlyRegionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReadOnlyRegionRequest.ProtoReflect.Descriptor instead.
 func (*SetReadOnlyRegionRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SetReadOnlyRegionRequest) GetRegion() string {
@@ -2752,7 +2842,7 @@ type SetReadOnlyRegionResponse struct {
 
 func (x *SetReadOnlyRegionResponse) Reset() {
 	*x = SetReadOnlyRegionResponse{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[43]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2854,7 @@ func (x *SetReadOnlyRegionResponse) String() string {
 func (*SetReadOnlyRegionResponse) ProtoMessage() {}
 
 func (x *SetReadOnlyRegionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[43]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2777,7 +2867,7 @@ func (x *SetReadOnlyRegionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReadOnlyRegionResponse.ProtoReflect.Descriptor instead.
 func (*SetReadOnlyRegionResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 var File_tidemark_v1_admin_proto protoreflect.FileDescriptor
@@ -2852,7 +2942,11 @@ const file_tidemark_v1_admin_proto_rawDesc = "" +
 	"\vdescription\x18\x04 \x01(\tR\vdescription\"\x15\n" +
 	"\x13ListSettingsRequest\"H\n" +
 	"\x14ListSettingsResponse\x120\n" +
-	"\bsettings\x18\x01 \x03(\v2\x14.tidemark.v1.SettingR\bsettings\"X\n" +
+	"\bsettings\x18\x01 \x03(\v2\x14.tidemark.v1.SettingR\bsettings\"4\n" +
+	"\x16DecideClockStepRequest\x12\x1a\n" +
+	"\bdecision\x18\x01 \x01(\tR\bdecision\"H\n" +
+	"\x17DecideClockStepResponse\x12-\n" +
+	"\x04step\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x04step\"X\n" +
 	"\x11SetSettingRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x19\n" +
@@ -2989,7 +3083,7 @@ const file_tidemark_v1_admin_proto_rawDesc = "" +
 	"\fis_read_only\x18\x02 \x01(\bR\n" +
 	"isReadOnly\x12%\n" +
 	"\x0epromotes_nodes\x18\x03 \x01(\bR\rpromotesNodes\"\x1b\n" +
-	"\x19SetReadOnlyRegionResponse2\x9e\n" +
+	"\x19SetReadOnlyRegionResponse2\xfc\n" +
 	"\n" +
 	"\x05Admin\x12;\n" +
 	"\x04Init\x12\x18.tidemark.v1.InitRequest\x1a\x19.tidemark.v1.InitResponse\x12_\n" +
@@ -3001,7 +3095,8 @@ const file_tidemark_v1_admin_proto_rawDesc = "" +
 	"\x06GetTop\x12\x1a.tidemark.v1.GetTopRequest\x1a\x1b.tidemark.v1.GetTopResponse\x12S\n" +
 	"\fListSettings\x12 .tidemark.v1.ListSettingsRequest\x1a!.tidemark.v1.ListSettingsResponse\x12M\n" +
 	"\n" +
-	"SetSetting\x12\x1e.tidemark.v1.SetSettingRequest\x1a\x1f.tidemark.v1.SetSettingResponse\x12>\n" +
+	"SetSetting\x12\x1e.tidemark.v1.SetSettingRequest\x1a\x1f.tidemark.v1.SetSettingResponse\x12\\\n" +
+	"\x0fDecideClockStep\x12#.tidemark.v1.DecideClockStepRequest\x1a$.tidemark.v1.DecideClockStepResponse\x12>\n" +
 	"\x05Split\x12\x19.tidemark.v1.SplitRequest\x1a\x1a.tidemark.v1.SplitResponse\x12D\n" +
 	"\aUnsplit\x12\x1b.tidemark.v1.UnsplitRequest\x1a\x1c.tidemark.v1.UnsplitResponse\x12V\n" +
 	"\rTransferLease\x12!.tidemark.v1.TransferLeaseRequest\x1a\".tidemark.v1.TransferLeaseResponse\x12>\n" +
@@ -3022,7 +3117,7 @@ func file_tidemark_v1_admin_proto_rawDescGZIP() []byte {
 	return file_tidemark_v1_admin_proto_rawDescData
 }
 
-var file_tidemark_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_tidemark_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_tidemark_v1_admin_proto_goTypes = []any{
 	(*InitRequest)(nil),                // 0: tidemark.v1.InitRequest
 	(*InitResponse)(nil),               // 1: tidemark.v1.InitResponse
@@ -3039,125 +3134,130 @@ var file_tidemark_v1_admin_proto_goTypes = []any{
 	(*Setting)(nil),                    // 12: tidemark.v1.Setting
 	(*ListSettingsRequest)(nil),        // 13: tidemark.v1.ListSettingsRequest
 	(*ListSettingsResponse)(nil),       // 14: tidemark.v1.ListSettingsResponse
-	(*SetSettingRequest)(nil),          // 15: tidemark.v1.SetSettingRequest
-	(*SetSettingResponse)(nil),         // 16: tidemark.v1.SetSettingResponse
-	(*FinalizeUpgradeRequest)(nil),     // 17: tidemark.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil),    // 18: tidemark.v1.FinalizeUpgradeResponse
-	(*LeasePreference)(nil),            // 19: tidemark.v1.LeasePreference
-	(*GetNodeStatusRequest)(nil),       // 20: tidemark.v1.GetNodeStatusRequest
-	(*GetNodeStatusResponse)(nil),      // 21: tidemark.v1.GetNodeStatusResponse
-	(*NodeStatus)(nil),                 // 22: tidemark.v1.NodeStatus
-	(*Degradation)(nil),                // 23: tidemark.v1.Degradation
-	(*Traffic)(nil),                    // 24: tidemark.v1.Traffic
-	(*ReplicaStatus)(nil),              // 25: tidemark.v1.ReplicaStatus
-	(*DiagnoseKeyRequest)(nil),         // 26: tidemark.v1.DiagnoseKeyRequest
-	(*DiagnoseKeyResponse)(nil),        // 27: tidemark.v1.DiagnoseKeyResponse
-	(*SplitRequest)(nil),               // 28: tidemark.v1.SplitRequest
-	(*SplitResponse)(nil),              // 29: tidemark.v1.SplitResponse
-	(*UnsplitRequest)(nil),             // 30: tidemark.v1.UnsplitRequest
-	(*UnsplitResponse)(nil),            // 31: tidemark.v1.UnsplitResponse
-	(*TransferLeaseRequest)(nil),       // 32: tidemark.v1.TransferLeaseRequest
-	(*TransferLeaseResponse)(nil),      // 33: tidemark.v1.TransferLeaseResponse
-	(*DrainRequest)(nil),               // 34: tidemark.v1.DrainRequest
-	(*DrainResponse)(nil),              // 35: tidemark.v1.DrainResponse
-	(*DecommissionRequest)(nil),        // 36: tidemark.v1.DecommissionRequest
-	(*DecommissionResponse)(nil),       // 37: tidemark.v1.DecommissionResponse
-	(*Progress)(nil),                   // 38: tidemark.v1.Progress
-	(*SetLeasePreferenceRequest)(nil),  // 39: tidemark.v1.SetLeasePreferenceRequest
-	(*SetLeasePreferenceResponse)(nil), // 40: tidemark.v1.SetLeasePreferenceResponse
-	(*ReadOnlyRegion)(nil),             // 41: tidemark.v1.ReadOnlyRegion
-	(*SetReadOnlyRegionRequest)(nil),   // 42: tidemark.v1.SetReadOnlyRegionRequest
-	(*SetReadOnlyRegionResponse)(nil),  // 43: tidemark.v1.SetReadOnlyRegionResponse
-	nil,                                // 44: tidemark.v1.SystemStatus.DegradedNodesEntry
-	nil,                                // 45: tidemark.v1.UpgradeStatus.NodeVersionsEntry
-	(*Node)(nil),                       // 46: tidemark.v1.Node
-	(*durationpb.Duration)(nil),        // 47: google.protobuf.Duration
-	(*Range)(nil),                      // 48: tidemark.v1.Range
-	(*Hold)(nil),                       // 49: tidemark.v1.Hold
-	(*VersionRange)(nil),               // 50: tidemark.v1.VersionRange
+	(*DecideClockStepRequest)(nil),     // 15: tidemark.v1.DecideClockStepRequest
+	(*DecideClockStepResponse)(nil),    // 16: tidemark.v1.DecideClockStepResponse
+	(*SetSettingRequest)(nil),          // 17: tidemark.v1.SetSettingRequest
+	(*SetSettingResponse)(nil),         // 18: tidemark.v1.SetSettingResponse
+	(*FinalizeUpgradeRequest)(nil),     // 19: tidemark.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),    // 20: tidemark.v1.FinalizeUpgradeResponse
+	(*LeasePreference)(nil),            // 21: tidemark.v1.LeasePreference
+	(*GetNodeStatusRequest)(nil),       // 22: tidemark.v1.GetNodeStatusRequest
+	(*GetNodeStatusResponse)(nil),      // 23: tidemark.v1.GetNodeStatusResponse
+	(*NodeStatus)(nil),                 // 24: tidemark.v1.NodeStatus
+	(*Degradation)(nil),                // 25: tidemark.v1.Degradation
+	(*Traffic)(nil),                    // 26: tidemark.v1.Traffic
+	(*ReplicaStatus)(nil),              // 27: tidemark.v1.ReplicaStatus
+	(*DiagnoseKeyRequest)(nil),         // 28: tidemark.v1.DiagnoseKeyRequest
+	(*DiagnoseKeyResponse)(nil),        // 29: tidemark.v1.DiagnoseKeyResponse
+	(*SplitRequest)(nil),               // 30: tidemark.v1.SplitRequest
+	(*SplitResponse)(nil),              // 31: tidemark.v1.SplitResponse
+	(*UnsplitRequest)(nil),             // 32: tidemark.v1.UnsplitRequest
+	(*UnsplitResponse)(nil),            // 33: tidemark.v1.UnsplitResponse
+	(*TransferLeaseRequest)(nil),       // 34: tidemark.v1.TransferLeaseRequest
+	(*TransferLeaseResponse)(nil),      // 35: tidemark.v1.TransferLeaseResponse
+	(*DrainRequest)(nil),               // 36: tidemark.v1.DrainRequest
+	(*DrainResponse)(nil),              // 37: tidemark.v1.DrainResponse
+	(*DecommissionRequest)(nil),        // 38: tidemark.v1.DecommissionRequest
+	(*DecommissionResponse)(nil),       // 39: tidemark.v1.DecommissionResponse
+	(*Progress)(nil),                   // 40: tidemark.v1.Progress
+	(*SetLeasePreferenceRequest)(nil),  // 41: tidemark.v1.SetLeasePreferenceRequest
+	(*SetLeasePreferenceResponse)(nil), // 42: tidemark.v1.SetLeasePreferenceResponse
+	(*ReadOnlyRegion)(nil),             // 43: tidemark.v1.ReadOnlyRegion
+	(*SetReadOnlyRegionRequest)(nil),   // 44: tidemark.v1.SetReadOnlyRegionRequest
+	(*SetReadOnlyRegionResponse)(nil),  // 45: tidemark.v1.SetReadOnlyRegionResponse
+	nil,                                // 46: tidemark.v1.SystemStatus.DegradedNodesEntry
+	nil,                                // 47: tidemark.v1.UpgradeStatus.NodeVersionsEntry
+	(*Node)(nil),                       // 48: tidemark.v1.Node
+	(*durationpb.Duration)(nil),        // 49: google.protobuf.Duration
+	(*Range)(nil),                      // 50: tidemark.v1.Range
+	(*Hold)(nil),                       // 51: tidemark.v1.Hold
+	(*VersionRange)(nil),               // 52: tidemark.v1.VersionRange
 }
 var file_tidemark_v1_admin_proto_depIdxs = []int32{
-	46, // 0: tidemark.v1.InitResponse.nodes:type_name -> tidemark.v1.Node
-	22, // 1: tidemark.v1.GetClusterStatusResponse.nodes:type_name -> tidemark.v1.NodeStatus
+	48, // 0: tidemark.v1.InitResponse.nodes:type_name -> tidemark.v1.Node
+	24, // 1: tidemark.v1.GetClusterStatusResponse.nodes:type_name -> tidemark.v1.NodeStatus
 	4,  // 2: tidemark.v1.GetClusterStatusResponse.system:type_name -> tidemark.v1.SystemStatus
-	19, // 3: tidemark.v1.SystemStatus.lease_preferences:type_name -> tidemark.v1.LeasePreference
-	44, // 4: tidemark.v1.SystemStatus.degraded_nodes:type_name -> tidemark.v1.SystemStatus.DegradedNodesEntry
+	21, // 3: tidemark.v1.SystemStatus.lease_preferences:type_name -> tidemark.v1.LeasePreference
+	46, // 4: tidemark.v1.SystemStatus.degraded_nodes:type_name -> tidemark.v1.SystemStatus.DegradedNodesEntry
 	6,  // 5: tidemark.v1.SystemStatus.upgrade:type_name -> tidemark.v1.UpgradeStatus
 	5,  // 6: tidemark.v1.SystemStatus.backup:type_name -> tidemark.v1.BackupStatus
-	41, // 7: tidemark.v1.SystemStatus.read_only_regions:type_name -> tidemark.v1.ReadOnlyRegion
-	47, // 8: tidemark.v1.BackupStatus.age:type_name -> google.protobuf.Duration
-	47, // 9: tidemark.v1.BackupStatus.max_hold:type_name -> google.protobuf.Duration
-	45, // 10: tidemark.v1.UpgradeStatus.node_versions:type_name -> tidemark.v1.UpgradeStatus.NodeVersionsEntry
+	43, // 7: tidemark.v1.SystemStatus.read_only_regions:type_name -> tidemark.v1.ReadOnlyRegion
+	49, // 8: tidemark.v1.BackupStatus.age:type_name -> google.protobuf.Duration
+	49, // 9: tidemark.v1.BackupStatus.max_hold:type_name -> google.protobuf.Duration
+	47, // 10: tidemark.v1.UpgradeStatus.node_versions:type_name -> tidemark.v1.UpgradeStatus.NodeVersionsEntry
 	9,  // 11: tidemark.v1.GetTopResponse.entries:type_name -> tidemark.v1.TopEntry
-	48, // 12: tidemark.v1.TopEntry.range:type_name -> tidemark.v1.Range
-	49, // 13: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	50, // 12: tidemark.v1.TopEntry.range:type_name -> tidemark.v1.Range
+	51, // 13: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
 	12, // 14: tidemark.v1.ListSettingsResponse.settings:type_name -> tidemark.v1.Setting
-	12, // 15: tidemark.v1.SetSettingResponse.setting:type_name -> tidemark.v1.Setting
-	22, // 16: tidemark.v1.GetNodeStatusResponse.status:type_name -> tidemark.v1.NodeStatus
-	4,  // 17: tidemark.v1.GetNodeStatusResponse.system:type_name -> tidemark.v1.SystemStatus
-	46, // 18: tidemark.v1.NodeStatus.node:type_name -> tidemark.v1.Node
-	47, // 19: tidemark.v1.NodeStatus.uptime:type_name -> google.protobuf.Duration
-	47, // 20: tidemark.v1.NodeStatus.lag_p50:type_name -> google.protobuf.Duration
-	47, // 21: tidemark.v1.NodeStatus.lag_p99:type_name -> google.protobuf.Duration
-	47, // 22: tidemark.v1.NodeStatus.lag_max:type_name -> google.protobuf.Duration
-	25, // 23: tidemark.v1.NodeStatus.lagging_replicas:type_name -> tidemark.v1.ReplicaStatus
-	24, // 24: tidemark.v1.NodeStatus.traffic:type_name -> tidemark.v1.Traffic
-	23, // 25: tidemark.v1.NodeStatus.degradation:type_name -> tidemark.v1.Degradation
-	50, // 26: tidemark.v1.NodeStatus.versions:type_name -> tidemark.v1.VersionRange
-	47, // 27: tidemark.v1.Degradation.measured:type_name -> google.protobuf.Duration
-	47, // 28: tidemark.v1.Degradation.peer_median:type_name -> google.protobuf.Duration
-	47, // 29: tidemark.v1.Degradation.probation:type_name -> google.protobuf.Duration
-	47, // 30: tidemark.v1.Traffic.read_latency_p99:type_name -> google.protobuf.Duration
-	47, // 31: tidemark.v1.Traffic.write_latency_p99:type_name -> google.protobuf.Duration
-	48, // 32: tidemark.v1.ReplicaStatus.range:type_name -> tidemark.v1.Range
-	47, // 33: tidemark.v1.ReplicaStatus.lag:type_name -> google.protobuf.Duration
-	48, // 34: tidemark.v1.DiagnoseKeyResponse.range:type_name -> tidemark.v1.Range
-	25, // 35: tidemark.v1.DiagnoseKeyResponse.replicas:type_name -> tidemark.v1.ReplicaStatus
-	48, // 36: tidemark.v1.SplitResponse.range:type_name -> tidemark.v1.Range
-	48, // 37: tidemark.v1.UnsplitResponse.range:type_name -> tidemark.v1.Range
-	48, // 38: tidemark.v1.TransferLeaseResponse.range:type_name -> tidemark.v1.Range
-	38, // 39: tidemark.v1.DrainResponse.progress:type_name -> tidemark.v1.Progress
-	38, // 40: tidemark.v1.DecommissionResponse.progress:type_name -> tidemark.v1.Progress
-	46, // 41: tidemark.v1.Progress.node:type_name -> tidemark.v1.Node
-	23, // 42: tidemark.v1.SystemStatus.DegradedNodesEntry.value:type_name -> tidemark.v1.Degradation
-	50, // 43: tidemark.v1.UpgradeStatus.NodeVersionsEntry.value:type_name -> tidemark.v1.VersionRange
-	0,  // 44: tidemark.v1.Admin.Init:input_type -> tidemark.v1.InitRequest
-	2,  // 45: tidemark.v1.Admin.GetClusterStatus:input_type -> tidemark.v1.GetClusterStatusRequest
-	20, // 46: tidemark.v1.Admin.GetNodeStatus:input_type -> tidemark.v1.GetNodeStatusRequest
-	26, // 47: tidemark.v1.Admin.DiagnoseKey:input_type -> tidemark.v1.DiagnoseKeyRequest
-	17, // 48: tidemark.v1.Admin.FinalizeUpgrade:input_type -> tidemark.v1.FinalizeUpgradeRequest
-	10, // 49: tidemark.v1.Admin.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
-	7,  // 50: tidemark.v1.Admin.GetTop:input_type -> tidemark.v1.GetTopRequest
-	13, // 51: tidemark.v1.Admin.ListSettings:input_type -> tidemark.v1.ListSettingsRequest
-	15, // 52: tidemark.v1.Admin.SetSetting:input_type -> tidemark.v1.SetSettingRequest
-	28, // 53: tidemark.v1.Admin.Split:input_type -> tidemark.v1.SplitRequest
-	30, // 54: tidemark.v1.Admin.Unsplit:input_type -> tidemark.v1.UnsplitRequest
-	32, // 55: tidemark.v1.Admin.TransferLease:input_type -> tidemark.v1.TransferLeaseRequest
-	34, // 56: tidemark.v1.Admin.Drain:input_type -> tidemark.v1.DrainRequest
-	36, // 57: tidemark.v1.Admin.Decommission:input_type -> tidemark.v1.DecommissionRequest
-	39, // 58: tidemark.v1.Admin.SetLeasePreference:input_type -> tidemark.v1.SetLeasePreferenceRequest
-	42, // 59: tidemark.v1.Admin.SetReadOnlyRegion:input_type -> tidemark.v1.SetReadOnlyRegionRequest
-	1,  // 60: tidemark.v1.Admin.Init:output_type -> tidemark.v1.InitResponse
-	3,  // 61: tidemark.v1.Admin.GetClusterStatus:output_type -> tidemark.v1.GetClusterStatusResponse
-	21, // 62: tidemark.v1.Admin.GetNodeStatus:output_type -> tidemark.v1.GetNodeStatusResponse
-	27, // 63: tidemark.v1.Admin.DiagnoseKey:output_type -> tidemark.v1.DiagnoseKeyResponse
-	18, // 64: tidemark.v1.Admin.FinalizeUpgrade:output_type -> tidemark.v1.FinalizeUpgradeResponse
-	11, // 65: tidemark.v1.Admin.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
-	8,  // 66: tidemark.v1.Admin.GetTop:output_type -> tidemark.v1.GetTopResponse
-	14, // 67: tidemark.v1.Admin.ListSettings:output_type -> tidemark.v1.ListSettingsResponse
-	16, // 68: tidemark.v1.Admin.SetSetting:output_type -> tidemark.v1.SetSettingResponse
-	29, // 69: tidemark.v1.Admin.Split:output_type -> tidemark.v1.SplitResponse
-	31, // 70: tidemark.v1.Admin.Unsplit:output_type -> tidemark.v1.UnsplitResponse
-	33, // 71: tidemark.v1.Admin.TransferLease:output_type -> tidemark.v1.TransferLeaseResponse
-	35, // 72: tidemark.v1.Admin.Drain:output_type -> tidemark.v1.DrainResponse
-	37, // 73: tidemark.v1.Admin.Decommission:output_type -> tidemark.v1.DecommissionResponse
-	40, // 74: tidemark.v1.Admin.SetLeasePreference:output_type -> tidemark.v1.SetLeasePreferenceResponse
-	43, // 75: tidemark.v1.Admin.SetReadOnlyRegion:output_type -> tidemark.v1.SetReadOnlyRegionResponse
-	60, // [60:76] is the sub-list for method output_type
-	44, // [44:60] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	49, // 15: tidemark.v1.DecideClockStepResponse.step:type_name -> google.protobuf.Duration
+	12, // 16: tidemark.v1.SetSettingResponse.setting:type_name -> tidemark.v1.Setting
+	24, // 17: tidemark.v1.GetNodeStatusResponse.status:type_name -> tidemark.v1.NodeStatus
+	4,  // 18: tidemark.v1.GetNodeStatusResponse.system:type_name -> tidemark.v1.SystemStatus
+	48, // 19: tidemark.v1.NodeStatus.node:type_name -> tidemark.v1.Node
+	49, // 20: tidemark.v1.NodeStatus.uptime:type_name -> google.protobuf.Duration
+	49, // 21: tidemark.v1.NodeStatus.lag_p50:type_name -> google.protobuf.Duration
+	49, // 22: tidemark.v1.NodeStatus.lag_p99:type_name -> google.protobuf.Duration
+	49, // 23: tidemark.v1.NodeStatus.lag_max:type_name -> google.protobuf.Duration
+	27, // 24: tidemark.v1.NodeStatus.lagging_replicas:type_name -> tidemark.v1.ReplicaStatus
+	26, // 25: tidemark.v1.NodeStatus.traffic:type_name -> tidemark.v1.Traffic
+	25, // 26: tidemark.v1.NodeStatus.degradation:type_name -> tidemark.v1.Degradation
+	52, // 27: tidemark.v1.NodeStatus.versions:type_name -> tidemark.v1.VersionRange
+	49, // 28: tidemark.v1.Degradation.measured:type_name -> google.protobuf.Duration
+	49, // 29: tidemark.v1.Degradation.peer_median:type_name -> google.protobuf.Duration
+	49, // 30: tidemark.v1.Degradation.probation:type_name -> google.protobuf.Duration
+	49, // 31: tidemark.v1.Traffic.read_latency_p99:type_name -> google.protobuf.Duration
+	49, // 32: tidemark.v1.Traffic.write_latency_p99:type_name -> google.protobuf.Duration
+	50, // 33: tidemark.v1.ReplicaStatus.range:type_name -> tidemark.v1.Range
+	49, // 34: tidemark.v1.ReplicaStatus.lag:type_name -> google.protobuf.Duration
+	50, // 35: tidemark.v1.DiagnoseKeyResponse.range:type_name -> tidemark.v1.Range
+	27, // 36: tidemark.v1.DiagnoseKeyResponse.replicas:type_name -> tidemark.v1.ReplicaStatus
+	50, // 37: tidemark.v1.SplitResponse.range:type_name -> tidemark.v1.Range
+	50, // 38: tidemark.v1.UnsplitResponse.range:type_name -> tidemark.v1.Range
+	50, // 39: tidemark.v1.TransferLeaseResponse.range:type_name -> tidemark.v1.Range
+	40, // 40: tidemark.v1.DrainResponse.progress:type_name -> tidemark.v1.Progress
+	40, // 41: tidemark.v1.DecommissionResponse.progress:type_name -> tidemark.v1.Progress
+	48, // 42: tidemark.v1.Progress.node:type_name -> tidemark.v1.Node
+	25, // 43: tidemark.v1.SystemStatus.DegradedNodesEntry.value:type_name -> tidemark.v1.Degradation
+	52, // 44: tidemark.v1.UpgradeStatus.NodeVersionsEntry.value:type_name -> tidemark.v1.VersionRange
+	0,  // 45: tidemark.v1.Admin.Init:input_type -> tidemark.v1.InitRequest
+	2,  // 46: tidemark.v1.Admin.GetClusterStatus:input_type -> tidemark.v1.GetClusterStatusRequest
+	22, // 47: tidemark.v1.Admin.GetNodeStatus:input_type -> tidemark.v1.GetNodeStatusRequest
+	28, // 48: tidemark.v1.Admin.DiagnoseKey:input_type -> tidemark.v1.DiagnoseKeyRequest
+	19, // 49: tidemark.v1.Admin.FinalizeUpgrade:input_type -> tidemark.v1.FinalizeUpgradeRequest
+	10, // 50: tidemark.v1.Admin.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
+	7,  // 51: tidemark.v1.Admin.GetTop:input_type -> tidemark.v1.GetTopRequest
+	13, // 52: tidemark.v1.Admin.ListSettings:input_type -> tidemark.v1.ListSettingsRequest
+	17, // 53: tidemark.v1.Admin.SetSetting:input_type -> tidemark.v1.SetSettingRequest
+	15, // 54: tidemark.v1.Admin.DecideClockStep:input_type -> tidemark.v1.DecideClockStepRequest
+	30, // 55: tidemark.v1.Admin.Split:input_type -> tidemark.v1.SplitRequest
+	32, // 56: tidemark.v1.Admin.Unsplit:input_type -> tidemark.v1.UnsplitRequest
+	34, // 57: tidemark.v1.Admin.TransferLease:input_type -> tidemark.v1.TransferLeaseRequest
+	36, // 58: tidemark.v1.Admin.Drain:input_type -> tidemark.v1.DrainRequest
+	38, // 59: tidemark.v1.Admin.Decommission:input_type -> tidemark.v1.DecommissionRequest
+	41, // 60: tidemark.v1.Admin.SetLeasePreference:input_type -> tidemark.v1.SetLeasePreferenceRequest
+	44, // 61: tidemark.v1.Admin.SetReadOnlyRegion:input_type -> tidemark.v1.SetReadOnlyRegionRequest
+	1,  // 62: tidemark.v1.Admin.Init:output_type -> tidemark.v1.InitResponse
+	3,  // 63: tidemark.v1.Admin.GetClusterStatus:output_type -> tidemark.v1.GetClusterStatusResponse
+	23, // 64: tidemark.v1.Admin.GetNodeStatus:output_type -> tidemark.v1.GetNodeStatusResponse
+	29, // 65: tidemark.v1.Admin.DiagnoseKey:output_type -> tidemark.v1.DiagnoseKeyResponse
+	20, // 66: tidemark.v1.Admin.FinalizeUpgrade:output_type -> tidemark.v1.FinalizeUpgradeResponse
+	11, // 67: tidemark.v1.Admin.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
+	8,  // 68: tidemark.v1.Admin.GetTop:output_type -> tidemark.v1.GetTopResponse
+	14, // 69: tidemark.v1.Admin.ListSettings:output_type -> tidemark.v1.ListSettingsResponse
+	18, // 70: tidemark.v1.Admin.SetSetting:output_type -> tidemark.v1.SetSettingResponse
+	16, // 71: tidemark.v1.Admin.DecideClockStep:output_type -> tidemark.v1.DecideClockStepResponse
+	31, // 72: tidemark.v1.Admin.Split:output_type -> tidemark.v1.SplitResponse
+	33, // 73: tidemark.v1.Admin.Unsplit:output_type -> tidemark.v1.UnsplitResponse
+	35, // 74: tidemark.v1.Admin.TransferLease:output_type -> tidemark.v1.TransferLeaseResponse
+	37, // 75: tidemark.v1.Admin.Drain:output_type -> tidemark.v1.DrainResponse
+	39, // 76: tidemark.v1.Admin.Decommission:output_type -> tidemark.v1.DecommissionResponse
+	42, // 77: tidemark.v1.Admin.SetLeasePreference:output_type -> tidemark.v1.SetLeasePreferenceResponse
+	45, // 78: tidemark.v1.Admin.SetReadOnlyRegion:output_type -> tidemark.v1.SetReadOnlyRegionResponse
+	62, // [62:79] is the sub-list for method output_type
+	45, // [45:62] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_tidemark_v1_admin_proto_init() }
@@ -3172,7 +3272,7 @@ func file_tidemark_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidemark_v1_admin_proto_rawDesc), len(file_tidemark_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   46,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

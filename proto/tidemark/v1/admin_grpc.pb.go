@@ -28,6 +28,7 @@ const (
 	Admin_GetTop_FullMethodName             = "/tidemark.v1.Admin/GetTop"
 	Admin_ListSettings_FullMethodName       = "/tidemark.v1.Admin/ListSettings"
 	Admin_SetSetting_FullMethodName         = "/tidemark.v1.Admin/SetSetting"
+	Admin_DecideClockStep_FullMethodName    = "/tidemark.v1.Admin/DecideClockStep"
 	Admin_Split_FullMethodName              = "/tidemark.v1.Admin/Split"
 	Admin_Unsplit_FullMethodName            = "/tidemark.v1.Admin/Unsplit"
 	Admin_TransferLease_FullMethodName      = "/tidemark.v1.Admin/TransferLease"
@@ -64,6 +65,8 @@ type AdminClient interface {
 	ListSettings(ctx context.Context, in *ListSettingsRequest, opts ...grpc.CallOption) (*ListSettingsResponse, error)
 	// SetSetting changes a cluster setting. Each node learns the value with its next heartbeat.
 	SetSetting(ctx context.Context, in *SetSettingRequest, opts ...grpc.CallOption) (*SetSettingResponse, error)
+	// DecideClockStep confirms or rejects the pending step of the cluster time. It needs a ticket, and fails with condition_failed if there is no such step.
+	DecideClockStep(ctx context.Context, in *DecideClockStepRequest, opts ...grpc.CallOption) (*DecideClockStepResponse, error)
 	// Split makes a key the start of a range.
 	Split(ctx context.Context, in *SplitRequest, opts ...grpc.CallOption) (*SplitResponse, error)
 	// Unsplit lets the range that starts at a key merge into the preceding one, once both are small and idle.
@@ -178,6 +181,16 @@ func (c *adminClient) SetSetting(ctx context.Context, in *SetSettingRequest, opt
 	return out, nil
 }
 
+func (c *adminClient) DecideClockStep(ctx context.Context, in *DecideClockStepRequest, opts ...grpc.CallOption) (*DecideClockStepResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DecideClockStepResponse)
+	err := c.cc.Invoke(ctx, Admin_DecideClockStep_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) Split(ctx context.Context, in *SplitRequest, opts ...grpc.CallOption) (*SplitResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SplitResponse)
@@ -275,6 +288,8 @@ type AdminServer interface {
 	ListSettings(context.Context, *ListSettingsRequest) (*ListSettingsResponse, error)
 	// SetSetting changes a cluster setting. Each node learns the value with its next heartbeat.
 	SetSetting(context.Context, *SetSettingRequest) (*SetSettingResponse, error)
+	// DecideClockStep confirms or rejects the pending step of the cluster time. It needs a ticket, and fails with condition_failed if there is no such step.
+	DecideClockStep(context.Context, *DecideClockStepRequest) (*DecideClockStepResponse, error)
 	// Split makes a key the start of a range.
 	Split(context.Context, *SplitRequest) (*SplitResponse, error)
 	// Unsplit lets the range that starts at a key merge into the preceding one, once both are small and idle.
@@ -325,6 +340,9 @@ func (UnimplementedAdminServer) ListSettings(context.Context, *ListSettingsReque
 }
 func (UnimplementedAdminServer) SetSetting(context.Context, *SetSettingRequest) (*SetSettingResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetSetting not implemented")
+}
+func (UnimplementedAdminServer) DecideClockStep(context.Context, *DecideClockStepRequest) (*DecideClockStepResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DecideClockStep not implemented")
 }
 func (UnimplementedAdminServer) Split(context.Context, *SplitRequest) (*SplitResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Split not implemented")
@@ -530,6 +548,24 @@ func _Admin_SetSetting_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_DecideClockStep_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DecideClockStepRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).DecideClockStep(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_DecideClockStep_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).DecideClockStep(ctx, req.(*DecideClockStepRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_Split_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SplitRequest)
 	if err := dec(in); err != nil {
@@ -698,6 +734,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetSetting",
 			Handler:    _Admin_SetSetting_Handler,
+		},
+		{
+			MethodName: "DecideClockStep",
+			Handler:    _Admin_DecideClockStep_Handler,
 		},
 		{
 			MethodName: "Split",

@@ -550,8 +550,10 @@ type Topology struct {
 	UnrecordedRestarts []*TimeRestart `protobuf:"bytes,16,rep,name=unrecorded_restarts,json=unrecordedRestarts,proto3" json:"unrecorded_restarts,omitempty"`
 	// The active cluster version, as far as that node knows. Releases without version 9 omit it.
 	ClusterVersion uint32 `protobuf:"varint,17,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set while a step of the cluster time is pending, if it explains excess_clock_offset. A time of day minus this offset is a timestamp.
+	TimeOfDayOffset *durationpb.Duration `protobuf:"bytes,18,opt,name=time_of_day_offset,json=timeOfDayOffset,proto3" json:"time_of_day_offset,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -687,6 +689,13 @@ func (x *Topology) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *Topology) GetTimeOfDayOffset() *durationpb.Duration {
+	if x != nil {
+		return x.TimeOfDayOffset
+	}
+	return nil
 }
 
 // TimeRestart follows a reboot, pause or forward clock jump of all system voters.
@@ -926,7 +935,7 @@ const file_tidemark_v1_types_proto_rawDesc = "" +
 	"\tRoundTrip\x12!\n" +
 	"\ffirst_region\x18\x01 \x01(\tR\vfirstRegion\x12#\n" +
 	"\rsecond_region\x18\x02 \x01(\tR\fsecondRegion\x125\n" +
-	"\bduration\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bduration\"\xc5\x05\n" +
+	"\bduration\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bduration\"\x8d\x06\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -946,7 +955,8 @@ const file_tidemark_v1_types_proto_rawDesc = "" +
 	"\x0eage_expiration\x18\x0e \x01(\x03R\rageExpiration\x124\n" +
 	"\brestarts\x18\x0f \x03(\v2\x18.tidemark.v1.TimeRestartR\brestarts\x12I\n" +
 	"\x13unrecorded_restarts\x18\x10 \x03(\v2\x18.tidemark.v1.TimeRestartR\x12unrecordedRestarts\x12'\n" +
-	"\x0fcluster_version\x18\x11 \x01(\rR\x0eclusterVersionJ\x04\b\v\x10\fJ\x04\b\f\x10\rR\vpause_floorR\x0epause_duration\"I\n" +
+	"\x0fcluster_version\x18\x11 \x01(\rR\x0eclusterVersion\x12F\n" +
+	"\x12time_of_day_offset\x18\x12 \x01(\v2\x19.google.protobuf.DurationR\x0ftimeOfDayOffsetJ\x04\b\v\x10\fJ\x04\b\f\x10\rR\vpause_floorR\x0epause_duration\"I\n" +
 	"\vTimeRestart\x12\x1b\n" +
 	"\tage_floor\x18\x01 \x01(\x03R\bageFloor\x12\x1d\n" +
 	"\n" +
@@ -1006,12 +1016,13 @@ var file_tidemark_v1_types_proto_depIdxs = []int32{
 	10, // 6: tidemark.v1.Topology.excess_clock_offset:type_name -> google.protobuf.Duration
 	7,  // 7: tidemark.v1.Topology.restarts:type_name -> tidemark.v1.TimeRestart
 	7,  // 8: tidemark.v1.Topology.unrecorded_restarts:type_name -> tidemark.v1.TimeRestart
-	10, // 9: tidemark.v1.Hold.ttl:type_name -> google.protobuf.Duration
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 9: tidemark.v1.Topology.time_of_day_offset:type_name -> google.protobuf.Duration
+	10, // 10: tidemark.v1.Hold.ttl:type_name -> google.protobuf.Duration
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_tidemark_v1_types_proto_init() }

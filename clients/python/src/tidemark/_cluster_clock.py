@@ -21,10 +21,11 @@ _MAX_CORRECTION_GAP_SECONDS = 120
 
 def _measure_wall_lead(topology: types_pb2.Topology) -> float:
     """Returns the lead over the cluster time. If that may be ahead, a larger one over the node's wall clock counts."""
-    lead = time.time() - topology.clock / 1e9
+    pending_lead = topology.time_of_day_offset.ToNanoseconds() / 1e9
+    lead = time.time() - topology.clock / 1e9 - pending_lead
     correction_age = (topology.age_expiration - topology.time_of_day_floor) / 1e9
     if lead < -_TOLERANCE_SECONDS or correction_age < _MAX_CORRECTION_GAP_SECONDS:
-        return max(lead, lead - topology.excess_clock_offset.ToNanoseconds() / 1e9)
+        return max(lead, lead + pending_lead - topology.excess_clock_offset.ToNanoseconds() / 1e9)
     return lead
 
 

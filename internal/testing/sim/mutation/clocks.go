@@ -12,7 +12,7 @@ var clockMutations = []Mutation{
 	newMutation("The cluster time steps as soon as all voters have reported a reboot", inPackage("cluster/clustertime", "TestWaitAfterARebootCountsFromTheLastGrant"),
 		newEdit("cluster/clustertime/keeper.go", "now.Sub(k.lastGrantAt) < k.config.LivenessTTL", "now < k.lastGrantAt")),
 	newMutation("The cluster time steps without a MinStalenessTimestamp", inPackage("cluster/clustertime", "TestResumedLeaderWaitsATTLAndStepsAboveEveryExpiration"),
-		newEdit("cluster/clustertime/keeper.go", "start.Add(max(lead, 0)), k.highestExpiration", "start.Add(max(lead, 0)), 0")),
+		newEdit("cluster/clustertime/keeper.go", "k.highestExpiration + hlc.ChooseFloorOffset(now)", "hlc.ChooseFloorOffset(now)")),
 	newMutation("The cluster time follows a minority of wall clocks", inPackage("cluster/clustertime", "TestTimeFollowsOnlyALastingMajorityOfWallClocks"),
 		newEdit("cluster/clustertime/keeper.go", "max(nodeCount, len(leads))", "min(nodeCount, len(leads))")),
 	newMutation("The cluster time follows a brief step of the wall clocks", inPackage("cluster/clustertime", "TestTimeFollowsOnlyALastingMajorityOfWallClocks"),

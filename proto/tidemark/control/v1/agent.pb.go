@@ -133,8 +133,10 @@ type HeartbeatRequest struct {
 	Collection          *CollectionReport      `protobuf:"bytes,7,opt,name=collection,proto3" json:"collection,omitempty"`
 	Hints               *PlacementHints        `protobuf:"bytes,8,opt,name=hints,proto3" json:"hints,omitempty"`
 	EpochEnds           []*EpochEndRequest     `protobuf:"bytes,9,rep,name=epoch_ends,json=epochEnds,proto3" json:"epoch_ends,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The node is not live, so it proposes no write until a later answer.
+	CannotWrite   bool `protobuf:"varint,20,opt,name=cannot_write,json=cannotWrite,proto3" json:"cannot_write,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -228,6 +230,13 @@ func (x *HeartbeatRequest) GetEpochEnds() []*EpochEndRequest {
 		return x.EpochEnds
 	}
 	return nil
+}
+
+func (x *HeartbeatRequest) GetCannotWrite() bool {
+	if x != nil {
+		return x.CannotWrite
+	}
+	return false
 }
 
 // Heartbeat asks for an epoch, or for its extension. It is also a command of the system log.
@@ -1495,10 +1504,13 @@ type TimeSample struct {
 	SentAt                int64                  `protobuf:"varint,7,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
 	HeldNanos             int64                  `protobuf:"varint,8,opt,name=held_nanos,json=heldNanos,proto3" json:"held_nanos,omitempty"`
 	// The uncertainty that the leader has inherited from its own clock. Zero before cluster version 8.
-	MaxLagNanos   int64 `protobuf:"varint,9,opt,name=max_lag_nanos,json=maxLagNanos,proto3" json:"max_lag_nanos,omitempty"`
-	MaxLeadNanos  int64 `protobuf:"varint,10,opt,name=max_lead_nanos,json=maxLeadNanos,proto3" json:"max_lead_nanos,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxLagNanos  int64 `protobuf:"varint,9,opt,name=max_lag_nanos,json=maxLagNanos,proto3" json:"max_lag_nanos,omitempty"`
+	MaxLeadNanos int64 `protobuf:"varint,10,opt,name=max_lead_nanos,json=maxLeadNanos,proto3" json:"max_lead_nanos,omitempty"`
+	// The hlc.PendingStep. Zero before cluster version 9.
+	PendingFrom      int64 `protobuf:"fixed64,11,opt,name=pending_from,json=pendingFrom,proto3" json:"pending_from,omitempty"`
+	PendingLeadNanos int64 `protobuf:"varint,12,opt,name=pending_lead_nanos,json=pendingLeadNanos,proto3" json:"pending_lead_nanos,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TimeSample) Reset() {
@@ -1597,6 +1609,20 @@ func (x *TimeSample) GetMaxLagNanos() int64 {
 func (x *TimeSample) GetMaxLeadNanos() int64 {
 	if x != nil {
 		return x.MaxLeadNanos
+	}
+	return 0
+}
+
+func (x *TimeSample) GetPendingFrom() int64 {
+	if x != nil {
+		return x.PendingFrom
+	}
+	return 0
+}
+
+func (x *TimeSample) GetPendingLeadNanos() int64 {
+	if x != nil {
+		return x.PendingLeadNanos
 	}
 	return 0
 }
@@ -2041,7 +2067,7 @@ const file_tidemark_control_v1_agent_proto_rawDesc = "" +
 	"\fview_version\x18\x02 \x01(\x04R\vviewVersion\x12E\n" +
 	"\theartbeat\x18\x03 \x01(\v2%.tidemark.control.v1.HeartbeatRequestH\x00R\theartbeat\x12;\n" +
 	"\x05batch\x18\x04 \x01(\v2#.tidemark.control.v1.DirectoryBatchH\x00R\x05batchB\t\n" +
-	"\acontent\"\xff\x03\n" +
+	"\acontent\"\xa2\x04\n" +
 	"\x10HeartbeatRequest\x12<\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1e.tidemark.control.v1.HeartbeatR\theartbeat\x121\n" +
 	"\x14acknowledged_counter\x18\x02 \x01(\x04R\x13acknowledgedCounter\x12\x19\n" +
@@ -2056,7 +2082,8 @@ const file_tidemark_control_v1_agent_proto_rawDesc = "" +
 	"collection\x129\n" +
 	"\x05hints\x18\b \x01(\v2#.tidemark.control.v1.PlacementHintsR\x05hints\x12C\n" +
 	"\n" +
-	"epoch_ends\x18\t \x03(\v2$.tidemark.control.v1.EpochEndRequestR\tepochEnds\"\xa2\x04\n" +
+	"epoch_ends\x18\t \x03(\v2$.tidemark.control.v1.EpochEndRequestR\tepochEnds\x12!\n" +
+	"\fcannot_write\x18\x14 \x01(\bR\vcannotWrite\"\xa2\x04\n" +
 	"\tHeartbeat\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12!\n" +
@@ -2209,7 +2236,7 @@ const file_tidemark_control_v1_agent_proto_rawDesc = "" +
 	"expiration\x12)\n" +
 	"\x10ended_expiration\x18\x04 \x01(\x10R\x0fendedExpiration\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\x12\x18\n" +
-	"\acounter\x18\x06 \x01(\x04R\acounter\"\xd3\x02\n" +
+	"\acounter\x18\x06 \x01(\x04R\acounter\"\xa4\x03\n" +
 	"\n" +
 	"TimeSample\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x10R\x04time\x12\x17\n" +
@@ -2225,7 +2252,9 @@ const file_tidemark_control_v1_agent_proto_rawDesc = "" +
 	"held_nanos\x18\b \x01(\x03R\theldNanos\x12\"\n" +
 	"\rmax_lag_nanos\x18\t \x01(\x03R\vmaxLagNanos\x12$\n" +
 	"\x0emax_lead_nanos\x18\n" +
-	" \x01(\x03R\fmaxLeadNanos\"\xa1\x01\n" +
+	" \x01(\x03R\fmaxLeadNanos\x12!\n" +
+	"\fpending_from\x18\v \x01(\x10R\vpendingFrom\x12,\n" +
+	"\x12pending_lead_nanos\x18\f \x01(\x03R\x10pendingLeadNanos\"\xa1\x01\n" +
 	"\n" +
 	"Assignment\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x1a\n" +

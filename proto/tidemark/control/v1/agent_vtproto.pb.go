@@ -141,6 +141,18 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CannotWrite {
+		i--
+		if m.CannotWrite {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.EpochEnds) > 0 {
 		for iNdEx := len(m.EpochEnds) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.EpochEnds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1692,6 +1704,17 @@ func (m *TimeSample) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PendingLeadNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingLeadNanos))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.PendingFrom != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PendingFrom))
+		i--
+		dAtA[i] = 0x59
+	}
 	if m.MaxLeadNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxLeadNanos))
 		i--
@@ -2045,6 +2068,9 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.CannotWrite {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2666,6 +2692,12 @@ func (m *TimeSample) SizeVT() (n int) {
 	if m.MaxLeadNanos != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxLeadNanos))
 	}
+	if m.PendingFrom != 0 {
+		n += 9
+	}
+	if m.PendingLeadNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PendingLeadNanos))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3234,6 +3266,26 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CannotWrite", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CannotWrite = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6968,6 +7020,35 @@ func (m *TimeSample) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxLeadNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingFrom", wireType)
+			}
+			m.PendingFrom = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PendingFrom = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingLeadNanos", wireType)
+			}
+			m.PendingLeadNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PendingLeadNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

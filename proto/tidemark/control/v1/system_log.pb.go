@@ -88,6 +88,7 @@ type Command struct {
 	//	*Command_SetSetting_
 	//	*Command_SetFlagSettings_
 	//	*Command_RecordRestart
+	//	*Command_SetStepState
 	//	*Command_Backup
 	//	*Command_SetReadOnlyRegion_
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
@@ -276,6 +277,15 @@ func (x *Command) GetRecordRestart() *v1.TimeRestart {
 	return nil
 }
 
+func (x *Command) GetSetStepState() *StepState {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetStepState); ok {
+			return x.SetStepState
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetBackup() *BackupCommand {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Backup); ok {
@@ -362,6 +372,10 @@ type Command_RecordRestart struct {
 	RecordRestart *v1.TimeRestart `protobuf:"bytes,16,opt,name=record_restart,json=recordRestart,proto3,oneof"`
 }
 
+type Command_SetStepState struct {
+	SetStepState *StepState `protobuf:"bytes,40,opt,name=set_step_state,json=setStepState,proto3,oneof"`
+}
+
 type Command_Backup struct {
 	Backup *BackupCommand `protobuf:"bytes,30,opt,name=backup,proto3,oneof"`
 }
@@ -402,9 +416,80 @@ func (*Command_SetFlagSettings_) isCommand_Kind() {}
 
 func (*Command_RecordRestart) isCommand_Kind() {}
 
+func (*Command_SetStepState) isCommand_Kind() {}
+
 func (*Command_Backup) isCommand_Kind() {}
 
 func (*Command_SetReadOnlyRegion_) isCommand_Kind() {}
+
+// StepState is clustertime.StepState.
+type StepState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          int64                  `protobuf:"fixed64,1,opt,name=from,proto3" json:"from,omitempty"`
+	LeadNanos     int64                  `protobuf:"varint,2,opt,name=lead_nanos,json=leadNanos,proto3" json:"lead_nanos,omitempty"`
+	Decision      uint32                 `protobuf:"varint,3,opt,name=decision,proto3" json:"decision,omitempty"`
+	BudgetFullAt  int64                  `protobuf:"fixed64,4,opt,name=budget_full_at,json=budgetFullAt,proto3" json:"budget_full_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StepState) Reset() {
+	*x = StepState{}
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StepState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StepState) ProtoMessage() {}
+
+func (x *StepState) ProtoReflect() protoreflect.Message {
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StepState.ProtoReflect.Descriptor instead.
+func (*StepState) Descriptor() ([]byte, []int) {
+	return file_tidemark_control_v1_system_log_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StepState) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *StepState) GetLeadNanos() int64 {
+	if x != nil {
+		return x.LeadNanos
+	}
+	return 0
+}
+
+func (x *StepState) GetDecision() uint32 {
+	if x != nil {
+		return x.Decision
+	}
+	return 0
+}
+
+func (x *StepState) GetBudgetFullAt() int64 {
+	if x != nil {
+		return x.BudgetFullAt
+	}
+	return 0
+}
 
 type NodeIdentity struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -419,7 +504,7 @@ type NodeIdentity struct {
 
 func (x *NodeIdentity) Reset() {
 	*x = NodeIdentity{}
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[2]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +516,7 @@ func (x *NodeIdentity) String() string {
 func (*NodeIdentity) ProtoMessage() {}
 
 func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[2]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +529,7 @@ func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeIdentity.ProtoReflect.Descriptor instead.
 func (*NodeIdentity) Descriptor() ([]byte, []int) {
-	return file_tidemark_control_v1_system_log_proto_rawDescGZIP(), []int{2}
+	return file_tidemark_control_v1_system_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *NodeIdentity) GetStoreId() []byte {
@@ -492,7 +577,7 @@ type LeasePreference struct {
 
 func (x *LeasePreference) Reset() {
 	*x = LeasePreference{}
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[3]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +589,7 @@ func (x *LeasePreference) String() string {
 func (*LeasePreference) ProtoMessage() {}
 
 func (x *LeasePreference) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[3]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +602,7 @@ func (x *LeasePreference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeasePreference.ProtoReflect.Descriptor instead.
 func (*LeasePreference) Descriptor() ([]byte, []int) {
-	return file_tidemark_control_v1_system_log_proto_rawDescGZIP(), []int{3}
+	return file_tidemark_control_v1_system_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LeasePreference) GetPrefix() []byte {
@@ -553,7 +638,7 @@ type CollectionCommand struct {
 
 func (x *CollectionCommand) Reset() {
 	*x = CollectionCommand{}
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[4]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +650,7 @@ func (x *CollectionCommand) String() string {
 func (*CollectionCommand) ProtoMessage() {}
 
 func (x *CollectionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[4]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +663,7 @@ func (x *CollectionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionCommand.ProtoReflect.Descriptor instead.
 func (*CollectionCommand) Descriptor() ([]byte, []int) {
-	return file_tidemark_control_v1_system_log_proto_rawDescGZIP(), []int{4}
+	return file_tidemark_control_v1_system_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CollectionCommand) GetElapsedNanos() int64 {
@@ -719,6 +804,7 @@ type SystemCore struct {
 	ExplicitSettings []int64            `protobuf:"varint,9,rep,packed,name=explicit_settings,json=explicitSettings,proto3" json:"explicit_settings,omitempty"`
 	ActiveVersion    uint32             `protobuf:"varint,10,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
 	Restarts         []*v1.TimeRestart  `protobuf:"bytes,11,rep,name=restarts,proto3" json:"restarts,omitempty"`
+	ClockStep        *StepState         `protobuf:"bytes,40,opt,name=clock_step,json=clockStep,proto3" json:"clock_step,omitempty"`
 	Backup           *BackupState       `protobuf:"bytes,30,opt,name=backup,proto3" json:"backup,omitempty"`
 	ReadOnlyRegions  []string           `protobuf:"bytes,20,rep,name=read_only_regions,json=readOnlyRegions,proto3" json:"read_only_regions,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -727,7 +813,7 @@ type SystemCore struct {
 
 func (x *SystemCore) Reset() {
 	*x = SystemCore{}
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[5]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +825,7 @@ func (x *SystemCore) String() string {
 func (*SystemCore) ProtoMessage() {}
 
 func (x *SystemCore) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[5]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +838,7 @@ func (x *SystemCore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemCore.ProtoReflect.Descriptor instead.
 func (*SystemCore) Descriptor() ([]byte, []int) {
-	return file_tidemark_control_v1_system_log_proto_rawDescGZIP(), []int{5}
+	return file_tidemark_control_v1_system_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SystemCore) GetAppliedIndex() uint64 {
@@ -832,6 +918,13 @@ func (x *SystemCore) GetRestarts() []*v1.TimeRestart {
 	return nil
 }
 
+func (x *SystemCore) GetClockStep() *StepState {
+	if x != nil {
+		return x.ClockStep
+	}
+	return nil
+}
+
 func (x *SystemCore) GetBackup() *BackupState {
 	if x != nil {
 		return x.Backup
@@ -866,7 +959,7 @@ type NodeState struct {
 
 func (x *NodeState) Reset() {
 	*x = NodeState{}
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[6]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +971,7 @@ func (x *NodeState) String() string {
 func (*NodeState) ProtoMessage() {}
 
 func (x *NodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[6]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +984,7 @@ func (x *NodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeState.ProtoReflect.Descriptor instead.
 func (*NodeState) Descriptor() ([]byte, []int) {
-	return file_tidemark_control_v1_system_log_proto_rawDescGZIP(), []int{6}
+	return file_tidemark_control_v1_system_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeState) GetIdentity() *NodeIdentity {
@@ -996,7 +1089,7 @@ type CollectionState struct {
 
 func (x *CollectionState) Reset() {
 	*x = CollectionState{}
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[7]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1101,7 @@ func (x *CollectionState) String() string {
 func (*CollectionState) ProtoMessage() {}
 
 func (x *CollectionState) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[7]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1114,7 @@ func (x *CollectionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionState.ProtoReflect.Descriptor instead.
 func (*CollectionState) Descriptor() ([]byte, []int) {
-	return file_tidemark_control_v1_system_log_proto_rawDescGZIP(), []int{7}
+	return file_tidemark_control_v1_system_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CollectionState) GetBound() int64 {
@@ -1108,7 +1201,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[8]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1213,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[8]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1226,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_tidemark_control_v1_system_log_proto_rawDescGZIP(), []int{8}
+	return file_tidemark_control_v1_system_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Hold) GetId() uint64 {
@@ -1189,7 +1282,7 @@ type Command_EndEpoch struct {
 
 func (x *Command_EndEpoch) Reset() {
 	*x = Command_EndEpoch{}
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[9]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1294,7 @@ func (x *Command_EndEpoch) String() string {
 func (*Command_EndEpoch) ProtoMessage() {}
 
 func (x *Command_EndEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[9]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1341,7 @@ type Command_SetMembership struct {
 
 func (x *Command_SetMembership) Reset() {
 	*x = Command_SetMembership{}
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[10]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1353,7 @@ func (x *Command_SetMembership) String() string {
 func (*Command_SetMembership) ProtoMessage() {}
 
 func (x *Command_SetMembership) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[10]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1393,7 @@ type Command_RevokeNode struct {
 
 func (x *Command_RevokeNode) Reset() {
 	*x = Command_RevokeNode{}
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[11]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1405,7 @@ func (x *Command_RevokeNode) String() string {
 func (*Command_RevokeNode) ProtoMessage() {}
 
 func (x *Command_RevokeNode) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[11]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1445,7 @@ type Command_RevokeLostNode struct {
 
 func (x *Command_RevokeLostNode) Reset() {
 	*x = Command_RevokeLostNode{}
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[12]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1457,7 @@ func (x *Command_RevokeLostNode) String() string {
 func (*Command_RevokeLostNode) ProtoMessage() {}
 
 func (x *Command_RevokeLostNode) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[12]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1497,7 @@ type Command_SetSetting struct {
 
 func (x *Command_SetSetting) Reset() {
 	*x = Command_SetSetting{}
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[13]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1509,7 @@ func (x *Command_SetSetting) String() string {
 func (*Command_SetSetting) ProtoMessage() {}
 
 func (x *Command_SetSetting) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[13]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1549,7 @@ type Command_SetReadOnlyRegion struct {
 
 func (x *Command_SetReadOnlyRegion) Reset() {
 	*x = Command_SetReadOnlyRegion{}
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[14]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1561,7 @@ func (x *Command_SetReadOnlyRegion) String() string {
 func (*Command_SetReadOnlyRegion) ProtoMessage() {}
 
 func (x *Command_SetReadOnlyRegion) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[14]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1601,7 @@ type Command_SetFlagSettings struct {
 
 func (x *Command_SetFlagSettings) Reset() {
 	*x = Command_SetFlagSettings{}
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[15]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1613,7 @@ func (x *Command_SetFlagSettings) String() string {
 func (*Command_SetFlagSettings) ProtoMessage() {}
 
 func (x *Command_SetFlagSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[15]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1653,7 @@ type CollectionCommand_RaiseBound struct {
 
 func (x *CollectionCommand_RaiseBound) Reset() {
 	*x = CollectionCommand_RaiseBound{}
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[16]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1665,7 @@ func (x *CollectionCommand_RaiseBound) String() string {
 func (*CollectionCommand_RaiseBound) ProtoMessage() {}
 
 func (x *CollectionCommand_RaiseBound) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[16]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1678,7 @@ func (x *CollectionCommand_RaiseBound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionCommand_RaiseBound.ProtoReflect.Descriptor instead.
 func (*CollectionCommand_RaiseBound) Descriptor() ([]byte, []int) {
-	return file_tidemark_control_v1_system_log_proto_rawDescGZIP(), []int{4, 0}
+	return file_tidemark_control_v1_system_log_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *CollectionCommand_RaiseBound) GetHighestThreshold() int64 {
@@ -1615,7 +1708,7 @@ type CollectionCommand_ObserveTime struct {
 
 func (x *CollectionCommand_ObserveTime) Reset() {
 	*x = CollectionCommand_ObserveTime{}
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[17]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1720,7 @@ func (x *CollectionCommand_ObserveTime) String() string {
 func (*CollectionCommand_ObserveTime) ProtoMessage() {}
 
 func (x *CollectionCommand_ObserveTime) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[17]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1733,7 @@ func (x *CollectionCommand_ObserveTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionCommand_ObserveTime.ProtoReflect.Descriptor instead.
 func (*CollectionCommand_ObserveTime) Descriptor() ([]byte, []int) {
-	return file_tidemark_control_v1_system_log_proto_rawDescGZIP(), []int{4, 1}
+	return file_tidemark_control_v1_system_log_proto_rawDescGZIP(), []int{5, 1}
 }
 
 func (x *CollectionCommand_ObserveTime) GetTime() int64 {
@@ -1685,7 +1778,7 @@ type CollectionCommand_ExtendStepHold struct {
 
 func (x *CollectionCommand_ExtendStepHold) Reset() {
 	*x = CollectionCommand_ExtendStepHold{}
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[18]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1790,7 @@ func (x *CollectionCommand_ExtendStepHold) String() string {
 func (*CollectionCommand_ExtendStepHold) ProtoMessage() {}
 
 func (x *CollectionCommand_ExtendStepHold) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[18]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1803,7 @@ func (x *CollectionCommand_ExtendStepHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionCommand_ExtendStepHold.ProtoReflect.Descriptor instead.
 func (*CollectionCommand_ExtendStepHold) Descriptor() ([]byte, []int) {
-	return file_tidemark_control_v1_system_log_proto_rawDescGZIP(), []int{4, 2}
+	return file_tidemark_control_v1_system_log_proto_rawDescGZIP(), []int{5, 2}
 }
 
 func (x *CollectionCommand_ExtendStepHold) GetFrom() int64 {
@@ -1761,7 +1854,7 @@ type CollectionCommand_CreateHold struct {
 
 func (x *CollectionCommand_CreateHold) Reset() {
 	*x = CollectionCommand_CreateHold{}
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[19]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1866,7 @@ func (x *CollectionCommand_CreateHold) String() string {
 func (*CollectionCommand_CreateHold) ProtoMessage() {}
 
 func (x *CollectionCommand_CreateHold) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[19]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1879,7 @@ func (x *CollectionCommand_CreateHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionCommand_CreateHold.ProtoReflect.Descriptor instead.
 func (*CollectionCommand_CreateHold) Descriptor() ([]byte, []int) {
-	return file_tidemark_control_v1_system_log_proto_rawDescGZIP(), []int{4, 3}
+	return file_tidemark_control_v1_system_log_proto_rawDescGZIP(), []int{5, 3}
 }
 
 func (x *CollectionCommand_CreateHold) GetId() uint64 {
@@ -1834,7 +1927,7 @@ type CollectionCommand_RenewHold struct {
 
 func (x *CollectionCommand_RenewHold) Reset() {
 	*x = CollectionCommand_RenewHold{}
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[20]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +1939,7 @@ func (x *CollectionCommand_RenewHold) String() string {
 func (*CollectionCommand_RenewHold) ProtoMessage() {}
 
 func (x *CollectionCommand_RenewHold) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[20]
+	mi := &file_tidemark_control_v1_system_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +1952,7 @@ func (x *CollectionCommand_RenewHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionCommand_RenewHold.ProtoReflect.Descriptor instead.
 func (*CollectionCommand_RenewHold) Descriptor() ([]byte, []int) {
-	return file_tidemark_control_v1_system_log_proto_rawDescGZIP(), []int{4, 4}
+	return file_tidemark_control_v1_system_log_proto_rawDescGZIP(), []int{5, 4}
 }
 
 func (x *CollectionCommand_RenewHold) GetId() uint64 {
@@ -1882,7 +1975,7 @@ const file_tidemark_control_v1_system_log_proto_rawDesc = "" +
 	"\n" +
 	"$tidemark/control/v1/system_log.proto\x12\x13tidemark.control.v1\x1a\x1ftidemark/control/v1/agent.proto\x1a tidemark/control/v1/backup.proto\x1a\x17tidemark/v1/types.proto\"G\n" +
 	"\vSystemEntry\x128\n" +
-	"\bcommands\x18\x0f \x03(\v2\x1c.tidemark.control.v1.CommandR\bcommands\"\xfd\r\n" +
+	"\bcommands\x18\x0f \x03(\v2\x1c.tidemark.control.v1.CommandR\bcommands\"\xc5\x0e\n" +
 	"\aCommand\x12>\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1e.tidemark.control.v1.HeartbeatH\x00R\theartbeat\x12D\n" +
 	"\tend_epoch\x18\x02 \x01(\v2%.tidemark.control.v1.Command.EndEpochH\x00R\bendEpoch\x12+\n" +
@@ -1904,7 +1997,8 @@ const file_tidemark_control_v1_system_log_proto_rawDesc = "" +
 	"\vset_setting\x18\x0e \x01(\v2'.tidemark.control.v1.Command.SetSettingH\x00R\n" +
 	"setSetting\x12Z\n" +
 	"\x11set_flag_settings\x18\x0f \x01(\v2,.tidemark.control.v1.Command.SetFlagSettingsH\x00R\x0fsetFlagSettings\x12A\n" +
-	"\x0erecord_restart\x18\x10 \x01(\v2\x18.tidemark.v1.TimeRestartH\x00R\rrecordRestart\x12<\n" +
+	"\x0erecord_restart\x18\x10 \x01(\v2\x18.tidemark.v1.TimeRestartH\x00R\rrecordRestart\x12F\n" +
+	"\x0eset_step_state\x18( \x01(\v2\x1e.tidemark.control.v1.StepStateH\x00R\fsetStepState\x12<\n" +
 	"\x06backup\x18\x1e \x01(\v2\".tidemark.control.v1.BackupCommandH\x00R\x06backup\x12a\n" +
 	"\x14set_read_only_region\x18\x19 \x01(\v2..tidemark.control.v1.Command.SetReadOnlyRegionH\x00R\x11setReadOnlyRegion\x1a\\\n" +
 	"\bEndEpoch\x12\x17\n" +
@@ -1935,7 +2029,13 @@ const file_tidemark_control_v1_system_log_proto_rawDesc = "" +
 	"\x0fSetFlagSettings\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\x03R\x06valuesB\x06\n" +
-	"\x04kind\"\x92\x01\n" +
+	"\x04kind\"\x80\x01\n" +
+	"\tStepState\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x10R\x04from\x12\x1d\n" +
+	"\n" +
+	"lead_nanos\x18\x02 \x01(\x03R\tleadNanos\x12\x1a\n" +
+	"\bdecision\x18\x03 \x01(\rR\bdecision\x12$\n" +
+	"\x0ebudget_full_at\x18\x04 \x01(\x10R\fbudgetFullAt\"\x92\x01\n" +
 	"\fNodeIdentity\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\fR\astoreId\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
@@ -1986,7 +2086,7 @@ const file_tidemark_control_v1_system_log_proto_rawDesc = "" +
 	"\tRenewHold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\tttl_nanos\x18\x02 \x01(\x03R\bttlNanosB\v\n" +
-	"\toperation\"\xee\x04\n" +
+	"\toperation\"\xad\x05\n" +
 	"\n" +
 	"SystemCore\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12!\n" +
@@ -2003,7 +2103,9 @@ const file_tidemark_control_v1_system_log_proto_rawDesc = "" +
 	"\x11explicit_settings\x18\t \x03(\x03R\x10explicitSettings\x12%\n" +
 	"\x0eactive_version\x18\n" +
 	" \x01(\rR\ractiveVersion\x124\n" +
-	"\brestarts\x18\v \x03(\v2\x18.tidemark.v1.TimeRestartR\brestarts\x128\n" +
+	"\brestarts\x18\v \x03(\v2\x18.tidemark.v1.TimeRestartR\brestarts\x12=\n" +
+	"\n" +
+	"clock_step\x18( \x01(\v2\x1e.tidemark.control.v1.StepStateR\tclockStep\x128\n" +
 	"\x06backup\x18\x1e \x01(\v2 .tidemark.control.v1.BackupStateR\x06backup\x12*\n" +
 	"\x11read_only_regions\x18\x14 \x03(\tR\x0freadOnlyRegions\"\xdc\x03\n" +
 	"\tNodeState\x12=\n" +
@@ -2058,72 +2160,75 @@ func file_tidemark_control_v1_system_log_proto_rawDescGZIP() []byte {
 	return file_tidemark_control_v1_system_log_proto_rawDescData
 }
 
-var file_tidemark_control_v1_system_log_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_tidemark_control_v1_system_log_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_tidemark_control_v1_system_log_proto_goTypes = []any{
 	(*SystemEntry)(nil),                      // 0: tidemark.control.v1.SystemEntry
 	(*Command)(nil),                          // 1: tidemark.control.v1.Command
-	(*NodeIdentity)(nil),                     // 2: tidemark.control.v1.NodeIdentity
-	(*LeasePreference)(nil),                  // 3: tidemark.control.v1.LeasePreference
-	(*CollectionCommand)(nil),                // 4: tidemark.control.v1.CollectionCommand
-	(*SystemCore)(nil),                       // 5: tidemark.control.v1.SystemCore
-	(*NodeState)(nil),                        // 6: tidemark.control.v1.NodeState
-	(*CollectionState)(nil),                  // 7: tidemark.control.v1.CollectionState
-	(*Hold)(nil),                             // 8: tidemark.control.v1.Hold
-	(*Command_EndEpoch)(nil),                 // 9: tidemark.control.v1.Command.EndEpoch
-	(*Command_SetMembership)(nil),            // 10: tidemark.control.v1.Command.SetMembership
-	(*Command_RevokeNode)(nil),               // 11: tidemark.control.v1.Command.RevokeNode
-	(*Command_RevokeLostNode)(nil),           // 12: tidemark.control.v1.Command.RevokeLostNode
-	(*Command_SetSetting)(nil),               // 13: tidemark.control.v1.Command.SetSetting
-	(*Command_SetReadOnlyRegion)(nil),        // 14: tidemark.control.v1.Command.SetReadOnlyRegion
-	(*Command_SetFlagSettings)(nil),          // 15: tidemark.control.v1.Command.SetFlagSettings
-	(*CollectionCommand_RaiseBound)(nil),     // 16: tidemark.control.v1.CollectionCommand.RaiseBound
-	(*CollectionCommand_ObserveTime)(nil),    // 17: tidemark.control.v1.CollectionCommand.ObserveTime
-	(*CollectionCommand_ExtendStepHold)(nil), // 18: tidemark.control.v1.CollectionCommand.ExtendStepHold
-	(*CollectionCommand_CreateHold)(nil),     // 19: tidemark.control.v1.CollectionCommand.CreateHold
-	(*CollectionCommand_RenewHold)(nil),      // 20: tidemark.control.v1.CollectionCommand.RenewHold
-	(*Heartbeat)(nil),                        // 21: tidemark.control.v1.Heartbeat
-	(*DirectoryUpdate)(nil),                  // 22: tidemark.control.v1.DirectoryUpdate
-	(*v1.TimeRestart)(nil),                   // 23: tidemark.v1.TimeRestart
-	(*BackupCommand)(nil),                    // 24: tidemark.control.v1.BackupCommand
-	(*BackupState)(nil),                      // 25: tidemark.control.v1.BackupState
-	(*LivenessRecord)(nil),                   // 26: tidemark.control.v1.LivenessRecord
-	(*v1.VersionRange)(nil),                  // 27: tidemark.v1.VersionRange
+	(*StepState)(nil),                        // 2: tidemark.control.v1.StepState
+	(*NodeIdentity)(nil),                     // 3: tidemark.control.v1.NodeIdentity
+	(*LeasePreference)(nil),                  // 4: tidemark.control.v1.LeasePreference
+	(*CollectionCommand)(nil),                // 5: tidemark.control.v1.CollectionCommand
+	(*SystemCore)(nil),                       // 6: tidemark.control.v1.SystemCore
+	(*NodeState)(nil),                        // 7: tidemark.control.v1.NodeState
+	(*CollectionState)(nil),                  // 8: tidemark.control.v1.CollectionState
+	(*Hold)(nil),                             // 9: tidemark.control.v1.Hold
+	(*Command_EndEpoch)(nil),                 // 10: tidemark.control.v1.Command.EndEpoch
+	(*Command_SetMembership)(nil),            // 11: tidemark.control.v1.Command.SetMembership
+	(*Command_RevokeNode)(nil),               // 12: tidemark.control.v1.Command.RevokeNode
+	(*Command_RevokeLostNode)(nil),           // 13: tidemark.control.v1.Command.RevokeLostNode
+	(*Command_SetSetting)(nil),               // 14: tidemark.control.v1.Command.SetSetting
+	(*Command_SetReadOnlyRegion)(nil),        // 15: tidemark.control.v1.Command.SetReadOnlyRegion
+	(*Command_SetFlagSettings)(nil),          // 16: tidemark.control.v1.Command.SetFlagSettings
+	(*CollectionCommand_RaiseBound)(nil),     // 17: tidemark.control.v1.CollectionCommand.RaiseBound
+	(*CollectionCommand_ObserveTime)(nil),    // 18: tidemark.control.v1.CollectionCommand.ObserveTime
+	(*CollectionCommand_ExtendStepHold)(nil), // 19: tidemark.control.v1.CollectionCommand.ExtendStepHold
+	(*CollectionCommand_CreateHold)(nil),     // 20: tidemark.control.v1.CollectionCommand.CreateHold
+	(*CollectionCommand_RenewHold)(nil),      // 21: tidemark.control.v1.CollectionCommand.RenewHold
+	(*Heartbeat)(nil),                        // 22: tidemark.control.v1.Heartbeat
+	(*DirectoryUpdate)(nil),                  // 23: tidemark.control.v1.DirectoryUpdate
+	(*v1.TimeRestart)(nil),                   // 24: tidemark.v1.TimeRestart
+	(*BackupCommand)(nil),                    // 25: tidemark.control.v1.BackupCommand
+	(*BackupState)(nil),                      // 26: tidemark.control.v1.BackupState
+	(*LivenessRecord)(nil),                   // 27: tidemark.control.v1.LivenessRecord
+	(*v1.VersionRange)(nil),                  // 28: tidemark.v1.VersionRange
 }
 var file_tidemark_control_v1_system_log_proto_depIdxs = []int32{
 	1,  // 0: tidemark.control.v1.SystemEntry.commands:type_name -> tidemark.control.v1.Command
-	21, // 1: tidemark.control.v1.Command.heartbeat:type_name -> tidemark.control.v1.Heartbeat
-	9,  // 2: tidemark.control.v1.Command.end_epoch:type_name -> tidemark.control.v1.Command.EndEpoch
-	22, // 3: tidemark.control.v1.Command.update_directory:type_name -> tidemark.control.v1.DirectoryUpdate
-	2,  // 4: tidemark.control.v1.Command.join:type_name -> tidemark.control.v1.NodeIdentity
-	10, // 5: tidemark.control.v1.Command.set_membership:type_name -> tidemark.control.v1.Command.SetMembership
-	3,  // 6: tidemark.control.v1.Command.set_preference:type_name -> tidemark.control.v1.LeasePreference
-	11, // 7: tidemark.control.v1.Command.revoke_node:type_name -> tidemark.control.v1.Command.RevokeNode
-	12, // 8: tidemark.control.v1.Command.revoke_lost_node:type_name -> tidemark.control.v1.Command.RevokeLostNode
-	4,  // 9: tidemark.control.v1.Command.collection:type_name -> tidemark.control.v1.CollectionCommand
-	13, // 10: tidemark.control.v1.Command.set_setting:type_name -> tidemark.control.v1.Command.SetSetting
-	15, // 11: tidemark.control.v1.Command.set_flag_settings:type_name -> tidemark.control.v1.Command.SetFlagSettings
-	23, // 12: tidemark.control.v1.Command.record_restart:type_name -> tidemark.v1.TimeRestart
-	24, // 13: tidemark.control.v1.Command.backup:type_name -> tidemark.control.v1.BackupCommand
-	14, // 14: tidemark.control.v1.Command.set_read_only_region:type_name -> tidemark.control.v1.Command.SetReadOnlyRegion
-	16, // 15: tidemark.control.v1.CollectionCommand.raise_bound:type_name -> tidemark.control.v1.CollectionCommand.RaiseBound
-	17, // 16: tidemark.control.v1.CollectionCommand.observe_time:type_name -> tidemark.control.v1.CollectionCommand.ObserveTime
-	19, // 17: tidemark.control.v1.CollectionCommand.create_hold:type_name -> tidemark.control.v1.CollectionCommand.CreateHold
-	20, // 18: tidemark.control.v1.CollectionCommand.renew_hold:type_name -> tidemark.control.v1.CollectionCommand.RenewHold
-	18, // 19: tidemark.control.v1.CollectionCommand.extend_step_hold:type_name -> tidemark.control.v1.CollectionCommand.ExtendStepHold
-	6,  // 20: tidemark.control.v1.SystemCore.nodes:type_name -> tidemark.control.v1.NodeState
-	3,  // 21: tidemark.control.v1.SystemCore.preferences:type_name -> tidemark.control.v1.LeasePreference
-	7,  // 22: tidemark.control.v1.SystemCore.collection:type_name -> tidemark.control.v1.CollectionState
-	23, // 23: tidemark.control.v1.SystemCore.restarts:type_name -> tidemark.v1.TimeRestart
-	25, // 24: tidemark.control.v1.SystemCore.backup:type_name -> tidemark.control.v1.BackupState
-	2,  // 25: tidemark.control.v1.NodeState.identity:type_name -> tidemark.control.v1.NodeIdentity
-	26, // 26: tidemark.control.v1.NodeState.liveness:type_name -> tidemark.control.v1.LivenessRecord
-	27, // 27: tidemark.control.v1.NodeState.versions:type_name -> tidemark.v1.VersionRange
-	8,  // 28: tidemark.control.v1.CollectionState.holds:type_name -> tidemark.control.v1.Hold
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	22, // 1: tidemark.control.v1.Command.heartbeat:type_name -> tidemark.control.v1.Heartbeat
+	10, // 2: tidemark.control.v1.Command.end_epoch:type_name -> tidemark.control.v1.Command.EndEpoch
+	23, // 3: tidemark.control.v1.Command.update_directory:type_name -> tidemark.control.v1.DirectoryUpdate
+	3,  // 4: tidemark.control.v1.Command.join:type_name -> tidemark.control.v1.NodeIdentity
+	11, // 5: tidemark.control.v1.Command.set_membership:type_name -> tidemark.control.v1.Command.SetMembership
+	4,  // 6: tidemark.control.v1.Command.set_preference:type_name -> tidemark.control.v1.LeasePreference
+	12, // 7: tidemark.control.v1.Command.revoke_node:type_name -> tidemark.control.v1.Command.RevokeNode
+	13, // 8: tidemark.control.v1.Command.revoke_lost_node:type_name -> tidemark.control.v1.Command.RevokeLostNode
+	5,  // 9: tidemark.control.v1.Command.collection:type_name -> tidemark.control.v1.CollectionCommand
+	14, // 10: tidemark.control.v1.Command.set_setting:type_name -> tidemark.control.v1.Command.SetSetting
+	16, // 11: tidemark.control.v1.Command.set_flag_settings:type_name -> tidemark.control.v1.Command.SetFlagSettings
+	24, // 12: tidemark.control.v1.Command.record_restart:type_name -> tidemark.v1.TimeRestart
+	2,  // 13: tidemark.control.v1.Command.set_step_state:type_name -> tidemark.control.v1.StepState
+	25, // 14: tidemark.control.v1.Command.backup:type_name -> tidemark.control.v1.BackupCommand
+	15, // 15: tidemark.control.v1.Command.set_read_only_region:type_name -> tidemark.control.v1.Command.SetReadOnlyRegion
+	17, // 16: tidemark.control.v1.CollectionCommand.raise_bound:type_name -> tidemark.control.v1.CollectionCommand.RaiseBound
+	18, // 17: tidemark.control.v1.CollectionCommand.observe_time:type_name -> tidemark.control.v1.CollectionCommand.ObserveTime
+	20, // 18: tidemark.control.v1.CollectionCommand.create_hold:type_name -> tidemark.control.v1.CollectionCommand.CreateHold
+	21, // 19: tidemark.control.v1.CollectionCommand.renew_hold:type_name -> tidemark.control.v1.CollectionCommand.RenewHold
+	19, // 20: tidemark.control.v1.CollectionCommand.extend_step_hold:type_name -> tidemark.control.v1.CollectionCommand.ExtendStepHold
+	7,  // 21: tidemark.control.v1.SystemCore.nodes:type_name -> tidemark.control.v1.NodeState
+	4,  // 22: tidemark.control.v1.SystemCore.preferences:type_name -> tidemark.control.v1.LeasePreference
+	8,  // 23: tidemark.control.v1.SystemCore.collection:type_name -> tidemark.control.v1.CollectionState
+	24, // 24: tidemark.control.v1.SystemCore.restarts:type_name -> tidemark.v1.TimeRestart
+	2,  // 25: tidemark.control.v1.SystemCore.clock_step:type_name -> tidemark.control.v1.StepState
+	26, // 26: tidemark.control.v1.SystemCore.backup:type_name -> tidemark.control.v1.BackupState
+	3,  // 27: tidemark.control.v1.NodeState.identity:type_name -> tidemark.control.v1.NodeIdentity
+	27, // 28: tidemark.control.v1.NodeState.liveness:type_name -> tidemark.control.v1.LivenessRecord
+	28, // 29: tidemark.control.v1.NodeState.versions:type_name -> tidemark.v1.VersionRange
+	9,  // 30: tidemark.control.v1.CollectionState.holds:type_name -> tidemark.control.v1.Hold
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_tidemark_control_v1_system_log_proto_init() }
@@ -2150,10 +2255,11 @@ func file_tidemark_control_v1_system_log_proto_init() {
 		(*Command_SetSetting_)(nil),
 		(*Command_SetFlagSettings_)(nil),
 		(*Command_RecordRestart)(nil),
+		(*Command_SetStepState)(nil),
 		(*Command_Backup)(nil),
 		(*Command_SetReadOnlyRegion_)(nil),
 	}
-	file_tidemark_control_v1_system_log_proto_msgTypes[4].OneofWrappers = []any{
+	file_tidemark_control_v1_system_log_proto_msgTypes[5].OneofWrappers = []any{
 		(*CollectionCommand_RaiseBound_)(nil),
 		(*CollectionCommand_ObserveTime_)(nil),
 		(*CollectionCommand_CreateHold_)(nil),
@@ -2168,7 +2274,7 @@ func file_tidemark_control_v1_system_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidemark_control_v1_system_log_proto_rawDesc), len(file_tidemark_control_v1_system_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -101,7 +101,7 @@ class RoundTrip(_message.Message):
     def __init__(self, first_region: _Optional[str] = ..., second_region: _Optional[str] = ..., duration: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ...) -> None: ...
 
 class Topology(_message.Message):
-    __slots__ = ("cluster_id", "node_id", "clock", "nodes", "simulated_round_trips", "excess_clock_offset", "generation", "time_of_day_floor", "age_clock", "age_floor", "is_clock_estimated", "age_expiration", "restarts", "unrecorded_restarts", "cluster_version")
+    __slots__ = ("cluster_id", "node_id", "clock", "nodes", "simulated_round_trips", "excess_clock_offset", "generation", "time_of_day_floor", "age_clock", "age_floor", "is_clock_estimated", "age_expiration", "restarts", "unrecorded_restarts", "cluster_version", "time_of_day_offset")
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     NODE_ID_FIELD_NUMBER: _ClassVar[int]
     CLOCK_FIELD_NUMBER: _ClassVar[int]
@@ -117,6 +117,7 @@ class Topology(_message.Message):
     RESTARTS_FIELD_NUMBER: _ClassVar[int]
     UNRECORDED_RESTARTS_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_VERSION_FIELD_NUMBER: _ClassVar[int]
+    TIME_OF_DAY_OFFSET_FIELD_NUMBER: _ClassVar[int]
     cluster_id: str
     node_id: int
     clock: int
@@ -132,7 +133,8 @@ class Topology(_message.Message):
     restarts: _containers.RepeatedCompositeFieldContainer[TimeRestart]
     unrecorded_restarts: _containers.RepeatedCompositeFieldContainer[TimeRestart]
     cluster_version: int
-    def __init__(self, cluster_id: _Optional[str] = ..., node_id: _Optional[int] = ..., clock: _Optional[int] = ..., nodes: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., simulated_round_trips: _Optional[_Iterable[_Union[RoundTrip, _Mapping]]] = ..., excess_clock_offset: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., generation: _Optional[int] = ..., time_of_day_floor: _Optional[int] = ..., age_clock: _Optional[int] = ..., age_floor: _Optional[int] = ..., is_clock_estimated: bool = ..., age_expiration: _Optional[int] = ..., restarts: _Optional[_Iterable[_Union[TimeRestart, _Mapping]]] = ..., unrecorded_restarts: _Optional[_Iterable[_Union[TimeRestart, _Mapping]]] = ..., cluster_version: _Optional[int] = ...) -> None: ...
+    time_of_day_offset: _duration_pb2.Duration
+    def __init__(self, cluster_id: _Optional[str] = ..., node_id: _Optional[int] = ..., clock: _Optional[int] = ..., nodes: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., simulated_round_trips: _Optional[_Iterable[_Union[RoundTrip, _Mapping]]] = ..., excess_clock_offset: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., generation: _Optional[int] = ..., time_of_day_floor: _Optional[int] = ..., age_clock: _Optional[int] = ..., age_floor: _Optional[int] = ..., is_clock_estimated: bool = ..., age_expiration: _Optional[int] = ..., restarts: _Optional[_Iterable[_Union[TimeRestart, _Mapping]]] = ..., unrecorded_restarts: _Optional[_Iterable[_Union[TimeRestart, _Mapping]]] = ..., cluster_version: _Optional[int] = ..., time_of_day_offset: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ...) -> None: ...
 
 class TimeRestart(_message.Message):
     __slots__ = ("age_floor", "step_start")

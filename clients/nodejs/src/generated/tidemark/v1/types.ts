@@ -79,6 +79,7 @@ export interface Topology {
   restarts: TimeRestart[];
   unrecordedRestarts: TimeRestart[];
   clusterVersion: number;
+  timeOfDayOffset?: Duration | undefined;
 }
 
 export interface TimeRestart {
@@ -658,6 +659,7 @@ function createBaseTopology(): Topology {
     restarts: [],
     unrecordedRestarts: [],
     clusterVersion: 0,
+    timeOfDayOffset: undefined,
   };
 }
 
@@ -722,6 +724,9 @@ export const Topology: MessageFns<Topology> = {
     }
     if (message.clusterVersion !== 0) {
       writer.uint32(136).uint32(message.clusterVersion);
+    }
+    if (message.timeOfDayOffset !== undefined) {
+      Duration.encode(message.timeOfDayOffset, writer.uint32(146).fork()).join();
     }
     return writer;
   },
@@ -857,6 +862,14 @@ export const Topology: MessageFns<Topology> = {
             }
 
             message.clusterVersion = reader.uint32();
+            continue;
+          }
+          case 18: {
+            if (tag !== 146) {
+              break;
+            }
+
+            message.timeOfDayOffset = Duration.decode(reader, reader.uint32());
             continue;
           }
         }
