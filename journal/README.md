@@ -15,6 +15,7 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 - [Leases and failover](leases.md)
 - [Cluster time](cluster-time.md)
 - [One place for steps of the cluster time](cluster-time-steps.md)
+- [Clock steps that wait for an operator](confirmed-clock-steps.md)
 - [Downtime](downtime.md)
 - [History IDs](history-ids.md)
 - [Strong reads](strong-reads.md)

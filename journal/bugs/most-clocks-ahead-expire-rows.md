@@ -1,6 +1,6 @@
 # Most clocks far ahead expire rows early
 
-Found by a review of the documented limits. It is narrowed, and still open.
+Found by a review of the documented limits. From cluster version 9 on, a large step [waits for an operator](../confirmed-clock-steps.md). The rest of this entry describes the earlier versions.
 
 **How it shows.** Most wall clocks are a day ahead at a reboot, or for a minute. The cluster time follows, and every row ends a day early.
 
@@ -24,4 +24,4 @@ A lasting hold for every step would need no sum, but would leave a warning for t
 
 **What remains.** The rows are absent until an operator imports them. A row from just before a power loss had [a shorter hold](step-hold-misses-last-rows.md).
 
-**Tests.** `TestClockStepKeepsARowThatOutlivesItUntilItsTTLHasElapsed`, `TestStepHoldKeepsEachRowUntilItsTTLHasElapsed`, `TestStepHoldLastsForLaterRowsOnceTheVersionAllowsIt`, those in `step_sum_test.go`, and `TestKnownIssueMostClocksAheadExpireRowsEarly`.
+**Tests.** `TestClockStepKeepsARowThatOutlivesItUntilItsTTLHasElapsed`, `TestStepHoldKeepsEachRowUntilItsTTLHasElapsed`, `TestStepHoldLastsForLaterRowsOnceTheVersionAllowsIt`, those in `step_sum_test.go`, and `TestKnownIssueClocksSlightlyAheadExpireRowsEarly`.
