@@ -151,6 +151,11 @@ func createHistory() *history.History {
 	h.Reads[export].ServedBy, h.Reads[transactRead].ServedBy = nil, nil
 	h.Reads[heldRead].Bound, h.Reads[heldRead].IsHeld = newTimestamp(2000), true
 	h.WrongClockSamples = []history.ClockSample{{Node: 1, At: newInstant(40000), HasKeptEpoch: true}}
+	h.Backups = []history.Read{h.Reads[export]}
+	h.Backups[0].Items = []history.Item{{Key: "a", Value: "a2"}}
+	h.DelayedCommands = []history.DelayedCommand{{Value: "1h", LaterValue: "2h", FinalValue: "2h"}}
+	h.ReadsAfterReadiness = []history.Call{createCall(50000, 47000), createFailure(50000, history.CodeNoLocalReplica)}
+	h.ReadsAfterRollback = []history.Call{createFailure(95000, history.CodeHistoryCollected)}
 	h.MemorySamples = []history.MemorySample{{ResidentBytes: 5, LimitBytes: 5}}
 	h.Recovery = &history.Recovery{LostAt: newInstant(80000), CompleteThrough: newTimestamp(79000), Snapshot: history.Read{
 		Call: createCall(90000, 90000), Keys: []string{"a", "b", "c"}, Items: []history.Item{secondA, createItem("b", "b2", 25050)},
@@ -334,6 +339,12 @@ var defects = []struct {
 	}},
 	{"a watch delivers", "refused put", func(h *record) { h.Watches[0].Batches[1].Changes = []history.Item{createItem("a", "a4", 6100)} }},
 	{"a watch delivers", "another key", func(h *record) { h.Watches[0].Batches[1].Changes = []history.Item{createItem("b", "b1", 9050)} }},
+	{"a backup", "overwritten value", func(h *record) { h.Backups[0].Items[0].Value = "a1" }},
+	{"a backup", "missed write", func(h *record) { h.Backups[0].Timestamp, h.Backups[0].Items[0].Value = newTimestamp(2000), "a1" }},
+	{"a backup", "failed restore", func(h *record) { h.Backups[0].Code = history.CodeMalformed }},
+	{"a delayed command", "earlier value", func(h *record) { h.DelayedCommands[0].FinalValue = "1h" }},
+	{"a ready node", "lagging replica", func(h *record) { h.ReadsAfterReadiness[0].Code = history.CodeNotClosed }},
+	{"a client stops", "answer", func(h *record) { h.ReadsAfterRollback[0].Code = history.CodeOK }},
 	{"every replica serves", "no recovery", func(h *record) { h.Phases[1].RecoveryError = "not ready" }},
 }
 

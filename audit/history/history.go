@@ -228,6 +228,13 @@ type AdminCall struct {
 	Request string
 }
 
+// DelayedCommand is a change of a setting to Value, whose request was held back until a change to LaterValue had succeeded.
+type DelayedCommand struct {
+	Value, LaterValue string
+	HTTPStatus        int    // Of the delayed request, or zero.
+	FinalValue        string // As listed afterwards.
+}
+
 // Node is a position in cluster.json.
 type Node struct {
 	Region string
@@ -252,6 +259,13 @@ type History struct {
 	MemorySamples     []MemorySample
 	ClockStops        []ClockStop
 	ReadinessProbes   []Call // Requests for /readyz, to nodes with a NetworkFault.
+	// Backups has the time and timestamp of each run, with the rows that it has restored, or the error of that restore.
+	Backups         []Read
+	DelayedCommands []DelayedCommand
+	// ReadsAfterReadiness are local 3 s reads on a restarted node, right after its first successful /readyz.
+	ReadsAfterReadiness []Call
+	// ReadsAfterRollback are from a client of a separate cluster, whose write a rollback has undone.
+	ReadsAfterRollback []Call
 	// TimeOfDayUntil, if nonzero, is when most clocks became wrong for over a minute. Later timestamps are not the time of day.
 	TimeOfDayUntil Instant
 	Recovery       *Recovery `json:",omitempty"`

@@ -33,12 +33,13 @@ type nodeInfo struct {
 
 // response has the fields that the recorder uses, of all endpoints.
 type response struct {
-	ReadTimestamp history.Timestamp `json:"read_timestamp,string"`
-	Timestamp     history.Timestamp `json:"timestamp,string"`
-	Items         []history.Item    `json:"items"`
-	ServedBy      []history.Server  `json:"served_by"`
-	Cursor        string            `json:"cursor"`
-	Ranges        []rangeInfo       `json:"ranges"`
+	ReadTimestamp history.Timestamp              `json:"read_timestamp,string"`
+	Timestamp     history.Timestamp              `json:"timestamp,string"`
+	Items         []history.Item                 `json:"items"`
+	ServedBy      []history.Server               `json:"served_by"`
+	Cursor        string                         `json:"cursor"`
+	Ranges        []rangeInfo                    `json:"ranges"`
+	Settings      []struct{ Name, Value string } `json:"settings"`
 	Status        struct {
 		Node nodeInfo `json:"node"`
 	} `json:"status"`
@@ -57,9 +58,11 @@ type response struct {
 // jsonObject is the body of a request.
 type jsonObject map[string]any
 
-// A request for decommissionPath requires a ticket in ticketHeader.
+// A request for decommissionPath or settingPath requires a ticket in ticketHeader.
 const (
 	decommissionPath = "/v1/admin/decommission"
+	settingPath      = "/v1/admin/setting"
+	auditedSetting   = "backup_hold"
 	ticketHeader     = "Tidemark-Command-Ticket"
 )
 
@@ -80,7 +83,7 @@ func (r *recorder) exchangeHTTP(gateway history.NodeIndex, path string, body jso
 		}
 	}
 	header := http.Header{}
-	if path == decommissionPath {
+	if path == decommissionPath || path == settingPath {
 		header.Set(ticketHeader, "none")
 	}
 	for {

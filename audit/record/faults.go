@@ -58,6 +58,8 @@ var (
 	degraded = history.Expectation{ResumeTime: nodeResumeTime}
 )
 
+var tolerated = history.Expectation{ResumeTime: noResumeTime, IsTolerated: true}
+
 func listFaults() []fault {
 	type in = injection
 	const long, short, degradedDuration = 6500 * time.Millisecond, 3 * time.Second, 10 * time.Second
@@ -66,7 +68,6 @@ func listFaults() []fault {
 	cutOff := history.Expectation{ResumeTime: regionResumeTime, IsCutOff: true}
 	relayed := history.Expectation{ResumeTime: relayResumeTime}
 	linkFailure := history.Expectation{ResumeTime: noResumeTime, IsLinkFailure: true}
-	tolerated := history.Expectation{ResumeTime: noResumeTime, IsTolerated: true}
 	killAll := fault{name: "kill all nodes", chooseNodes: (*in).listAllNodes, inject: (*in).killNodes}
 	return []fault{
 		createFailure("kill a node", (*in).chooseOneNode, (*in).killNodes, long, nodeFailure),
@@ -126,6 +127,7 @@ func listFaults() []fault {
 		{name: "degrade a node beyond the timeout", chooseNodes: (*in).chooseOneNode, inject: (*in).delayBeyondTimeout},
 		{name: "degrade all replicas", chooseNodes: (*in).chooseReplicas, inject: (*in).degradeReplicas, duration: degradedDuration},
 		{name: "degrade and restart random nodes", chooseNodes: (*in).listAllNodes, inject: (*in).degradeRandomNodes},
+		{name: "read on a node as soon as it is ready", chooseNodes: (*in).chooseOneNode, inject: (*in).restartAndProbeReadiness},
 		{name: "restart all nodes in turn", chooseNodes: (*in).listAllNodes, run: (*in).restartNodesInTurn, expectation: nodeFailure},
 		{name: "stall clients", chooseNodes: (*in).chooseOneNode, run: (*in).stallClients, expectation: tolerated},
 		{name: "send oversized requests", chooseNodes: (*in).chooseOneNode, run: (*in).sendOversizedRequests, expectation: tolerated},

@@ -45,6 +45,7 @@ type Config struct {
 type recorder struct {
 	config     Config
 	cluster    *cluster
+	spare      *recorder // It restores the backups.
 	httpClient *http.Client
 	endpoints  map[target]endpoint
 	goClients  []goEndpoint // By node index.
@@ -93,6 +94,10 @@ func RunCluster(ctx context.Context, config Config) (histories []*history.Histor
 			return nil, err
 		}
 	}
+	if in.spare, err = in.startSpareCluster(ctx); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, in.spare.cluster.stopAll()) }()
 	closeClients, err := in.connectClients()
 	defer closeClients()
 	if err := errors.Join(err, waitUntil(ctx, in.verifyRecovered)); err != nil {
@@ -106,6 +111,11 @@ func RunCluster(ctx context.Context, config Config) (histories []*history.Histor
 			return histories, err
 		}
 	}
+	call, err := in.spare.rollBackNode(ctx)
+	if err != nil {
+		return histories, fmt.Errorf("rolling back the spare cluster: %w", err)
+	}
+	in.updateHistory(func(h *history.History) { h.ReadsAfterRollback = append(h.ReadsAfterRollback, call) })
 	return histories, in.verifyIdleCluster(ctx)
 }
 
@@ -134,6 +144,7 @@ func (in *injection) runUnderLoad(runFaults func() error) error {
 	var group sync.WaitGroup
 	for i, run := range []func(context.Context, *rand.Rand){
 		in.runLoad, in.runAdministration, in.runExports, in.runRetentionReads, in.runHolds, in.runTransactions, in.runWatches, in.runReadOnlyTransactions,
+		in.runBackups, in.runDelayedCommands,
 	} {
 		random := rand.New(rand.NewPCG(in.random.Uint64(), uint64(i)))
 		group.Go(func() { run(ctx, random) })
