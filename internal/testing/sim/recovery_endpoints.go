@@ -195,7 +195,7 @@ func (d *disaster) openStopped(m *machine) *node.Node {
 	p := &process{machine: m, nodeID: disk.nodeID, checker: d.model.NewStoppedChecker(disk.nodeID)}
 	p.engine = observedStorage{Engine: failingEngine{disk.engine, d}, owner: p}
 	config := d.parameters.node
-	config.Store.NodeID, config.System.NodeID = disk.nodeID, disk.nodeID
+	config.Store.NodeID, config.Store.Generation, config.System.NodeID = disk.nodeID, disk.generation, disk.nodeID
 	config.System.Versions = m.newVersionTracker(disk)
 	stopped, err := recovery.OpenStopped(config, node.Dependencies{
 		Time: &m.clock, Engine: &p.engine, StorageObserver: &p.engine, StoreLog: disk.storeLog, SystemLog: disk.systemLog, Logger: d.newLogger(m), View: disk.view,
