@@ -21,7 +21,7 @@ const (
 	// samplingMargin keeps the counters and the CPU profile inside the measured period.
 	samplingMargin = 3 * time.Second
 	// startDelay is the time in which all generators connect.
-	startDelay = 3 * time.Second
+	startDelay = 5 * time.Second
 )
 
 var resultColumns = []string{

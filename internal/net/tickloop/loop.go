@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/cputime"
 	"github.com/tidemark-db/tidemark/internal/net/socket"
 )
 
@@ -25,13 +26,23 @@ const (
 	stallCheckInterval = 20 * time.Millisecond
 )
 
+// SlowRequestDuration is the time from which the delay of a tick does not matter to a request.
+const SlowRequestDuration = 16 * tickInterval
+
+// Batch counts the requests of one read, or of one tick.
+type Batch struct {
+	RequestCount int
+	// SlowCount of them will probably take SlowRequestDuration, as writes across regions do.
+	SlowCount int
+}
+
 // Handler is the server of a connection. Calls of its methods never overlap.
 type Handler interface {
 	// SetPolled follows each change between the connection's goroutine and a loop.
 	SetPolled(isPolled bool)
 	// ServeTick reads until socket.ErrNoInput, and writes the replies that are ready.
 	// It returns canContinue false if the connection's goroutine must take over.
-	ServeTick() (requestCount int, canContinue bool)
+	ServeTick() (batch Batch, canContinue bool)
 }
 
 // Pool holds the loops of a server. Each has a goroutine only while it has members. It is safe for concurrent use.
@@ -41,7 +52,8 @@ type Pool struct {
 	// IsForced, for tests, makes each connection join after its first batch, and stay.
 	IsForced bool
 
-	memberCount atomic.Int64
+	// memberCount includes guestCount.
+	memberCount, guestCount atomic.Int64
 	// mutex also guards the fields of loops and memberships.
 	mutex sync.Mutex
 	loops []*loop
@@ -49,6 +61,15 @@ type Pool struct {
 
 // GetMemberCount returns the number of connections that loops serve.
 func (p *Pool) GetMemberCount() int { return int(p.memberCount.Load()) }
+
+// takesGuests reports whether any connection is busy enough for a loop.
+func (p *Pool) takesGuests() bool { return p.memberCount.Load() > p.guestCount.Load() }
+
+func (p *Pool) countMember(member *membership, count int64) {
+	if p.memberCount.Add(count); member.isGuest {
+		p.guestCount.Add(count)
+	}
+}
 
 // Conn is a connection that may join a loop. Its methods belong to the connection's goroutine.
 type Conn struct {
@@ -62,16 +83,19 @@ type Conn struct {
 
 // NewConn takes the lock that is held during each write to stream.
 func (p *Pool) NewConn(stream net.Conn, writeLock sync.Locker, handler Handler) *Conn {
-	return &Conn{pool: p, handler: handler, writeLock: writeLock, socket: socket.FindConn(stream), policy: newPolicy()}
+	return &Conn{
+		pool: p, handler: handler, writeLock: writeLock, socket: socket.FindConn(stream),
+		policy: policy{readCPUTime: cputime.ReadTotal, takesGuests: p.takesGuests},
+	}
 }
 
 // FinishBatch follows each batch of requests that the connection's goroutine has served.
 // If the connection joins a loop, it returns only when it has left again.
-func (c *Conn) FinishBatch(requestCount int) {
-	if !hasTicker || c.socket == nil || !c.policy.recordBatch(readClock(), requestCount) && !c.pool.IsForced {
+func (c *Conn) FinishBatch(batch Batch) {
+	if !hasTicker || c.socket == nil || !c.policy.recordBatch(readClock(), batch) && !c.pool.IsForced {
 		return
 	}
-	member := &membership{conn: c, ended: make(chan struct{})}
+	member := &membership{conn: c, isGuest: c.policy.isGuest, ended: make(chan struct{})}
 	c.writeLock.Lock()
 	isPolled := c.socket.StartPolling(member.evictMember)
 	c.writeLock.Unlock()
@@ -88,7 +112,8 @@ func (c *Conn) FinishBatch(requestCount int) {
 
 // membership is one period of a connection in a loop.
 type membership struct {
-	conn *Conn
+	conn    *Conn
+	isGuest bool
 	// hasStalled is true if the connection has made its loop wait, or would have.
 	hasStalled atomic.Bool
 	// loop is nil before tryJoin, and once ended is closed.
@@ -144,7 +169,7 @@ func (p *Pool) tryJoin(member *membership) bool {
 		go ticks.runOnTicks(l.runPass)
 	}
 	member.loop.members = append(member.loop.members, member)
-	p.memberCount.Add(1)
+	p.countMember(member, 1)
 	return true
 }
 
@@ -192,8 +217,8 @@ func (l *loop) runPass() bool {
 
 func (c *Conn) serveTick(now time.Duration) (canStay bool) {
 	c.socket.BeginPoll()
-	requestCount, canContinue := c.handler.ServeTick()
-	return canContinue && (c.pool.IsForced || c.policy.recordTick(now, requestCount))
+	batch, canContinue := c.handler.ServeTick()
+	return canContinue && (c.pool.IsForced || c.policy.recordTick(now, batch))
 }
 
 func (l *loop) recordPassLocked(duration time.Duration) {
@@ -229,7 +254,7 @@ func (l *loop) dissolveLocked() {
 
 func (l *loop) removeLocked(member *membership) {
 	member.loop, l.members = nil, slices.DeleteFunc(l.members, func(other *membership) bool { return other == member })
-	l.pool.memberCount.Add(-1)
+	l.pool.countMember(member, -1)
 	close(member.ended)
 }
 

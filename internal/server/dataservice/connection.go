@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/net/security"
 	"github.com/tidemark-db/tidemark/internal/net/socket"
+	"github.com/tidemark-db/tidemark/internal/net/tickloop"
 )
 
 const (
@@ -59,6 +60,8 @@ type connection struct {
 	hasFailed         bool
 
 	isPolled atomic.Bool
+	// hasSlowWrites is true if the last write has taken tickloop.SlowRequestDuration.
+	hasSlowWrites atomic.Bool
 	// polledLoadCount counts the reads in the diskQueue whose completion signals nothing.
 	polledLoadCount atomic.Int32
 
@@ -184,7 +187,6 @@ func (c *connection) serveRequests() {
 		if c.flushDeferred(); !c.flushReplies(&c.inline) {
 			return
 		}
-		c.service.diskQueue.Submit()
 		polling.FinishBatch(c.endBatch())
 	}
 }
@@ -198,9 +200,17 @@ func (c *connection) prepareInput() bool {
 	return c.reader.GetNextFrameBytes() <= bufferBytes
 }
 
-func (c *connection) endBatch() (frameCount int) {
-	frameCount, c.batch = c.batch.frameCount, batchState{previousEnd: c.service.config.Time.ReadMonotonic()}
-	return frameCount
+// endBatch follows the write of a batch's replies.
+func (c *connection) endBatch() tickloop.Batch {
+	ended := tickloop.Batch{RequestCount: c.batch.frameCount}
+	if c.batch.needsSubmit {
+		c.service.diskQueue.Submit()
+	}
+	if c.hasSlowWrites.Load() {
+		ended.SlowCount = c.batch.writeCount
+	}
+	c.batch = batchState{previousEnd: c.service.config.Time.ReadMonotonic()}
+	return ended
 }
 
 // serveFrames handles the frames that have arrived, and reports whether the connection is still usable.
@@ -210,6 +220,9 @@ func (c *connection) serveFrames() bool {
 	}
 	needsInspection := c.caller.NeedsInspection()
 	for frame, isComplete := c.reader.TakeFrame(); isComplete; frame, isComplete = c.reader.TakeFrame() {
+		if frame.Kind == dataprotocol.KindWrite || frame.Kind == dataprotocol.KindStep {
+			c.batch.writeCount++
+		}
 		if c.batch.frameCount++; needsInspection && !c.inspectFrame(frame) {
 			if !c.flushIfFull() {
 				return false

@@ -34,14 +34,15 @@ func (l *attemptLimiter) tryClaim(now hlc.Instant, keyCount int) bool {
 
 // batchState describes a connection's current batch of requests so far.
 type batchState struct {
-	frameCount, missedKeyCount int
+	frameCount, writeCount, missedKeyCount int
+	// needsSubmit is true if the batch has added a load that no loop will submit.
+	needsSubmit bool
 	// previousEnd is when the batch before it ended. wasIdle is set at the first miss.
 	previousEnd hlc.Instant
 	wasIdle     bool
 }
 
 // tryMissInline returns false if a worker should make the read's first attempt.
-// Otherwise the connection's goroutine must call Submit of the queue.
 func (c *connection) tryMissInline(read *deferredRead) bool {
 	batch := &c.batch
 	if batch.missedKeyCount == 0 {
@@ -58,7 +59,9 @@ func (c *connection) tryMissInline(read *deferredRead) bool {
 	if outcome := read.tryAnswer(&c.inline); outcome != outcomeNotCached {
 		read.continueRead(outcome)
 		c.flushIfFull() // The next write fails too.
-	} else if isAdded, _ := read.tryLoad(); !isAdded {
+	} else if isAdded, isUrgent := read.tryLoad(); isAdded {
+		batch.needsSubmit = batch.needsSubmit || isUrgent
+	} else {
 		read.queueWaitingAttempt()
 	}
 	return true

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/net/socket"
+	"github.com/tidemark-db/tidemark/internal/net/tickloop"
 )
 
 // A polled connection is served by a loop of package tickloop, which takes the place of the connection's goroutine and of that
@@ -22,6 +23,16 @@ func (c *connection) SetPolled(isPolled bool) {
 	}
 }
 
+// recordWriteLatency follows each committed write.
+func (c *connection) recordWriteLatency(latency time.Duration) {
+	if observer := c.service.config.WriteLatency; observer != nil {
+		observer.Observe(latency.Seconds())
+	}
+	if isSlow := latency >= tickloop.SlowRequestDuration; isSlow != c.hasSlowWrites.Load() {
+		c.hasSlowWrites.Store(isSlow)
+	}
+}
+
 // finishPolledLoads polls for the loads that a loop has left behind.
 func (c *connection) finishPolledLoads() {
 	for !c.isPolled.Load() && c.polledLoadCount.Load() > 0 {
@@ -32,7 +43,7 @@ func (c *connection) finishPolledLoads() {
 }
 
 // ServeTick implements tickloop.Handler. It leaves a large frame to the connection's goroutine.
-func (c *connection) ServeTick() (requestCount int, canContinue bool) {
+func (c *connection) ServeTick() (batch tickloop.Batch, canContinue bool) {
 	for !c.hasFailed && c.prepareInput() {
 		err := c.reader.Fill()
 		if canContinue = errors.Is(err, socket.ErrNoInput); canContinue {

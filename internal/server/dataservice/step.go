@@ -76,8 +76,8 @@ func (s *deferredStep) appendReply(replies *responder) {
 	}
 	service.stepMetrics.countVote(s.request.Kind, &s.vote)
 	replies.buffer = dataprotocol.AppendVote(replies.buffer, s.callID, &s.vote)
-	if latency := service.config.WriteLatency; latency != nil && s.request.HasPart() {
-		latency.Observe(replies.takenAt.Sub(s.startedAt).Seconds())
+	if s.request.HasPart() {
+		s.conn.recordWriteLatency(replies.takenAt.Sub(s.startedAt))
 	}
 }
 

@@ -160,7 +160,6 @@ func (w *writeReplies) appendReply(replies *responder) {
 
 	// The client may send further writes as soon as it has these replies. One charge keeps the connection from counting as idle.
 	c, releasedBytes := w.answers.conn, 0
-	config := &c.service.config
 	for i := range w.results {
 		result := &w.results[i]
 		tag := writeTag(result.Callback.Tag)
@@ -169,9 +168,7 @@ func (w *writeReplies) appendReply(replies *responder) {
 			replies.buffer = dataprotocol.AppendError(replies.buffer, tag.getCallID(), c.service.addCurrentRange(result.Err, result.Key))
 		} else {
 			replies.buffer = dataprotocol.AppendWriteReply(replies.buffer, tag.getCallID(), result.Timestamp, result.Sum, tag&incrementTag != 0)
-			if config.WriteLatency != nil {
-				config.WriteLatency.Observe(replies.takenAt.Sub(result.AdmittedAt).Seconds())
-			}
+			c.recordWriteLatency(replies.takenAt.Sub(result.AdmittedAt))
 		}
 		if len(replies.buffer) >= replies.freeBytes/2 {
 			c.memory.ReleaseWaiting(releasedBytes)
