@@ -14,7 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/base/cputime"
 	"github.com/tidemark-db/tidemark/internal/net/socket"
 )
 
@@ -52,8 +51,8 @@ type Pool struct {
 	// IsForced, for tests, makes each connection join after its first batch, and stay.
 	IsForced bool
 
-	// memberCount includes guestCount.
-	memberCount, guestCount atomic.Int64
+	memberCount atomic.Int64
+	meter       loadMeter
 	// mutex also guards the fields of loops and memberships.
 	mutex sync.Mutex
 	loops []*loop
@@ -62,12 +61,9 @@ type Pool struct {
 // GetMemberCount returns the number of connections that loops serve.
 func (p *Pool) GetMemberCount() int { return int(p.memberCount.Load()) }
 
-// takesGuests reports whether any connection is busy enough for a loop.
-func (p *Pool) takesGuests() bool { return p.memberCount.Load() > p.guestCount.Load() }
-
 func (p *Pool) countMember(member *membership, count int64) {
-	if p.memberCount.Add(count); member.isGuest {
-		p.guestCount.Add(count)
+	if p.memberCount.Add(count); member.role == roleDense {
+		p.meter.denseMemberCount.Add(count)
 	}
 }
 
@@ -85,7 +81,7 @@ type Conn struct {
 func (p *Pool) NewConn(stream net.Conn, writeLock sync.Locker, handler Handler) *Conn {
 	return &Conn{
 		pool: p, handler: handler, writeLock: writeLock, socket: socket.FindConn(stream),
-		policy: policy{readCPUTime: cputime.ReadTotal, takesGuests: p.takesGuests},
+		policy: policy{updateLoad: p.meter.updateLoad},
 	}
 }
 
@@ -95,7 +91,7 @@ func (c *Conn) FinishBatch(batch Batch) {
 	if !hasTicker || c.socket == nil || !c.policy.recordBatch(readClock(), batch) && !c.pool.IsForced {
 		return
 	}
-	member := &membership{conn: c, isGuest: c.policy.isGuest, ended: make(chan struct{})}
+	member := &membership{conn: c, role: c.policy.role, ended: make(chan struct{})}
 	c.writeLock.Lock()
 	isPolled := c.socket.StartPolling(member.evictMember)
 	c.writeLock.Unlock()
@@ -112,8 +108,8 @@ func (c *Conn) FinishBatch(batch Batch) {
 
 // membership is one period of a connection in a loop.
 type membership struct {
-	conn    *Conn
-	isGuest bool
+	conn *Conn
+	role role
 	// hasStalled is true if the connection has made its loop wait, or would have.
 	hasStalled atomic.Bool
 	// loop is nil before tryJoin, and once ended is closed.

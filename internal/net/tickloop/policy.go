@@ -5,101 +5,145 @@ import (
 	"time"
 )
 
+// role is the reason for which a connection is polled.
+type role uint8
+
 const (
-	// rateWindow is the time over which a connection's goroutine measures its rate of requests.
-	rateWindow = 50 * time.Millisecond
-	// A connection is polled if it has a batch at least every maxBatchInterval, some of them of several requests.
+	roleNone role = iota
+	// roleDense has a batch at almost every tick, and starts a loop by itself.
+	roleDense
+	// roleSparse is worth polling only together with others.
+	roleSparse
+)
+
+const (
+	// A window lasts for rateWindow and minWindowBatchCount batches, or for maxWindow.
+	rateWindow, minWindowBatchCount, maxWindow = 50 * time.Millisecond, 16, 500 * time.Millisecond
+
+	// A dense connection has a batch at least every maxDenseInterval, some of them of several requests.
 	// A lone caller has none of those. From maxRate on, batches are large without a loop.
-	maxBatchInterval, minMeanBatchLength, maxRate = 2500 * time.Microsecond, 1.05, 250_000
+	maxDenseInterval, minMeanBatchLength, maxRate = 2500 * time.Microsecond, 1.05, 250_000
 	// Below minCores of CPU time, the process has time to spare, and the latency is worth more.
 	minCores = 0.5
-	// A connection of slow requests is a guest of the loops that others have started, and needs no trial.
-	// Its wake-ups cost more than a read per tick if it has a batch every maxGuestInterval. It leaves at half of that rate.
-	minSlowFraction, maxGuestInterval = 0.75, 25 * time.Millisecond
-
 	// Callers that wait for their replies send less in a loop. So a trial of rateWindow must reach minRateFraction of the rate before.
 	// It ends after minTrialDuration if the rate has halved.
 	minRateFraction, minTrialDuration = 0.9, 8 * time.Millisecond
+
+	// The wake-ups of a sparse connection cost more than a read per tick if it has a batch every maxSparseInterval. It has too few
+	// requests for a trial. Instead minSlowFraction of them must be slow, or most of its batches must follow a pause of minPause.
+	maxSparseInterval, minSlowFraction, minPause = 25 * time.Millisecond, 0.75, tickInterval * 3 / 2
+	// Without a dense connection, a loop needs minSparseRate batches a second from all sparse ones.
+	minSparseRate = 2000
+	// A lone caller keeps its latency, unless it waits for minLoneInterval anyway, and there are minLoneRate batches a second.
+	minLoneInterval, minLoneRate = 4 * tickInterval, 8000
+
 	// After a failed trial or a stall, the connection stays out for a time that grows by suspensionFactor.
 	minSuspension, maxSuspension, suspensionFactor = 100 * time.Millisecond, 16 * time.Second, 4
-	// The rate is measured again without the loop after maxMembership, or once that of a checkWindow is half or twice as high.
-	checkWindow, maxMembership = 250 * time.Millisecond, 8 * time.Second
+	// A member is judged every checkWindow, by thresholds that are relaxed by memberTolerance. After maxMembership it is measured without the loop.
+	checkWindow, memberTolerance, maxMembership = 250 * time.Millisecond, 2, 8 * time.Second
 )
+
+// window counts the batches of a connection.
+type window struct {
+	startedAt time.Duration
+	Batch
+	// pauseCount of the batches have followed minPause.
+	batchCount, pauseCount int
+}
 
 // policy decides when one connection is polled. Its times are those of readClock.
 type policy struct {
-	readCPUTime func() time.Duration
-	takesGuests func() bool
-	// These describe the current window. windowCPUTime is zero unless the window before it was dense enough.
-	windowStart, windowCPUTime          time.Duration
-	requestCount, slowCount, batchCount int
+	window      window
+	lastBatchAt time.Duration
+	// updateLoad is loadMeter.updateLoad.
+	updateLoad func(now time.Duration, sparseBatchCount int) processLoad
+
+	role      role
+	isInTrial bool
 	// baseRate is in requests per second, before joinedAt.
-	baseRate             float64
-	joinedAt             time.Duration
-	isInTrial, isGuest   bool
-	suspension, resumeAt time.Duration
+	baseRate                       float64
+	joinedAt, suspension, resumeAt time.Duration
 }
 
-func (p *policy) addBatch(batch Batch) {
-	p.requestCount, p.slowCount, p.batchCount = p.requestCount+batch.RequestCount, p.slowCount+batch.SlowCount, p.batchCount+min(batch.RequestCount, 1)
-}
-
-// canBeGuest judges the current window, in which batches must have come every maxInterval.
-func (p *policy) canBeGuest(elapsed, maxInterval time.Duration) bool {
-	return time.Duration(p.batchCount)*maxInterval >= elapsed && float64(p.slowCount) >= minSlowFraction*float64(p.requestCount) && p.takesGuests()
-}
-
-func (p *policy) startWindow(now time.Duration) {
-	p.windowStart, p.requestCount, p.slowCount, p.batchCount = now, 0, 0, 0
+// addBatch returns the length of the window so far.
+func (p *policy) addBatch(now time.Duration, batch Batch) time.Duration {
+	w := &p.window
+	if batch.RequestCount > 0 {
+		w.RequestCount, w.SlowCount, w.batchCount = w.RequestCount+batch.RequestCount, w.SlowCount+batch.SlowCount, w.batchCount+1
+		if now-p.lastBatchAt >= minPause {
+			w.pauseCount++
+		}
+		p.lastBatchAt = now
+	}
+	return now - w.startedAt
 }
 
 // recordBatch reports whether the connection should join a loop.
 func (p *policy) recordBatch(now time.Duration, batch Batch) bool {
-	p.addBatch(batch)
-	elapsed := now - p.windowStart
-	if elapsed < rateWindow {
+	elapsed, w := p.addBatch(now, batch), &p.window
+	if elapsed < rateWindow || w.batchCount < minWindowBatchCount && elapsed < maxWindow {
 		return false
 	}
-	rate, startCPUTime := float64(p.requestCount)/elapsed.Seconds(), p.windowCPUTime
-	isDense := time.Duration(p.batchCount)*maxBatchInterval >= elapsed && float64(p.requestCount) >= minMeanBatchLength*float64(p.batchCount)
-	p.isGuest, p.joinedAt, p.windowCPUTime = !isDense && p.canBeGuest(elapsed, maxGuestInterval), now, 0
-	if p.startWindow(now); now < p.resumeAt || rate >= maxRate {
+	p.role, p.baseRate, p.joinedAt = roleNone, float64(w.RequestCount)/elapsed.Seconds(), now
+	switch {
+	case now < p.resumeAt || p.baseRate >= maxRate:
+	case w.hasBatchEvery(maxDenseInterval, now) && w.hasSeveralCallers():
+		if p.updateLoad(now, 0).cores >= minCores {
+			p.role = roleDense
+		}
+	case p.canBeSparse(now, 1):
+		p.role = roleSparse
+	}
+	p.window, p.isInTrial = window{startedAt: now}, p.role == roleDense
+	return p.role != roleNone
+}
+
+func (w *window) hasBatchEvery(interval, now time.Duration) bool {
+	return time.Duration(w.batchCount)*interval >= now-w.startedAt
+}
+
+func (w *window) hasSeveralCallers() bool {
+	return float64(w.RequestCount) >= minMeanBatchLength*float64(w.batchCount)
+}
+
+// canBeSparse ends a window. It relaxes its thresholds by the factor tolerance.
+func (p *policy) canBeSparse(now time.Duration, tolerance float64) bool {
+	w := &p.window
+	isSlow := float64(w.SlowCount) >= minSlowFraction*float64(w.RequestCount)
+	if !w.hasBatchEvery(time.Duration(tolerance)*maxSparseInterval, now) || !isSlow && 2*w.pauseCount < w.batchCount {
 		return false
 	}
-	if !isDense {
-		return p.isGuest
+	load := p.updateLoad(now, w.batchCount)
+	if isSlow || w.hasSeveralCallers() {
+		return load.hasDenseMember || load.sparseRate*tolerance >= minSparseRate
 	}
-	if p.windowCPUTime = p.readCPUTime(); startCPUTime == 0 || (p.windowCPUTime-startCPUTime).Seconds() < minCores*elapsed.Seconds() {
-		return false
-	}
-	p.baseRate, p.isInTrial = rate, true
-	return true
+	return !w.hasBatchEvery(minLoneInterval, now) && load.sparseRate*tolerance >= minLoneRate
 }
 
 // recordTick reports whether the connection should stay in its loop.
 func (p *policy) recordTick(now time.Duration, batch Batch) bool {
-	p.addBatch(batch)
-	elapsed := now - p.windowStart
-	count, expectedCount := float64(p.requestCount), p.baseRate*elapsed.Seconds()
+	elapsed := p.addBatch(now, batch)
+	if elapsed < checkWindow && !p.isInTrial {
+		return true
+	}
+	count, expectedCount := float64(p.window.RequestCount), p.baseRate*elapsed.Seconds()
 	// Random arrivals vary by the square root of their number, in both windows.
-	tolerance := 3 * math.Sqrt(max(expectedCount, 0))
+	deviation := 3 * math.Sqrt(max(expectedCount, 0))
 	switch {
 	case p.isInTrial && elapsed < rateWindow:
-		return elapsed < minTrialDuration || count+tolerance >= expectedCount/2
-	case p.isInTrial && count+tolerance < minRateFraction*expectedCount:
+		return elapsed < minTrialDuration || count+deviation >= expectedCount/2
+	case p.isInTrial && count+deviation < minRateFraction*expectedCount:
 		return false
 	case p.isInTrial:
 		p.isInTrial = false
-	case elapsed < checkWindow:
-		return true
-	case p.isGuest && !p.canBeGuest(elapsed, 2*maxGuestInterval):
+	case p.role == roleSparse && !p.canBeSparse(now, memberTolerance):
 		return false
-	case !p.isGuest && (count+tolerance < expectedCount/2 || count-tolerance > 2*expectedCount):
+	case p.role == roleDense && (count+deviation < expectedCount/memberTolerance || count-deviation > memberTolerance*expectedCount):
 		return false
 	default:
 		p.suspension /= 2
 	}
-	p.startWindow(now)
+	p.window = window{startedAt: now}
 	return now-p.joinedAt < maxMembership
 }
 
@@ -109,6 +153,5 @@ func (p *policy) recordExit(now time.Duration, hasStalled bool) {
 		p.suspension = min(max(p.suspension*suspensionFactor, minSuspension), maxSuspension)
 		p.resumeAt = now + p.suspension
 	}
-	p.startWindow(now)
-	p.windowCPUTime, p.isInTrial = p.readCPUTime(), false
+	p.window, p.isInTrial = window{startedAt: now}, false
 }

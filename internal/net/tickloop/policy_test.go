@@ -6,16 +6,14 @@ import (
 	"time"
 )
 
-// load describes a client, and the process that serves it.
-type load struct {
+// client describes the requests of a connection, and the process that serves it.
+type client struct {
 	interval time.Duration
 	// batchLength is the mean number of requests per interval.
 	batchLength int
-	// isClosedLoop means that the next batch follows the replies, so a tick has only one.
-	isClosedLoop bool
-	cores        float64
-	// hasOtherMember is true if another connection has started a loop.
-	isSlow, hasOtherMember bool
+	// isClosedLoop means that the next batch follows the replies, so a tick has at most one.
+	isClosedLoop, isSlow bool
+	processLoad
 }
 
 func drawArrivalCount(random *rand.Rand, meanCount float64) (count int) {
@@ -26,25 +24,26 @@ func drawArrivalCount(random *rand.Rand, meanCount float64) (count int) {
 }
 
 // measurePolledPercent runs a policy for a virtual minute.
-func measurePolledPercent(getLoad func(now time.Duration) load) float64 {
-	var now, cpuTime, polledTime time.Duration
-	p, random, isPolled := policy{readCPUTime: func() time.Duration { return cpuTime }}, rand.New(rand.NewPCG(1, 1)), false
-	for now < time.Minute {
-		l := getLoad(now)
-		step, requestCount := l.interval, l.batchLength
+func measurePolledPercent(getClient func(now time.Duration) client) float64 {
+	var now, polledTime, lastBatchAt time.Duration
+	p := policy{updateLoad: func(now time.Duration, _ int) processLoad { return getClient(now).processLoad }}
+	for random, isPolled := rand.New(rand.NewPCG(1, 1)), false; now < time.Minute; {
+		c := getClient(now)
+		step := min(c.interval, tickInterval)
 		if isPolled {
 			step, polledTime = tickInterval, polledTime+tickInterval
 		}
-		if !l.isClosedLoop {
-			requestCount = drawArrivalCount(random, float64(l.batchLength)*step.Seconds()/l.interval.Seconds())
+		var batch Batch
+		if now += step; !c.isClosedLoop {
+			batch.RequestCount = drawArrivalCount(random, float64(c.batchLength)*step.Seconds()/c.interval.Seconds())
+		} else if now-lastBatchAt >= c.interval {
+			batch.RequestCount, lastBatchAt = c.batchLength, now
 		}
-		batch := Batch{RequestCount: requestCount}
-		if p.takesGuests = func() bool { return l.hasOtherMember }; l.isSlow {
-			batch.SlowCount = requestCount
+		if c.isSlow {
+			batch.SlowCount = batch.RequestCount
 		}
-		now, cpuTime = now+step, cpuTime+time.Duration(l.cores*float64(step))
 		if !isPolled {
-			isPolled = requestCount > 0 && p.recordBatch(now, batch)
+			isPolled = batch.RequestCount > 0 && p.recordBatch(now, batch)
 		} else if isPolled = p.recordTick(now, batch); !isPolled {
 			p.recordExit(now, false)
 		}
@@ -53,34 +52,55 @@ func measurePolledPercent(getLoad func(now time.Duration) load) float64 {
 }
 
 func TestOnlyConnectionsThatKeepTheirRateArePolled(t *testing.T) {
+	const microsecond, millisecond = time.Microsecond, time.Millisecond
+	idle, alone, busy := processLoad{cores: 0.3}, processLoad{cores: 1}, processLoad{cores: 1, hasDenseMember: true}
+	crowded := processLoad{cores: 1, sparseRate: 50_000}
 	for name, test := range map[string]struct {
-		load
+		client
 		minPercent, maxPercent float64
 	}{
-		"open loop":          {load{time.Millisecond, 5, false, 1, false, true}, 97, 100},
-		"finely paced":       {load{100 * time.Microsecond, 1, false, 1, false, true}, 97, 100},
-		"idle process":       {load{time.Millisecond, 5, false, 0.3, false, true}, 0, 0},
-		"lone caller":        {load{50 * time.Microsecond, 1, true, 1, false, true}, 0, 0},
-		"sparse batches":     {load{5 * time.Millisecond, 5, false, 1, false, true}, 0, 0},
-		"large batches":      {load{time.Millisecond, 512, true, 1, false, true}, 0, 0},
-		"sparse writes":      {load{7 * time.Millisecond, 1, false, 1, true, true}, 95, 100},
-		"only sparse writes": {load{7 * time.Millisecond, 1, false, 1, true, false}, 0, 0},
-		"rare writes":        {load{200 * time.Millisecond, 1, false, 1, true, true}, 0, 0},
-		"closed loop":        {load{200 * time.Microsecond, 16, true, 1, false, true}, 0, 0.2},
-		"slower closed loop": {load{700 * time.Microsecond, 16, true, 1, false, true}, 0, 1},
+		"open loop":                        {client{millisecond, 5, false, false, alone}, 97, 100},
+		"finely paced":                     {client{100 * microsecond, 1, false, false, alone}, 97, 100},
+		"idle process":                     {client{millisecond, 5, false, false, idle}, 0, 0},
+		"lone caller":                      {client{50 * microsecond, 1, true, false, alone}, 0, 0},
+		"lone caller beside many":          {client{50 * microsecond, 1, true, false, crowded}, 0, 0},
+		"paced lone caller":                {client{10 * millisecond, 1, true, false, busy}, 0, 0},
+		"large batches":                    {client{millisecond, 512, true, false, alone}, 0, 0},
+		"closed loop":                      {client{200 * microsecond, 16, true, false, alone}, 0, 0.2},
+		"slower closed loop":               {client{700 * microsecond, 16, true, false, alone}, 0, 1},
+		"sparse writes":                    {client{7 * millisecond, 1, false, true, busy}, 95, 100},
+		"only sparse writes":               {client{7 * millisecond, 1, false, true, alone}, 0, 0},
+		"rare writes":                      {client{200 * millisecond, 1, false, true, busy}, 0, 0},
+		"one of many paced callers":        {client{7 * millisecond, 1, false, false, crowded}, 95, 100},
+		"one of many waiting callers":      {client{2 * millisecond, 1, true, false, crowded}, 0, 0},
+		"sparse batches beside dense ones": {client{3 * millisecond, 1, false, false, busy}, 90, 100},
 	} {
-		if percent := measurePolledPercent(func(time.Duration) load { return test.load }); percent < test.minPercent || percent > test.maxPercent {
+		percent := measurePolledPercent(func(time.Duration) client { return test.client })
+		if percent < test.minPercent || percent > test.maxPercent {
 			t.Errorf("%s: polled for %.2f%% of the time, expected %v to %v", name, percent, test.minPercent, test.maxPercent)
 		}
 	}
 }
 
-func TestConnectionThatBecomesAClosedLoopLeavesWithinMaxMembership(t *testing.T) {
-	percent := measurePolledPercent(func(now time.Duration) load {
-		if now < time.Second {
-			return load{time.Millisecond, 5, false, 1, false, true}
+func TestCallerWithBurstsOfConsecutiveReadsIsNotPolled(t *testing.T) {
+	percent := measurePolledPercent(func(now time.Duration) client {
+		c := client{200 * time.Microsecond, 1, true, false, processLoad{cores: 1, sparseRate: 50_000}}
+		if now%(100*time.Millisecond) >= 2*time.Millisecond {
+			c.batchLength = 0
 		}
-		return load{100 * time.Microsecond, 5, true, 1, false, true}
+		return c
+	})
+	if percent > 0 {
+		t.Errorf("polled for %.1f%% of the time, expected never", percent)
+	}
+}
+
+func TestConnectionThatBecomesAClosedLoopLeavesWithinMaxMembership(t *testing.T) {
+	percent := measurePolledPercent(func(now time.Duration) client {
+		if now < time.Second {
+			return client{time.Millisecond, 5, false, false, processLoad{cores: 1}}
+		}
+		return client{100 * time.Microsecond, 5, true, false, processLoad{cores: 1}}
 	})
 	if maxPercent := 100 * (maxMembership + time.Second).Seconds() / 60; percent < 1 || percent > maxPercent {
 		t.Errorf("polled for %.1f%% of the time, expected 1 to %.1f", percent, maxPercent)
