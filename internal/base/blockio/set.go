@@ -58,6 +58,12 @@ type extent struct {
 
 var extentPool = sync.Pool{New: func() any { return new(extent) }}
 
+// Bookmark is a position within an immutable structure.
+type Bookmark struct {
+	Structure any
+	Index     int
+}
+
 // Set holds the blocks of one read. Its zero value is empty. One goroutine uses it at a time, and none while a Queue loads it.
 // A nil set belongs to a read that may wait.
 type Set struct {
@@ -65,6 +71,8 @@ type Set struct {
 	ExpectedRowCount int
 	// SequenceNumber is free for the read's use, so that all its attempts make the same choices.
 	SequenceNumber uint64
+	// Bookmark is free for the read's use too, so that an attempt can skip what the previous one has searched.
+	Bookmark Bookmark
 
 	// extents[:submittedCount] are those of earlier attempts.
 	extents        []*extent

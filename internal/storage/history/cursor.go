@@ -177,7 +177,9 @@ func (c *Cursor) SeekVersion(key []byte, at hlc.Timestamp) bool {
 func (c *Cursor) lookUpVersion(at hlc.Timestamp) bool {
 	for c.IsValid = false; c.layerIndex < len(c.layers) && c.err == nil; c.layerIndex++ {
 		l := c.layers[c.layerIndex]
-		c.Version = l.findVersion(&c.view, c.Key, at)
+		if c.Version = l.findVersion(&c.view, c.Key, at); c.err != nil {
+			break
+		}
 		if tree := l.getTombstones(); tree != nil && c.expandsTombstones {
 			if deletedAt := tree.findNewest(c.Key, c.Timestamp, at); deletedAt > c.Timestamp {
 				c.Version = Version{Timestamp: deletedAt, IsTombstone: true}

@@ -104,10 +104,15 @@ func (g *sortedRun) findVersion(v *view, key []byte, at hlc.Timestamp) Version {
 	if interval := g.findInterval(key); interval == nil || bytes.Compare(interval.first, key) > 0 {
 		return Version{}
 	}
+	return g.readVersion(v, key, at, len(g.filter) == 0)
+}
+
+// readVersion is findVersion for a key within the intervals.
+func (g *sortedRun) readVersion(v *view, key []byte, at hlc.Timestamp, usesFilter bool) Version {
 	if len(g.files) > 0 {
-		return v.findInFiles(g.files, key, at, len(g.filter) == 0)
+		return v.findInFiles(g.files, key, at, usesFilter)
 	}
-	return v.lookup.findVersion(g.format, key, at, len(g.filter) == 0)
+	return v.lookup.findVersion(g.format, key, at, usesFilter)
 }
 
 func (g *sortedRun) mayOverlap(span meta.Span) bool {

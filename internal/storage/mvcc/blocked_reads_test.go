@@ -76,7 +76,8 @@ type blockingMachine struct {
 	*storeMachine
 	engine *blockingEngine
 	// blockedCount and answeredCount count the attempts that have reached the engine.
-	blockedCount, answeredCount *int
+	// bookmarkCount counts those after which a get can skip a sorted run.
+	blockedCount, answeredCount, bookmarkCount *int
 }
 
 func (m *blockingMachine) AttemptRead(t *rapid.T) {
@@ -107,6 +108,26 @@ func (m *blockingMachine) AttemptRead(t *rapid.T) {
 	}
 }
 
+// RepeatGet makes the attempts of one get share their blocks, with changes of the store between them.
+func (m *blockingMachine) RepeatGet(t *rapid.T) {
+	read := meta.Read{IsCacheOnly: true, Blocks: new(blockio.Set), Keys: [][]byte{keyGenerator.Draw(t, "key")}}
+	read.Blocks.RecordPrefetch(nil, 0, 1) // Only a first attempt looks at the cache.
+	for range 4 {
+		var actual rowList
+		at := m.drawReadTimestamp(t)
+		m.engine.remainingMoveCount = rapid.IntRange(0, 2).Draw(t, "moveCount")
+		if err := m.store.ReadKeys(&read, at, &actual); !errors.Is(err, ErrNotCached) {
+			testkit.RequireNoError(t, err)
+			requireRows(t, actual, m.committed.readKey(read.Keys[0], at))
+		}
+		if read.Blocks.Bookmark.Index > 0 {
+			*m.bookmarkCount++
+		}
+		changes := []func(*rapid.T){func(*rapid.T) {}, m.WriteKeys, m.Flush, m.CollectGarbage}
+		changes[rapid.IntRange(0, len(changes)-1).Draw(t, "change")](t)
+	}
+}
+
 // AttemptReads makes attempts more frequent than the many other actions.
 func (m *blockingMachine) AttemptReads(t *rapid.T) {
 	m.Flush(t)
@@ -116,23 +137,24 @@ func (m *blockingMachine) AttemptReads(t *rapid.T) {
 }
 
 func TestBlockedAttemptsChangeNoAnswer(t *testing.T) {
-	var blockedCount, answeredCount int
+	var blockedCount, answeredCount, bookmarkCount int
 	rapid.Check(t, func(t *rapid.T) {
 		storage := &blockingEngine{Engine: memengine.New()}
 		cacheBytes := rapid.SampledFrom([]int64{4 << 10, 32 << 10, 1 << 20}).Draw(t, "cacheBytes")
 		// Without its background tasks, the cache gets only what the reads themselves load.
 		store, err := NewCachedStore(openVersions(t, storage), cacheBytes, func(func()) {})
 		testkit.RequireNoError(t, err)
-		machine := &blockingMachine{newStoreMachine(store), storage, &blockedCount, &answeredCount}
+		machine := &blockingMachine{newStoreMachine(store), storage, &blockedCount, &answeredCount, &bookmarkCount}
 		for range 3 {
 			t.Repeat(map[string]func(*rapid.T){
 				"WriteKeys": machine.WriteKeys, "OverwriteKey": machine.OverwriteKey, "CollectGarbage": machine.CollectGarbage,
 				"Get": machine.Get, "Scan": machine.Scan, "AttemptRead": machine.AttemptRead, "AttemptReads": machine.AttemptReads,
+				"RepeatGet": machine.RepeatGet,
 			})
 		}
 		machine.checkAllKeys(t)
 	})
-	if blockedCount == 0 || answeredCount == 0 {
-		t.Errorf("%d attempts have blocked and %d have read the engine, expected some of each", blockedCount, answeredCount)
+	if blockedCount == 0 || answeredCount == 0 || bookmarkCount == 0 {
+		t.Errorf("%d attempts have blocked, %d have read the engine and %d have passed a sorted run, expected some of each", blockedCount, answeredCount, bookmarkCount)
 	}
 }

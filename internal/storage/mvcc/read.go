@@ -35,10 +35,13 @@ func (s *Store) ReadKeys(read *meta.Read, at hlc.Timestamp, rows meta.RowWriter)
 
 // getKeys reads from the cache what it can, and loads the rest. Up to readAheadCount misses have their neighbours loaded too.
 func (s *Store) getKeys(keys [][]byte, at hlc.Timestamp, rows meta.RowWriter, readAheadCount int, blocks *blockio.Set) error {
-	loader := rowLoader{store: s, at: max(at, 0), blocks: blocks}
+	loader := rowLoader{store: s, at: max(at, 0), blocks: blocks, hasOneKey: len(keys) == 1}
 	for groupLength := rowcache.MaxLookupCount; len(keys) > 0 && loader.err == nil; {
 		group := keys[:min(len(keys), groupLength)]
-		cachedCount := s.getCachedPrefix(group, loader.at, rows)
+		cachedCount := 0
+		if !loader.hasOneKey || blocks.IsFirstAttempt() { // Otherwise the key has just missed, and its block is loaded.
+			cachedCount = s.getCachedPrefix(group, loader.at, rows)
+		}
 		if keys = keys[cachedCount:]; cachedCount == len(group) {
 			groupLength = min(2*groupLength, rowcache.MaxLookupCount)
 			continue
@@ -112,6 +115,8 @@ type rowLoader struct {
 	store  *Store
 	at     hlc.Timestamp
 	blocks *blockio.Set
+	// hasOneKey is true if all attempts of the read look up the same key, and no other.
+	hasOneKey bool
 	// isBlocked is true once a key has needed the disk, in an attempt that may not wait.
 	isBlocked bool
 	// The first miss acquires rows, if there is a cache, and then opens cursor.
@@ -146,7 +151,11 @@ func (l *rowLoader) loadVersion(key []byte) history.Version {
 
 func (l *rowLoader) lookUpVersion(key []byte) history.Version {
 	cache := l.store.cache
-	l.cursor.PrepareLookup(key)
+	if l.hasOneKey && l.blocks != nil {
+		l.cursor.PrepareOnlyLookup(key, &l.blocks.Bookmark)
+	} else {
+		l.cursor.PrepareLookup(key)
+	}
 	// The cache would not keep a version that was overwritten long ago, so such a read seeks it directly.
 	if cache != nil && l.seekCacheableRow(key) {
 		l.rows.Clear()
@@ -170,7 +179,7 @@ func (l *rowLoader) seekCacheableRow(key []byte) bool {
 	if l.cursor.IsProbablyWrittenAfter(key, maxTimestamp) {
 		return false
 	}
-	return !l.cursor.SeekVersion(key, hlc.MaxTimestamp) || l.cursor.Timestamp <= maxTimestamp
+	return !l.cursor.SeekNewest(key) || l.cursor.Timestamp <= maxTimestamp
 }
 
 func (l *rowLoader) closeLoader() error {
