@@ -18,9 +18,9 @@ type kernelDevice struct {
 	// signals is an eventfd. It is never read, because Go's poller is edge-triggered.
 	signals         *os.File
 	eventDescriptor int
-	events          [capacity]aio.Event
+	events          [maxSubmittedCount]aio.Event
 	// These describe the next submission.
-	requests    [capacity]aio.Request
+	requests    [maxSubmittedCount]aio.Request
 	batch       []*aio.Request
 	lockedFiles []File
 }
@@ -31,7 +31,7 @@ func openKernelDevice() (device, error) {
 		return nil, err
 	}
 	d := &kernelDevice{signals: os.NewFile(uintptr(eventDescriptor), "block completions"), eventDescriptor: eventDescriptor}
-	if d.context, err = aio.NewContext(capacity); err != nil {
+	if d.context, err = aio.NewContext(maxSubmittedCount); err != nil {
 		return nil, cmp.Or(err, d.signals.Close())
 	}
 	return d, nil
@@ -43,7 +43,7 @@ func (d *kernelDevice) tryPrepareRead(slot int, e *extent) bool {
 	if !isLocked {
 		return false
 	}
-	request := &d.requests[slot]
+	request := &d.requests[len(d.batch)]
 	*request = aio.NewRequest(aio.OperationRead, descriptor, e.sectors, int64(e.start))
 	if request.Tag, request.Flags = uint64(slot), unix.RWF_NOWAIT; e.set.isUrgent {
 		request.SignalCompletion(d.eventDescriptor)

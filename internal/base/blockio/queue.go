@@ -1,14 +1,18 @@
 package blockio
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
 const (
-	// No set is added while maxPendingCount blocks are being loaded, or while all sets hold maxQueueBytes.
-	maxPendingCount, maxQueueBytes = 128, 16 << 20
+	// The kernel gets maxSubmittedCount blocks at a time, which is half of a device's usual queue. The others wait here.
+	maxSubmittedCount, retryInterval = 128, time.Millisecond
+	// No set is added while maxPendingCount blocks are pending, while all sets hold maxQueueBytes, or once a block has waited
+	// for maxQueueDelay. So a burst takes no threads, and a disk that is too slow is left to the caller's admission.
+	maxPendingCount, maxQueueBytes, maxQueueDelay = 1024, 16 << 20, 20 * time.Millisecond
 	// capacity is the most blocks that can be pending.
 	capacity = maxPendingCount + maxSetExtentCount
 	// A submission costs about as much as four of its blocks. So one of fewer than minBatchLength blocks,
@@ -51,6 +55,8 @@ type Queue struct {
 	// pendingCount counts the occupied slots and the prefetched sets. It changes under mutex.
 	pendingCount, usedBytes atomic.Int64
 	loadedCount             atomic.Uint64
+	// isDelayed is true if the oldest unsubmitted block had waited for maxQueueDelay at the last Submit.
+	isDelayed atomic.Bool
 	// isClosed is also true if the system lacks asynchronous I/O.
 	isClosed atomic.Bool
 
@@ -60,9 +66,9 @@ type Queue struct {
 	extents   [capacity]*extent
 	freeSlots []int
 	// unsubmitted lists slots. hasUrgent describes them, and isSlow the last submission.
-	unsubmitted                     []int
-	hasUrgent, isSlow, isSubmitting bool
-	submittedAt                     time.Time
+	unsubmitted                                       []int
+	hasUrgent, isSlow, isSubmitting, isRetryScheduled bool
+	submittedAt                                       time.Time
 	// confirmedAt is when the set of the last successful read was added.
 	confirmedAt time.Time
 	// prefetched lists the sets that wait only for the page cache, from the oldest.
@@ -74,7 +80,9 @@ type Queue struct {
 
 // HasCapacity reports whether Add would probably succeed.
 func (q *Queue) HasCapacity() bool {
-	return hasAsynchronousIO && !q.isClosed.Load() && q.pendingCount.Load() < maxPendingCount && q.usedBytes.Load() < maxQueueBytes
+	count := q.pendingCount.Load()
+	hasSlot := count < maxSubmittedCount || count < maxPendingCount && !q.isDelayed.Load()
+	return hasAsynchronousIO && hasSlot && !q.isClosed.Load() && q.usedBytes.Load() < maxQueueBytes
 }
 
 // Add queues the blocks that the last attempt has requested. If it returns false, the next attempt has to wait.
@@ -127,10 +135,7 @@ func (q *Queue) tryOpenLocked() bool {
 	for slot := range capacity {
 		q.freeSlots = append(q.freeSlots, slot)
 	}
-	go opened.waitForSignals(func() {
-		q.TakeCompletions()
-		q.submitBatch(true)
-	})
+	go opened.waitForSignals(q.continueLoads)
 	return true
 }
 
@@ -144,6 +149,8 @@ func (q *Queue) Submit() {
 func (q *Queue) submitBatch(mayWait bool) {
 	q.mutex.Lock()
 	defer q.unlockAndNotify()
+	q.isDelayed.Store(len(q.unsubmitted) > 0 && time.Since(q.extents[q.unsubmitted[0]].set.addedAt) >= maxQueueDelay)
+	defer q.scheduleRetryLocked()
 	if q.isSubmitting || !q.isBatchDueLocked() {
 		return
 	}
@@ -151,12 +158,14 @@ func (q *Queue) submitBatch(mayWait bool) {
 		q.device.sendSignal()
 		return
 	}
-	for _, slot := range q.unsubmitted {
+	count := q.countSubmittableLocked()
+	for _, slot := range q.unsubmitted[:count] {
 		if !q.device.tryPrepareRead(slot, q.extents[slot]) {
 			q.finishReadLocked(slot, -1)
 		}
 	}
-	q.unsubmitted, q.isSubmitting, q.hasUrgent, q.submittedAt = q.unsubmitted[:0], true, false, time.Now()
+	q.unsubmitted = slices.Delete(q.unsubmitted, 0, count)
+	q.isSubmitting, q.hasUrgent, q.submittedAt = true, q.hasUrgent && len(q.unsubmitted) > 0, time.Now()
 	isResponsive := !q.isSlow && q.submittedAt.Sub(q.confirmedAt) < maxResponsiveAge
 	q.mutex.Unlock()
 	failedSlots := q.device.submitReads(isResponsive)
@@ -164,13 +173,38 @@ func (q *Queue) submitBatch(mayWait bool) {
 	for _, slot := range failedSlots {
 		q.finishReadLocked(slot, -1)
 	}
-	if q.isSubmitting, q.isSlow = false, time.Since(q.submittedAt) >= slowSubmitDuration; q.hasUrgent {
+	if q.isSubmitting, q.isSlow = false, time.Since(q.submittedAt) >= slowSubmitDuration; q.hasUrgent && q.countSubmittableLocked() > 0 {
 		q.device.sendSignal() // Their callers have found this submission in progress.
 	}
 }
 
+// scheduleRetryLocked keeps urgent blocks from depending on the callers whose reads fill the kernel's queue, and signal nothing.
+func (q *Queue) scheduleRetryLocked() {
+	if q.hasUrgent && !q.isRetryScheduled && q.countSubmittableLocked() == 0 {
+		q.isRetryScheduled = true
+		time.AfterFunc(retryInterval, func() {
+			q.mutex.Lock()
+			q.isRetryScheduled = false
+			q.mutex.Unlock()
+			q.continueLoads()
+		})
+	}
+}
+
+func (q *Queue) continueLoads() {
+	q.TakeCompletions()
+	q.submitBatch(true)
+}
+
+func (q *Queue) countSubmittedLocked() int { return capacity - len(q.freeSlots) - len(q.unsubmitted) }
+
+// countSubmittableLocked returns the number of blocks that the next submission takes.
+func (q *Queue) countSubmittableLocked() int {
+	return min(len(q.unsubmitted), maxSubmittedCount-q.countSubmittedLocked())
+}
+
 func (q *Queue) isBatchDueLocked() bool {
-	count := len(q.unsubmitted)
+	count := q.countSubmittableLocked()
 	return count > 0 && (q.hasUrgent || count >= minBatchLength || time.Since(q.submittedAt) >= minSubmitInterval)
 }
 
@@ -185,7 +219,7 @@ func (q *Queue) TakeCompletions() {
 		q.countCompletionLocked(q.prefetched[0])
 		q.prefetched[0], q.prefetched = nil, q.prefetched[1:]
 	}
-	if q.device != nil && len(q.freeSlots)+len(q.unsubmitted) < capacity {
+	if q.device != nil && q.countSubmittedLocked() > 0 {
 		q.device.takeResults(q.reportResult)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -167,26 +168,76 @@ func TestQueueBoundsTheLoadsOfASetAndItsPendingBlocks(t *testing.T) {
 	}
 	set.Release()
 
-	sets, waiter := make([]Set, 3), make(channelWaiter, 3)
-	for index, requestCount := range []int{maxPendingCount - 1, 2 * maxSetExtentCount, 1} {
-		for range requestCount {
+	// The first set is one block short, so the last that is taken exceeds maxPendingCount.
+	const takenCount = maxPendingCount/maxSetExtentCount + 1
+	sets, waiter := make([]Set, takenCount+1), make(channelWaiter, takenCount+1)
+	for index := range sets {
+		for range min(maxSetExtentCount-1+index, 2*maxSetExtentCount) {
 			sets[index].RequestBytes(file, 0, 1, sectorBytes)
 		}
-		if isAdded := queue.Add(&sets[index], waiter, true); isAdded != (index < 2) {
+		if isAdded := queue.Add(&sets[index], waiter, true); isAdded != (index < takenCount) {
 			t.Fatalf("Add of set %d returns %t", index, isAdded)
 		}
 	}
 	// A closed queue finishes what it has.
 	queue.Close()
 	queue.Submit()
-	<-waiter
-	<-waiter
-	if queue.Add(&sets[2], waiter, true) {
+	for range takenCount {
+		<-waiter
+	}
+	if queue.Add(&sets[takenCount], waiter, true) {
 		t.Error("a closed queue takes a set")
 	}
 	for index := range sets {
 		sets[index].Release()
 	}
+}
+
+func TestUrgentSetIsLoadedBehindSetsThatNobodyPolls(t *testing.T) {
+	file, queue := createFile(t, 1), newQueue(t)
+	var polled, urgent Set
+	for range maxSubmittedCount {
+		polled.RequestBytes(file, 0, 1, sectorBytes)
+	}
+	waiter := make(channelWaiter, 1)
+	queue.Add(&polled, waiter, false)
+	queue.Submit()
+	if urgent.RequestBytes(file, 0, 1, sectorBytes); !loadSet(queue, &urgent, true) {
+		t.Error("the queue has refused the urgent set")
+	}
+	for len(waiter) == 0 {
+		queue.TakeCompletions()
+	}
+	polled.Release()
+	urgent.Release()
+}
+
+// hungDevice completes no read.
+type hungDevice struct {
+	device
+	preparedCount int
+}
+
+func (d *hungDevice) tryPrepareRead(int, *extent) bool { d.preparedCount++; return true }
+func (*hungDevice) submitReads(bool) []int             { return nil }
+func (*hungDevice) waitForSignals(func())              {}
+
+func TestHungDeviceGetsABoundedQueueWhichThenRefusesSets(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hung := &hungDevice{}
+		queue := &Queue{openDevice: func() (device, error) { return hung, nil }}
+		addedCount := 0
+		for ; queue.HasCapacity(); time.Sleep(maxQueueDelay / 10) {
+			set := new(Set)
+			if set.RequestBytes(&testFile{}, 0, 1, sectorBytes); queue.Add(set, nil, false) {
+				addedCount++
+			}
+			queue.Submit()
+		}
+		if hung.preparedCount != maxSubmittedCount || addedCount != maxSubmittedCount+11 {
+			t.Errorf("the device has %d of %d reads, expected %d, and 11 more in the queue", hung.preparedCount, addedCount, maxSubmittedCount)
+		}
+	})
 }
 
 func TestPrefetchedSetIsOnlyPolled(t *testing.T) {
