@@ -64,6 +64,8 @@ type connection struct {
 	hasSlowWrites atomic.Bool
 	// polledLoadCount counts the reads in the diskQueue whose completion signals nothing.
 	polledLoadCount atomic.Int32
+	// polledScansResumeAt is the hlc.Instant until which a loop makes no attempt of a scan.
+	polledScansResumeAt atomic.Int64
 
 	// scope is that of caller, for the goroutines that send replies.
 	scope atomic.Pointer[security.Scope]

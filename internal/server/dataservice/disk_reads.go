@@ -18,6 +18,8 @@ const (
 	minIdleDuration = 300 * time.Microsecond
 	// Many callers can send lone requests too, as through a gateway. So those get one key per inlineKeyInterval, which is about a tenth of the time.
 	inlineKeyInterval = 100 * time.Microsecond
+	// After an attempt of maxPolledScanDuration in a loop, workers take the connection's scans for slowScanPenaltyFactor times as long.
+	maxPolledScanDuration, slowScanPenaltyFactor, maxScanPenalty = time.Millisecond, 200, 10 * time.Second
 )
 
 // attemptLimiter bounds the uncached keys that a busy connection's goroutine looks up.
@@ -85,9 +87,24 @@ func (r *deferredRead) FinishLoad() {
 	if r.isPolled {
 		r.conn.polledLoadCount.Add(-1)
 	}
-	if r.request.IsScan {
-		r.queueAttempt()
-	} else {
+	if !r.request.IsScan {
 		r.conn.queueCompletion(r)
+	} else if r.isPolled && r.conn.service.config.Time.ReadMonotonic() >= hlc.Instant(r.conn.polledScansResumeAt.Load()) {
+		r.conn.queueCompletion(loadedScan{r})
+	} else {
+		r.queueAttempt()
+	}
+}
+
+// loadedScan is the completion of a scan whose next attempt a loop makes. A worker has made the first,
+// which may have to sort the write buffer.
+type loadedScan struct{ *deferredRead }
+
+func (s loadedScan) appendReply(replies *responder) {
+	clock, resumeAt := s.conn.service.config.Time, &s.conn.polledScansResumeAt
+	startedAt := clock.ReadMonotonic()
+	s.deferredRead.appendReply(replies)
+	if duration := clock.ReadMonotonic().Sub(startedAt); duration > maxPolledScanDuration {
+		resumeAt.Store(int64(startedAt.Add(min(slowScanPenaltyFactor*duration, maxScanPenalty))))
 	}
 }

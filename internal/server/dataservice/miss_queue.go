@@ -108,7 +108,7 @@ func (c *connection) serveMisses(queue *missQueue) {
 
 // serveMissGroup first makes the attempts that do not wait, and starts their loads together.
 func (c *connection) serveMissGroup(group []*deferredRead, cutoff hlc.Instant, replies *responder) {
-	service, keptCount := c.service, 0
+	service, keptCount, needsSubmit := c.service, 0, false
 	replies.mayReadDisk = false
 	for _, read := range group {
 		read.request.Blocks, read.outcome = &read.blocks, outcomeNotCached
@@ -116,7 +116,8 @@ func (c *connection) serveMissGroup(group []*deferredRead, cutoff hlc.Instant, r
 			read.outcome = replies.settleError(read.callID, &read.request, errMissesCongested)
 		} else if !read.mustWait && (service.diskQueue.HasCapacity() || !read.blocks.IsFirstAttempt()) {
 			if read.appendReply(replies); read.outcome == outcomeNotCached {
-				if isAdded, _ := read.tryLoad(); isAdded {
+				if isAdded, isUrgent := read.tryLoad(); isAdded {
+					needsSubmit = needsSubmit || isUrgent
 					continue
 				}
 			}
@@ -125,7 +126,9 @@ func (c *connection) serveMissGroup(group []*deferredRead, cutoff hlc.Instant, r
 			c.flushReplies(replies)
 		}
 	}
-	service.diskQueue.Submit()
+	if needsSubmit {
+		service.diskQueue.Submit()
+	}
 	replies.mayReadDisk = true
 	for _, read := range group[:keptCount] {
 		if read.outcome != outcomeNotCached {

@@ -54,6 +54,13 @@ func OpenCursor(view engine.Iterator, files []File) *Cursor {
 	return c
 }
 
+// ExpectRows precedes the first move of a scan that is repeated after each read from the disk. Its reads then
+// continue for a guess of what this sorted run has of rowCount rows, but not beyond Span.
+func (c *Cursor) ExpectRows(rowCount int) {
+	const bytesPerRow, maxBytes = 768, 32 << 10
+	c.keys.minReadBytes = uint64(min(rowCount*bytesPerRow, maxBytes))
+}
+
 // SetFiles directs the next seek to other files of the same view.
 func (c *Cursor) SetFiles(files []File) { c.files, c.fileIndex = files, -1 }
 

@@ -25,7 +25,9 @@ type streamReader struct {
 	blockIndex, nextOffset int
 	// seriesBytes is the size of the consecutive blocks that were read last. The last read has ended at readEnd.
 	seriesBytes, readEnd uint64
-	decompressed         []byte
+	// minReadBytes is how far even the first read continues.
+	minReadBytes uint64
+	decompressed []byte
 }
 
 // enterFile keeps seriesBytes, so that a long scan continues with large reads.
@@ -55,7 +57,7 @@ func (s *streamReader) loadBlock(index int) error {
 		s.seriesBytes, s.readEnd = 0, 0
 	}
 	if extent.End > s.readEnd {
-		s.readEnd = s.findReadAheadEnd(index, extent.Start+min(readAheadFactor*s.seriesBytes, maxReadAheadBytes))
+		s.readEnd = s.findReadAheadEnd(index, extent.Start+min(max(readAheadFactor*s.seriesBytes, s.minReadBytes), maxReadAheadBytes))
 	}
 	s.blockIndex, s.seriesBytes = index, s.seriesBytes+extent.End-extent.Start
 	return s.readBlock(extent)

@@ -50,6 +50,8 @@ type view struct {
 	// fileLookup, which is nil until it is needed, and fileCursors are the same for block files.
 	fileLookup  *blockfile.Cursor
 	fileCursors []*blockfile.Cursor
+	// expectedRowCount is that of the view's blockio.Set, or zero.
+	expectedRowCount int
 	// buffers holds the write buffers to release.
 	buffers []*bufferPair
 	err     error
@@ -131,7 +133,11 @@ type Cursor struct {
 }
 
 // SetBlocks is that of engine.Iterator.
-func (c *Cursor) SetBlocks(blocks *blockio.Set) { c.lookup.iterator.SetBlocks(blocks) }
+func (c *Cursor) SetBlocks(blocks *blockio.Set) {
+	if c.lookup.iterator.SetBlocks(blocks); blocks != nil {
+		c.expectedRowCount = blocks.ExpectedRowCount
+	}
+}
 
 // Err returns the error, if any, that ended the iteration.
 func (c *Cursor) Err() error { return c.err }

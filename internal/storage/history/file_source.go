@@ -54,6 +54,7 @@ type fileSource struct {
 func (v *view) openFileSource(files []blockfile.File, span meta.Span) *fileSource {
 	c := blockfile.OpenCursor(v.lookup.iterator, files)
 	c.MaxTimestamp, c.Span, v.fileCursors = v.maxReadTimestamp, span, append(v.fileCursors, c)
+	c.ExpectRows(v.expectedRowCount)
 	return &fileSource{view: v, cursor: c}
 }
 
