@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
 	"github.com/tidemark-db/tidemark/internal/net/faults"
+	"github.com/tidemark-db/tidemark/internal/net/tickloop"
 	"github.com/tidemark-db/tidemark/internal/net/transport"
 	"github.com/tidemark-db/tidemark/internal/server/admin"
 	"github.com/tidemark-db/tidemark/internal/server/backupservice"
@@ -35,6 +36,7 @@ type runningNode struct {
 	node                  *node.Node
 	storeLoop, systemLoop *eventloop.Loop
 	transport             *transport.Transport
+	socketLoops           tickloop.Pool
 	addresses             *addressBook
 	monitor               *monitor
 	cache                 *cacheKeeper
@@ -153,6 +155,7 @@ func (p *process) openNode(front *frontend, disks *storage, markers node.BootMar
 		TLS:               p.guard.NewPeerTLSConfig(),
 		RoundTrips:        p.config.RoundTrips,
 		Impairment:        p.getImpairment(),
+		Loops:             &r.socketLoops,
 		BacklogBytes:      p.memory.backlogBytes,
 		CatchUpBytes:      int(p.memory.retainedLogBytes),
 		IdleTimeout:       peerIdleTimeout,

@@ -56,7 +56,7 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 		ClusterID: clusterID, NodeID: r.id, Time: r.node.Clock,
 		Store:      &sampledStore{r.monitor.traffic.wrapStore(p.limiter.wrapStore(r.node.Store)), p.keyLoad},
 		Registerer: r.monitor.traffic.registry, WriteLatency: r.monitor.traffic.writeLatency, MaxPendingBytes: p.memory.clientBytes,
-		IsCold: r.monitor.isColdOrJustStarted, GetRestarts: getRestarts,
+		IsCold: r.monitor.isColdOrJustStarted, GetRestarts: getRestarts, Loops: &r.socketLoops,
 	})
 	r.node.Store.ObserveDegradedNodes(r.data.SetDegradedNodes)
 	p.registerPool(front.registry, "data", r.data.GetMemory())

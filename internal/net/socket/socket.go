@@ -180,9 +180,12 @@ func GetUnsentBytes(conn net.Conn) int64 { return getStatistics(conn).unsentByte
 // GetInputAge returns how long ago the kernel received conn's latest input, or zero if that is unknown.
 func GetInputAge(conn net.Conn) time.Duration { return getStatistics(conn).inputAge }
 
+// GetMinRoundTrip returns the shortest round trip that conn's TCP has measured, or zero if that is unknown.
+func GetMinRoundTrip(conn net.Conn) time.Duration { return getStatistics(conn).minRoundTrip }
+
 type tcpStatistics struct {
 	acknowledgedBytes, unsentBytes int64
-	inputAge                       time.Duration
+	inputAge, minRoundTrip         time.Duration
 	// age is the time since the handshake. It is known until the connection sends data.
 	age        time.Duration
 	isAgeKnown bool

@@ -56,6 +56,7 @@ func readStatistics(descriptor uintptr) tcpStatistics {
 	return tcpStatistics{
 		acknowledgedBytes: int64(info.Bytes_acked), unsentBytes: int64(info.Notsent_bytes), inputAge: time.Duration(info.Last_data_recv) * time.Millisecond,
 		age: time.Duration(info.Last_data_sent) * time.Millisecond, isAgeKnown: info.Data_segs_out == 0,
+		minRoundTrip: time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond, // Without a sample, Min_rtt is its maximum.
 	}
 }
 

@@ -46,17 +46,19 @@ type Handler interface {
 
 // Pool holds the loops of a server. Each has a goroutine only while it has members. It is safe for concurrent use.
 type Pool struct {
-	// FinishPass runs after a loop has served all its members.
-	FinishPass func()
 	// IsForced, for tests, makes each connection join after its first batch, and stay.
 	IsForced bool
 
 	memberCount atomic.Int64
+	finishPass  atomic.Pointer[func()]
 	meter       loadMeter
 	// mutex also guards the fields of loops and memberships.
 	mutex sync.Mutex
 	loops []*loop
 }
+
+// SetPassObserver makes each loop call finishPass after it has served all its members.
+func (p *Pool) SetPassObserver(finishPass func()) { p.finishPass.Store(&finishPass) }
 
 // GetMemberCount returns the number of connections that loops serve.
 func (p *Pool) GetMemberCount() int { return int(p.memberCount.Load()) }
@@ -164,7 +166,12 @@ func (p *Pool) tryJoin(member *membership) bool {
 		member.loop, p.loops = l, append(p.loops, l)
 		go ticks.runOnTicks(l.runPass)
 	}
-	member.loop.members = append(member.loop.members, member)
+	// Sparse members mostly wake another thread. If they are adjacent, they wake it once.
+	index := len(member.loop.members)
+	if member.role == roleSparse {
+		index = 0
+	}
+	member.loop.members = slices.Insert(member.loop.members, index, member)
 	p.countMember(member, 1)
 	return true
 }
@@ -203,7 +210,9 @@ func (l *loop) runPass() bool {
 	clear(l.pass)
 	l.stepCount++
 	mutex.Unlock()
-	l.pool.FinishPass()
+	if finishPass := l.pool.finishPass.Load(); finishPass != nil {
+		(*finishPass)()
+	}
 	mutex.Lock()
 	if l.recordPassLocked(readClock() - startedAt); len(l.members) == 0 {
 		l.dissolveLocked()

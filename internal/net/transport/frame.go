@@ -62,26 +62,38 @@ type frameReader struct {
 	// senderVersions is nil unless version frames may arrive, which set its Min.
 	senderVersions *clusterversion.Range
 	header         [frameHeaderBytes]byte
+	// receivedBytes counts what has arrived of header and payload, which is nil until the header is complete.
+	payload       []byte
+	receivedBytes int
 }
 
-// readFrame returns the next payload in a buffer of its own, or errVersionFrame, after which reading continues.
+// fillBuffer reads the rest of buffer, which starts at offset in its frame.
+func (r *frameReader) fillBuffer(buffer []byte, offset int) error {
+	size, err := io.ReadFull(r.reader, buffer[min(r.receivedBytes-offset, len(buffer)):])
+	r.receivedBytes += size
+	return err
+}
+
+// readFrame returns the next payload in a buffer of its own. After errVersionFrame and socket.ErrNoInput, reading continues.
 func (r *frameReader) readFrame() ([]byte, error) {
-	if _, err := io.ReadFull(r.reader, r.header[:]); err != nil {
+	if err := r.fillBuffer(r.header[:], 0); err != nil {
 		return nil, err
 	}
 	size, expected := binary.LittleEndian.Uint32(r.header[:]), binary.LittleEndian.Uint32(r.header[4:])
-	if size > r.limitBytes {
+	switch {
+	case size > r.limitBytes:
 		return nil, fmt.Errorf("%w: length %d exceeds %d bytes", errCorruptFrame, size, r.limitBytes)
+	case r.payload != nil:
+	case r.isPooled:
+		r.payload = bufferpool.TakeBuffer(int(size))[:size]
+	default:
+		r.payload = make([]byte, size)
 	}
-	var payload []byte
-	if r.isPooled {
-		payload = bufferpool.TakeBuffer(int(size))[:size]
-	} else {
-		payload = make([]byte, size)
-	}
-	if _, err := io.ReadFull(r.reader, payload); err != nil {
+	payload := r.payload
+	if err := r.fillBuffer(payload, frameHeaderBytes); err != nil {
 		return nil, err
 	}
+	r.payload, r.receivedBytes = nil, 0
 	if actual := crc32.Checksum(payload, checksumTable); actual == ^expected && r.senderVersions != nil {
 		r.senderVersions.Min = wire.ReadInt[clusterversion.Version](wire.NewDecoder(payload))
 		return nil, errVersionFrame

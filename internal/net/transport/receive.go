@@ -4,11 +4,12 @@ import (
 	"bufio"
 	"errors"
 	"net"
+	"sync"
 
-	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/net/socket"
+	"github.com/tidemark-db/tidemark/internal/net/tickloop"
 )
 
 const (
@@ -59,7 +60,7 @@ func (t *Transport) ServeConnection(conn net.Conn) net.Conn {
 	}
 	index, _ := findLinkIndex(h.channel)
 	defer from.removeIncoming(index, conn)
-	if err := t.receiveFrames(conn, from, index.getChannel(), h.versions); errors.Is(err, errCorruptFrame) {
+	if err := t.receiveFrames(conn, from, index.getChannel(), h); errors.Is(err, errCorruptFrame) {
 		t.config.Logger.Warn("closing peer connection", "peer", from.id, "channel", index.getChannel().String(), "error", err)
 	}
 	_ = conn.Close()
@@ -75,12 +76,9 @@ func (t *Transport) admitConnection(h hello, conn net.Conn) error {
 	return err
 }
 
-// receiveFrames stops reading while the channel's event loop is behind, and TCP then holds back the sender.
-// It posts a marker after each window of messages, and first waits for the previous marker to run.
-func (t *Transport) receiveFrames(conn net.Conn, from *peer, channel meta.Channel, versions clusterversion.Range) error {
-	receiver := t.receivers[channel]
-	pendingMarker := make(chan struct{}, 1)
-	windowBytes := 0
+// receiveFrames returns the error that has ended the connection.
+func (t *Transport) receiveFrames(conn net.Conn, from *peer, channel meta.Channel, h hello) error {
+	in := &incomingLink{transport: t, from: from, channel: channel, versions: h.versions, pendingMarker: make(chan struct{}, 1)}
 	var unbatched *socket.Conn
 	bufferBytes := readBufferBytes
 	if channel == meta.ChannelSystemRequest {
@@ -88,35 +86,21 @@ func (t *Transport) receiveFrames(conn net.Conn, from *peer, channel meta.Channe
 		t.systemRequesterCount.Add(1)
 		defer t.systemRequesterCount.Add(-1)
 	}
-	reader := frameReader{reader: bufio.NewReaderSize(conn, bufferBytes), limitBytes: maxPayloadBytes, isPooled: channel == meta.ChannelRaft}
-	reader.senderVersions = &versions
-	for {
+	input := bufio.NewReaderSize(conn, bufferBytes)
+	in.reader = frameReader{reader: input, limitBytes: maxPayloadBytes, isPooled: channel == meta.ChannelRaft, senderVersions: &in.versions}
+	var polling *tickloop.Conn
+	roundTrip := socket.GetMinRoundTrip(conn) + t.config.RoundTrips.GetDuration(t.config.Region, h.endpoint.region)
+	if t.config.Loops != nil && channel == meta.ChannelRaft && roundTrip >= tickloop.SlowRequestDuration {
+		polling = t.config.Loops.NewConn(conn, new(sync.Mutex), in) // Nothing writes to conn.
+	}
+	for in.err == nil {
 		if unbatched != nil && t.systemRequesterCount.Load() >= minBatchedCount {
 			unbatched.MoveToPoller(&t.poller)
 			unbatched = nil
 		}
-		payload, err := reader.readFrame()
-		if errors.Is(err, errVersionFrame) {
-			continue
-		} else if err != nil {
-			return err
-		}
-		if from.isIncomingBlocked.Load() {
-			continue
-		}
-		if err := t.config.Versions.AdmitSender(versions); err != nil {
-			return err
-		}
-		windowBytes += len(payload) + messageOverheadBytes
-		receiver.Deliver(from.id, channel, payload)
-		if windowBytes >= receiveWindowBytes {
-			select {
-			case pendingMarker <- struct{}{}:
-			case <-t.ctx.Done():
-				return t.ctx.Err()
-			}
-			receiver.Executor.Post(func() { <-pendingMarker })
-			windowBytes = 0
+		if in.err = in.receiveNext(); in.err == nil && polling != nil && input.Buffered() == 0 {
+			polling.FinishBatch(in.endBatch())
 		}
 	}
+	return in.err
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/net/socket"
+	"github.com/tidemark-db/tidemark/internal/net/tickloop"
 )
 
 // Config describes the local node and the transport's limits.
@@ -37,6 +38,8 @@ type Config struct {
 	RoundTrips socket.RoundTrips
 	// Impairment applies to the connections that this node opens. It is nil without fault injection.
 	Impairment socket.Impairment
+	// Loops, unless nil, may poll the replication from distant peers.
+	Loops *tickloop.Pool
 	// BacklogBytes bounds the unsent bytes of each (peer, channel) pair. One message may exceed it.
 	BacklogBytes int
 	// CatchUpBytes extends BacklogBytes for the ChannelRaft of one peer at a time. A follower that returns is sent all the entries

@@ -46,7 +46,7 @@ func registerDiskMetrics(registerer prometheus.Registerer, queue *blockio.Queue)
 func registerLoopMetrics(registerer prometheus.Registerer, loops *tickloop.Pool) {
 	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tidemark_polled_connections",
-		Help: "Busy client connections that are served once a millisecond, to save CPU time.",
+		Help: "Busy connections of clients and distant nodes that are served once a millisecond, to save CPU time.",
 	}, func() float64 { return float64(loops.GetMemberCount()) })
 }
 

@@ -50,6 +50,8 @@ type Config struct {
 	IsCold func() bool
 	// GetRestarts, unless nil, returns the restarts in the node's view.
 	GetRestarts func() hlc.Restarts
+	// Loops polls the busy connections. If it is nil, the service has its own.
+	Loops *tickloop.Pool
 	// Registerer receives the counters of reads and of transaction steps. It may be nil.
 	Registerer prometheus.Registerer
 	// WriteLatency observes the seconds that each committed write has spent in the store. It may be nil.
@@ -77,7 +79,7 @@ type Service struct {
 	largeReads       *flowcontrol.Scheduler
 	diskReadTokens   chan struct{}
 	diskQueue        blockio.Queue
-	loops            tickloop.Pool
+	loops            *tickloop.Pool
 	// deferredGetTokens bounds the workers of InlineGetters, which may wait for their clients.
 	deferredGetTokens *semaphore.Weighted
 	missWorkers       workerPool
@@ -108,9 +110,10 @@ func New(config Config) *Service {
 		connections:       map[*connection]struct{}{},
 		drained:           make(chan struct{}),
 	}
-	s.loops.FinishPass = s.diskQueue.Submit
+	s.loops = cmp.Or(config.Loops, new(tickloop.Pool))
+	s.loops.SetPassObserver(s.diskQueue.Submit)
 	registerDiskMetrics(config.Registerer, &s.diskQueue)
-	registerLoopMetrics(config.Registerer, &s.loops)
+	registerLoopMetrics(config.Registerer, s.loops)
 	s.missWorkers = workerPool{tasks: make(chan func()), stopped: s.drained}
 	s.inlineMemory = s.memory.NewShare().NewReservation()
 	s.backgroundReader.store = config.Store
