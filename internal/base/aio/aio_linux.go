@@ -73,17 +73,6 @@ func NewContext(capacity int) (c Context, err error) {
 func (c Context) Submit(requests []*Request) (int, error) {
 	// A frozen file system or a full request queue blocks this call, so the scheduler must be able to take its processor.
 	count, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, uintptr(c), uintptr(len(requests)), uintptr(unsafe.Pointer(&requests[0])))
-	return convertSubmitResult(count, errno)
-}
-
-// SubmitKeepingProcessor is Submit for a device that is known to respond. It does not wake the runtime's monitor thread,
-// which costs as much as the call. If it blocks nevertheless, so does the next garbage collection.
-func (c Context) SubmitKeepingProcessor(requests []*Request) (int, error) {
-	count, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, uintptr(c), uintptr(len(requests)), uintptr(unsafe.Pointer(&requests[0])))
-	return convertSubmitResult(count, errno)
-}
-
-func convertSubmitResult(count uintptr, errno unix.Errno) (int, error) {
 	if errno != 0 {
 		return 0, os.NewSyscallError("io_submit", errno)
 	}

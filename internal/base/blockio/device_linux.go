@@ -52,13 +52,9 @@ func (d *kernelDevice) tryPrepareRead(slot int, e *extent) bool {
 	return true
 }
 
-func (d *kernelDevice) submitReads(isResponsive bool) (failedSlots []int) {
-	submit := d.context.Submit
-	if isResponsive {
-		submit = d.context.SubmitKeepingProcessor
-	}
+func (d *kernelDevice) submitReads() (failedSlots []int) {
 	for remaining := d.batch; len(remaining) > 0; {
-		count, err := submit(remaining)
+		count, err := d.context.Submit(remaining)
 		if err != nil {
 			failedSlots, count = append(failedSlots, int(remaining[0].Tag)), 1
 		}

@@ -20,8 +20,6 @@ const (
 	minBatchLength, minSubmitInterval = 8, 500 * time.Microsecond
 	// After a submission of slowSubmitDuration, the device is probably congested, and no caller risks the next.
 	slowSubmitDuration = time.Millisecond
-	// The device counts as responsive if it has completed a read that was added within maxResponsiveAge.
-	maxResponsiveAge = 5 * time.Millisecond
 	// prefetchDuration is about the time that a read into the page cache takes. Its end is not signalled.
 	prefetchDuration = 400 * time.Microsecond
 )
@@ -38,7 +36,7 @@ type device interface {
 	// tryPrepareRead adds a read to the next submitReads.
 	tryPrepareRead(slot int, e *extent) bool
 	// submitReads returns the slots whose reads it could not start. Only takeResults and sendSignal run concurrently with it.
-	submitReads(isResponsive bool) (failedSlots []int)
+	submitReads() (failedSlots []int)
 	// takeResults reports completed reads without waiting. A negative sizeBytes is an error.
 	takeResults(report func(slot, sizeBytes int))
 	// waitForSignals calls handle after the completion of an urgent read and after sendSignal, until closeDevice.
@@ -69,8 +67,6 @@ type Queue struct {
 	unsubmitted                                       []int
 	hasUrgent, isSlow, isSubmitting, isRetryScheduled bool
 	submittedAt                                       time.Time
-	// confirmedAt is when the set of the last successful read was added.
-	confirmedAt time.Time
 	// prefetched lists the sets that wait only for the page cache, from the oldest.
 	prefetched []*Set
 	// finished lists the waiters that unlockAndNotify calls.
@@ -166,9 +162,8 @@ func (q *Queue) submitBatch(mayWait bool) {
 	}
 	q.unsubmitted = slices.Delete(q.unsubmitted, 0, count)
 	q.isSubmitting, q.hasUrgent, q.submittedAt = true, q.hasUrgent && len(q.unsubmitted) > 0, time.Now()
-	isResponsive := !q.isSlow && q.submittedAt.Sub(q.confirmedAt) < maxResponsiveAge
 	q.mutex.Unlock()
-	failedSlots := q.device.submitReads(isResponsive)
+	failedSlots := q.device.submitReads()
 	q.mutex.Lock()
 	for _, slot := range failedSlots {
 		q.finishReadLocked(slot, -1)
@@ -228,7 +223,7 @@ func (q *Queue) finishReadLocked(slot, sizeBytes int) {
 	e := q.extents[slot]
 	q.extents[slot], q.freeSlots = nil, append(q.freeSlots, slot)
 	if sizeBytes >= int(e.end-e.start) {
-		e.location, q.confirmedAt = LocationSet, e.set.addedAt
+		e.location = LocationSet
 		q.loadedCount.Add(1)
 	} else {
 		e.set.isFailed = true

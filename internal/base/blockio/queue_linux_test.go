@@ -219,7 +219,7 @@ type hungDevice struct {
 }
 
 func (d *hungDevice) tryPrepareRead(int, *extent) bool { d.preparedCount++; return true }
-func (*hungDevice) submitReads(bool) []int             { return nil }
+func (*hungDevice) submitReads() []int                 { return nil }
 func (*hungDevice) waitForSignals(func())              {}
 
 func TestHungDeviceGetsABoundedQueueWhichThenRefusesSets(t *testing.T) {
