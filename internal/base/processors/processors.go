@@ -55,6 +55,13 @@ func SetShrunk(isShrunk bool) {
 // goroutines never wait behind hundreds of runnable ones.
 func GetHalfCount() int { return (runtime.GOMAXPROCS(0) + 1) / 2 }
 
+// GetFullCount returns the number of processors that the process has unless it is shrunk.
+func GetFullCount() int {
+	state.Lock()
+	defer state.Unlock()
+	return max(state.fullCount, runtime.GOMAXPROCS(0))
+}
+
 // RunLongTask runs a task that may compute or stay in a system call for many milliseconds. On a shared processor, each request would
 // wait 10 to 20 ms for the runtime to take it back. A change of the count waits for a running collection and
 // stops the world, so short and urgent tasks must not use this.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -126,7 +127,7 @@ func (o *impairedOutput) deferClose() bool {
 	if len(o.chunks) == 0 {
 		return false
 	}
-	_ = o.socket.Conn.(*net.TCPConn).CloseRead()
+	_ = o.socket.raw.Control(func(descriptor uintptr) { _ = syscall.Shutdown(int(descriptor), syscall.SHUT_RD) })
 	_ = o.socket.SetWriteDeadline(time.Now().Add(lingerTimeout))
 	return true
 }

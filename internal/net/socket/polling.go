@@ -2,12 +2,8 @@ package socket
 
 import "net"
 
-const (
-	// maxPollBytes bounds the input that one poll of a socket returns.
-	maxPollBytes = 256 << 10
-	// Less input than pollingWakeBytes wakes no thread. For a larger value, Linux would resize the socket's buffer and its window.
-	pollingWakeBytes = 16 << 10
-)
+// maxPollBytes bounds the input that one poll of a socket returns.
+const maxPollBytes = 256 << 10
 
 // ErrNoInput ends a Read of a polled socket that would have to wait. It is temporary, so TLS keeps the part of a record that it has.
 var ErrNoInput net.Error = noInputError{}
@@ -18,33 +14,32 @@ func (noInputError) Error() string   { return "the polled socket has no input" }
 func (noInputError) Timeout() bool   { return false }
 func (noInputError) Temporary() bool { return true }
 
-// StartPolling makes reads return ErrNoInput instead of waiting, and keeps input from waking a thread. It returns false if
-// the system cannot do that. No read or write may be in progress. Until StopPolling, a write calls onWait before it waits for the peer.
-//
-// The socket stays in Go's poller, so deadlines, writes and Close work as before.
-func (s *Conn) StartPolling(onWait func()) bool {
-	if s.impaired != nil && s.impaired.IsActive() || !s.trySetWakeThreshold(pollingWakeBytes) {
-		return false
-	}
-	s.isPolled, s.remainingPollBytes = true, 0
-	s.writer.onWait.Store(&onWait)
-	return true
+// StartPolling takes the socket out of Go's poller, clears its deadlines, and makes reads return ErrNoInput instead of waiting.
+// It returns false if that is not possible. No read may be in progress. Until StopPolling, onInterrupt is called by Close, by the setters
+// of deadlines, and with willWait before a write waits for the peer. Those all work as before.
+func (s *Conn) StartPolling(onInterrupt func(willWait bool)) bool {
+	s.writer.mutex.Lock()
+	defer s.writer.mutex.Unlock()
+	s.isPolled, s.remainingPollBytes = (s.impaired == nil || !s.impaired.IsActive()) && s.raw.detach(onInterrupt), 0
+	return s.isPolled
 }
 
 // StopPolling follows a successful StartPolling. No read may be in progress.
 func (s *Conn) StopPolling() {
 	s.isPolled = false
-	if s.writer.onWait.Store(nil); !s.trySetWakeThreshold(1) {
-		_ = s.closeSocket() // A read could wait forever.
+	s.raw.finishDetachment()
+}
+
+// BeginPoll lets the next reads take the input that has arrived. They make no system call
+// unless isReadable is true, nor after one has emptied the socket.
+func (s *Conn) BeginPoll(isReadable bool) {
+	if s.remainingPollBytes = 0; isReadable {
+		s.remainingPollBytes = maxPollBytes
 	}
 }
 
-// BeginPoll lets the next reads take the input that has arrived. After one has emptied the socket, the others make no system call.
-func (s *Conn) BeginPoll() { s.remainingPollBytes = maxPollBytes }
-
-func (s *Conn) trySetWakeThreshold(sizeBytes int) (isSet bool) {
-	return s.raw.Control(func(descriptor uintptr) { isSet = setWakeThreshold(descriptor, sizeBytes) == nil }) == nil && isSet
-}
+// Control is that of syscall.RawConn. From StartPolling to StopPolling, the descriptor stays the same.
+func (s *Conn) Control(use func(descriptor uintptr)) error { return s.raw.Control(use) }
 
 // readPolledLocked returns no bytes and no error at the end of the input.
 func (s *Conn) readPolledLocked(buffer []byte) (int, error) {

@@ -14,8 +14,9 @@ import (
 // The calls never block, and the hooks wake the runtime's monitor thread, which makes up a third of
 // the cost of a message to an idle process (journal/transport.md).
 type Conn struct {
+	// Conn is closed once the socket has left Go's poller, and then only knows its addresses.
 	net.Conn
-	raw            syscall.RawConn
+	raw            movableDescriptor
 	reader, writer socketCall
 	drain          drainTracker
 	// watchOnce adds the socket to watchedConns, unless it is closed.
@@ -38,14 +39,12 @@ type socketCall struct {
 	size     int
 	err      error
 	attempt  func(descriptor uintptr) (isFinished bool)
-	// onWait, unless nil, is called before each wait.
-	onWait atomic.Pointer[func()]
 }
 
 // New returns a connection that behaves like conn, with fewer thread wake-ups.
 func New(conn *net.TCPConn) *Conn {
 	s := &Conn{Conn: conn}
-	s.raw, _ = conn.SyscallConn() // It fails only for a nil connection.
+	s.raw.initializeDescriptor(conn)
 	s.reader.bindSystemCall(s.drain.readTracked)
 	s.writer.bindSystemCall(writeDescriptor)
 	return s
@@ -57,9 +56,6 @@ func (c *socketCall) bindSystemCall(call func(descriptor uintptr, data []byte) (
 			c.size, c.err = call(descriptor, c.data)
 		}
 		if c.err == syscall.EAGAIN { //nolint:errorlint // As above.
-			if onWait := c.onWait.Load(); onWait != nil && c.mustWait {
-				(*onWait)()
-			}
 			c.size, c.err = 0, nil
 			return !c.mustWait
 		}
@@ -155,7 +151,7 @@ func (s *Conn) Close() error {
 func (s *Conn) closeSocket() error {
 	s.watchOnce.Do(func() {})
 	watchedConns.Delete(s)
-	err := s.Conn.Close()
+	err := s.raw.closeDescriptor()
 	if batched := s.batched.Load(); batched != nil {
 		return (*batched).Close()
 	}

@@ -18,11 +18,6 @@ func SetAcknowledgementTimeout(raw syscall.RawConn, timeout time.Duration) error
 	return errors.Join(err, optionErr)
 }
 
-// setWakeThreshold sets the size of the input from which epoll reports a socket. A read that does not wait still returns less.
-func setWakeThreshold(descriptor uintptr, sizeBytes int) error {
-	return unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVLOWAT, sizeBytes)
-}
-
 func readDescriptor(descriptor uintptr, buffer []byte) (int, error) {
 	return callRaw(unix.SYS_READ, descriptor, buffer)
 }

@@ -3,7 +3,6 @@
 package socket
 
 import (
-	"errors"
 	"syscall"
 	"time"
 
@@ -13,9 +12,6 @@ import (
 // SetAcknowledgementTimeout does nothing where TCP_USER_TIMEOUT is missing. A connection
 // through a silent partition then recovers with TCP's own retransmissions.
 func SetAcknowledgementTimeout(syscall.RawConn, time.Duration) error { return nil }
-
-// setWakeThreshold fails, because on other systems SO_RCVLOWAT also holds back the reads that do not wait.
-func setWakeThreshold(uintptr, int) error { return errors.ErrUnsupported }
 
 func readDescriptor(descriptor uintptr, buffer []byte) (int, error) {
 	return syscall.Read(int(descriptor), buffer)

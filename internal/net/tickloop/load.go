@@ -6,12 +6,13 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/cputime"
+	"github.com/tidemark-db/tidemark/internal/base/processors"
 )
 
 // processLoad is what a policy knows of the process and of its other connections.
 type processLoad struct {
-	// cores is the CPU time per second.
-	cores float64
+	// cores is the CPU time per second, and saturation is that per processor.
+	cores, saturation float64
 	// sparseRate is in batches per second, of the connections that could be sparse members.
 	sparseRate     float64
 	hasDenseMember bool
@@ -35,7 +36,7 @@ func (m *loadMeter) updateLoad(now time.Duration, sparseBatchCount int) processL
 	if m.sparseBatchCount += sparseBatchCount; now-m.startedAt >= checkWindow {
 		cpuTime, seconds := cputime.ReadTotal(), (now - m.startedAt).Seconds()
 		cores := (cpuTime - m.startCPUTime).Seconds() / seconds
-		m.load = processLoad{cores: cores, sparseRate: float64(m.sparseBatchCount) / seconds}
+		m.load = processLoad{cores: cores, saturation: cores / float64(processors.GetFullCount()), sparseRate: float64(m.sparseBatchCount) / seconds}
 		m.startedAt, m.startCPUTime, m.sparseBatchCount = now, cpuTime, 0
 	}
 	m.load.hasDenseMember = m.denseMemberCount.Load() > 0

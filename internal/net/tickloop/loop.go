@@ -1,19 +1,14 @@
-// Package tickloop serves the busy connections of a loaded process from one goroutine, which polls them all once a millisecond.
-//
-// A wake-up costs as much as dozens of cached reads. A connection's own goroutine takes one per batch of requests, and more for
-// its disk reads and its other replies. A loop takes one per tick for all of that, and delays a request by half a tick on average.
-// So a connection joins only if that does not slow its callers (policy.go). Its goroutine waits meanwhile, and takes over again
-// for anything that has to wait. Without Linux, no connection joins. journal/tick-loop.md has the measurements.
 package tickloop
 
 import (
-	"net"
+	"cmp"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 	"github.com/tidemark-db/tidemark/internal/net/socket"
 )
 
@@ -25,40 +20,25 @@ const (
 	stallCheckInterval = 20 * time.Millisecond
 )
 
-// SlowRequestDuration is the time from which the delay of a tick does not matter to a request.
-const SlowRequestDuration = 16 * tickInterval
-
-// Batch counts the requests of one read, or of one tick.
-type Batch struct {
-	RequestCount int
-	// SlowCount of them will probably take SlowRequestDuration, as writes across regions do.
-	SlowCount int
-}
-
-// Handler is the server of a connection. Calls of its methods never overlap.
-type Handler interface {
-	// SetPolled follows each change between the connection's goroutine and a loop.
-	SetPolled(isPolled bool)
-	// ServeTick reads until socket.ErrNoInput, and writes the replies that are ready.
-	// It returns canContinue false if the connection's goroutine must take over.
-	ServeTick() (batch Batch, canContinue bool)
-}
-
-// Pool holds the loops of a server. Each has a goroutine only while it has members. It is safe for concurrent use.
+// Pool holds the loops of a process. Each has a goroutine only while it has members. It is safe for concurrent use.
 type Pool struct {
 	// IsForced, for tests, makes each connection join after its first batch, and stay.
 	IsForced bool
 
 	memberCount atomic.Int64
-	finishPass  atomic.Pointer[func()]
+	observer    atomic.Pointer[PassObserver]
 	meter       loadMeter
 	// mutex also guards the fields of loops and memberships.
-	mutex sync.Mutex
-	loops []*loop
+	mutex  sync.Mutex
+	loops  []*loop
+	lastID memberID
 }
 
-// SetPassObserver makes each loop call finishPass after it has served all its members.
-func (p *Pool) SetPassObserver(finishPass func()) { p.finishPass.Store(&finishPass) }
+// PassObserver has the functions that each loop calls before and after it serves its members.
+type PassObserver struct{ BeginPass, FinishPass func() }
+
+// SetPassObserver may be called while loops run.
+func (p *Pool) SetPassObserver(observer PassObserver) { p.observer.Store(&observer) }
 
 // GetMemberCount returns the number of connections that loops serve.
 func (p *Pool) GetMemberCount() int { return int(p.memberCount.Load()) }
@@ -69,75 +49,48 @@ func (p *Pool) countMember(member *membership, count int64) {
 	}
 }
 
-// Conn is a connection that may join a loop. Its methods belong to the connection's goroutine.
-type Conn struct {
-	pool      *Pool
-	handler   Handler
-	writeLock sync.Locker
-	// socket is nil for a stream without one.
-	socket *socket.Conn
-	policy policy
-}
-
-// NewConn takes the lock that is held during each write to stream.
-func (p *Pool) NewConn(stream net.Conn, writeLock sync.Locker, handler Handler) *Conn {
-	return &Conn{
-		pool: p, handler: handler, writeLock: writeLock, socket: socket.FindConn(stream),
-		policy: policy{updateLoad: p.meter.updateLoad},
-	}
-}
-
-// FinishBatch follows each batch of requests that the connection's goroutine has served.
-// If the connection joins a loop, it returns only when it has left again.
-func (c *Conn) FinishBatch(batch Batch) {
-	if !hasTicker || c.socket == nil || !c.policy.recordBatch(readClock(), batch) && !c.pool.IsForced {
-		return
-	}
-	member := &membership{conn: c, role: c.policy.role, ended: make(chan struct{})}
-	c.writeLock.Lock()
-	isPolled := c.socket.StartPolling(member.evictMember)
-	c.writeLock.Unlock()
-	if isPolled {
-		c.handler.SetPolled(true)
-		if c.pool.tryJoin(member) {
-			<-member.ended
-		}
-		c.socket.StopPolling()
-		c.handler.SetPolled(false)
-	}
-	c.policy.recordExit(readClock(), !isPolled || member.hasStalled.Load())
-}
+// memberID names a membership in the events of a poller. It wraps around long after its membership has ended.
+type memberID int32
 
 // membership is one period of a connection in a loop.
 type membership struct {
 	conn *Conn
-	role role
-	// hasStalled is true if the connection has made its loop wait, or would have.
-	hasStalled atomic.Bool
+	// socket and handler are those of conn, which is seldom in the processor's cache.
+	socket  *socket.Conn
+	handler Handler
+	id      memberID
+	role    role
+	// needsTick is set by RequestTick, and isEvicted by evictMember.
+	needsTick, isEvicted atomic.Bool
+	// isReadable and servedAt belong to the loop's goroutine.
+	isReadable bool
+	servedAt   time.Duration
 	// loop is nil before tryJoin, and once ended is closed.
 	loop  *loop
 	ended chan struct{}
 }
 
-// evictMember runs on any goroutine whose write is about to wait for the client. The loop may be that goroutine,
-// or be waiting for its lock.
-func (m *membership) evictMember() {
+// evictMember runs on any goroutine that closes the socket, or whose write is about to wait for the client.
+// The loop may be that goroutine, or be waiting for its lock.
+func (m *membership) evictMember(willWait bool) {
 	pool := m.conn.pool
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
-	if m.hasStalled.Store(true); m.loop == nil {
-		return
-	}
-	if m.loop.current == m {
-		m.loop.dissolveLocked()
-	} else {
+	switch m.isEvicted.Store(true); {
+	case m.loop == nil:
+	case m.loop.current != m:
 		m.loop.removeLocked(m)
+	case willWait:
+		m.loop.dissolveLocked()
 	}
 }
 
 type loop struct {
-	pool    *Pool
-	members []*membership
+	pool   *Pool
+	poller *poller
+	// members is in the order of a pass.
+	members     []*membership
+	membersByID map[memberID]*membership
 	// current is the member that is being served, or nil. Only the loop's goroutine removes that one.
 	current     *membership
 	isDissolved bool
@@ -145,35 +98,45 @@ type loop struct {
 	stepCount, checkedStepCount int
 	watchdog                    *time.Timer
 	meanPassDuration            time.Duration
-	// pass belongs to the loop's goroutine.
-	pass []*membership
+	// These belong to the loop's goroutine.
+	pass        []*membership
+	readableIDs []memberID
 }
 
 func (p *Pool) tryJoin(member *membership) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if member.hasStalled.Load() {
+	l := p.findLoopLocked()
+	if l == nil {
+		l = p.tryStartLoopLocked()
+	}
+	p.lastID++
+	var err error
+	if l == nil || member.isEvicted.Load() ||
+		cmp.Or(member.socket.Control(func(descriptor uintptr) { err = l.poller.addSocket(descriptor, p.lastID) }), err) != nil {
 		return false
 	}
-	if member.loop = p.findLoopLocked(); member.loop == nil {
-		ticks, err := newTicker()
-		if err != nil {
-			member.hasStalled.Store(true)
-			return false
-		}
-		l := &loop{pool: p, stepCount: 1}
-		l.watchdog = time.AfterFunc(stallCheckInterval, l.checkProgress)
-		member.loop, p.loops = l, append(p.loops, l)
-		go ticks.runOnTicks(l.runPass)
-	}
 	// Sparse members mostly wake another thread. If they are adjacent, they wake it once.
-	index := len(member.loop.members)
+	index := len(l.members)
 	if member.role == roleSparse {
 		index = 0
 	}
-	member.loop.members = slices.Insert(member.loop.members, index, member)
+	member.id, member.loop = p.lastID, l
+	l.members, l.membersByID[member.id] = slices.Insert(l.members, index, member), member
 	p.countMember(member, 1)
 	return true
+}
+
+// tryStartLoopLocked returns nil if the process has no free descriptor.
+func (p *Pool) tryStartLoopLocked() *loop {
+	sockets, err := newPoller()
+	if err != nil {
+		return nil
+	}
+	l := &loop{pool: p, poller: sockets, membersByID: map[memberID]*membership{}, stepCount: 1}
+	l.watchdog, p.loops = time.AfterFunc(stallCheckInterval, l.checkProgress), append(p.loops, l)
+	go sockets.runOnTicks(l.runPass)
+	return l
 }
 
 // findLoopLocked fills the oldest loops first, so that the others end when the load falls. It returns nil if a new one is needed.
@@ -191,39 +154,61 @@ func (p *Pool) canGrowLocked() bool { return len(p.loops) < runtime.GOMAXPROCS(0
 
 // runPass returns false once the loop has ended.
 func (l *loop) runPass() bool {
-	startedAt, mutex := readClock(), &l.pool.mutex
+	startedAt, mutex, observer := readClock(), &l.pool.mutex, l.pool.observer.Load()
+	if observer != nil {
+		observer.BeginPass()
+	}
+	l.readableIDs = l.poller.listReadable(l.readableIDs[:0], l.pool.GetMemberCount())
 	mutex.Lock()
-	defer mutex.Unlock()
-	l.pass = append(l.pass[:0], l.members...)
-	for _, member := range l.pass {
+	l.selectMembersLocked(startedAt)
+	for index, member := range l.pass {
 		if member.loop == nil {
 			continue
 		}
+		l.prefetchMembersLocked(l.pass[index+1:])
 		l.current, l.stepCount = member, l.stepCount+1
 		mutex.Unlock()
-		canStay := member.conn.serveTick(startedAt)
+		canStay := member.conn.serveTick(startedAt, member.isReadable)
 		mutex.Lock()
-		if l.current = nil; !canStay || l.isDissolved {
+		if l.current, member.isReadable = nil, false; !canStay || l.isDissolved || member.isEvicted.Load() {
 			l.removeLocked(member)
 		}
 	}
 	clear(l.pass)
 	l.stepCount++
-	mutex.Unlock()
-	if finishPass := l.pool.finishPass.Load(); finishPass != nil {
-		(*finishPass)()
+	if mutex.Unlock(); observer != nil {
+		observer.FinishPass()
 	}
 	mutex.Lock()
+	defer mutex.Unlock()
 	if l.recordPassLocked(readClock() - startedAt); len(l.members) == 0 {
 		l.dissolveLocked()
 	}
 	return !l.isDissolved
 }
 
-func (c *Conn) serveTick(now time.Duration) (canStay bool) {
-	c.socket.BeginPoll()
-	batch, canContinue := c.handler.ServeTick()
-	return canContinue && (c.pool.IsForced || c.policy.recordTick(now, batch))
+// selectMembersLocked fills pass. It includes an idle member once per rateWindow, so that its policy sees the time pass.
+func (l *loop) selectMembersLocked(now time.Duration) {
+	for _, id := range l.readableIDs {
+		if member := l.membersByID[id]; member != nil {
+			member.isReadable = true
+		}
+	}
+	l.pass = l.pass[:0]
+	for _, member := range l.members {
+		if member.needsTick.Load() && member.needsTick.Swap(false) || member.isReadable || now-member.servedAt >= rateWindow {
+			member.servedAt, l.pass = now, append(l.pass, member)
+		}
+	}
+}
+
+// prefetchMembersLocked hides the misses of the processor's cache, which take longer than a lone request's own work.
+func (l *loop) prefetchMembersLocked(following []*membership) {
+	if len(following) > 0 && following[0].loop != nil {
+		prefetch.LoadObject(following[0].conn)
+		prefetch.LoadObject(following[0].socket)
+		following[0].handler.PrefetchState()
+	}
 }
 
 func (l *loop) recordPassLocked(duration time.Duration) {
@@ -240,7 +225,9 @@ func (l *loop) checkProgress() {
 	l.pool.mutex.Lock()
 	defer l.pool.mutex.Unlock()
 	if l.stepCount == l.checkedStepCount {
-		l.dissolveLocked()
+		if l.dissolveLocked(); l.current != nil {
+			l.current.isEvicted.Store(true)
+		}
 	} else if l.checkedStepCount = l.stepCount; !l.isDissolved {
 		l.watchdog.Reset(stallCheckInterval)
 	}
@@ -258,11 +245,9 @@ func (l *loop) dissolveLocked() {
 }
 
 func (l *loop) removeLocked(member *membership) {
+	_ = member.socket.Control(l.poller.removeSocket) // The kernel removes a closed socket itself.
 	member.loop, l.members = nil, slices.DeleteFunc(l.members, func(other *membership) bool { return other == member })
+	delete(l.membersByID, member.id)
 	l.pool.countMember(member, -1)
 	close(member.ended)
 }
-
-var processStart = time.Now()
-
-func readClock() time.Duration { return time.Since(processStart) }

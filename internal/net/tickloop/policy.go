@@ -29,13 +29,13 @@ const (
 	// It ends after minTrialDuration if the rate has halved.
 	minRateFraction, minTrialDuration = 0.9, 8 * time.Millisecond
 
-	// The wake-ups of a sparse connection cost more than a read per tick if it has a batch every maxSparseInterval. It has too few
-	// requests for a trial. Instead minSlowFraction of them must be slow, or most of its batches must follow a pause of minPause.
-	maxSparseInterval, minSlowFraction, minPause = 25 * time.Millisecond, 0.75, tickInterval * 3 / 2
-	// Without a dense connection, a loop needs minSparseRate batches a second from all sparse ones.
-	minSparseRate = 2000
-	// A lone caller keeps its latency, unless it waits for minLoneInterval anyway, and there are minLoneRate batches a second.
-	minLoneInterval, minLoneRate = 4 * tickInterval, 8000
+	// A sparse connection has a batch at least every maxSparseInterval, but too few requests for a trial.
+	// Instead minSlowFraction of them must be slow, or most of its batches must follow a pause of minPause.
+	maxSparseInterval, minSlowFraction, minPause = 100 * time.Millisecond, 0.75, tickInterval * 3 / 2
+	// Without a dense connection, a loop needs minSparseRate batches a second from all sparse ones. A lone caller needs them in any case.
+	minSparseRate = 2500
+	// It must also take minLoneInterval per request anyway, unless the process has minSaturation, and the caller waits in its queue.
+	minLoneInterval, minSaturation = 4 * tickInterval, 0.8
 
 	// After a failed trial or a stall, the connection stays out for a time that grows by suspensionFactor.
 	minSuspension, maxSuspension, suspensionFactor = 100 * time.Millisecond, 16 * time.Second, 4
@@ -81,7 +81,7 @@ func (p *policy) addBatch(now time.Duration, batch Batch) time.Duration {
 // recordBatch reports whether the connection should join a loop.
 func (p *policy) recordBatch(now time.Duration, batch Batch) bool {
 	elapsed, w := p.addBatch(now, batch), &p.window
-	if elapsed < rateWindow || w.batchCount < minWindowBatchCount && elapsed < maxWindow {
+	if !w.isComplete(rateWindow, now) {
 		return false
 	}
 	p.role, p.baseRate, p.joinedAt = roleNone, float64(w.RequestCount)/elapsed.Seconds(), now
@@ -96,6 +96,10 @@ func (p *policy) recordBatch(now time.Duration, batch Batch) bool {
 	}
 	p.window, p.isInTrial = window{startedAt: now}, p.role == roleDense
 	return p.role != roleNone
+}
+
+func (w *window) isComplete(minDuration, now time.Duration) bool {
+	return now-w.startedAt >= minDuration && (w.batchCount >= minWindowBatchCount || now-w.startedAt >= maxWindow)
 }
 
 func (w *window) hasBatchEvery(interval, now time.Duration) bool {
@@ -114,16 +118,17 @@ func (p *policy) canBeSparse(now time.Duration, tolerance float64) bool {
 		return false
 	}
 	load := p.updateLoad(now, w.batchCount)
+	hasEnoughBatches := load.sparseRate*tolerance >= minSparseRate
 	if isSlow || w.hasSeveralCallers() {
-		return load.hasDenseMember || load.sparseRate*tolerance >= minSparseRate
+		return hasEnoughBatches || load.hasDenseMember
 	}
-	return !w.hasBatchEvery(minLoneInterval, now) && load.sparseRate*tolerance >= minLoneRate
+	return hasEnoughBatches && (!w.hasBatchEvery(minLoneInterval, now) || load.saturation*tolerance >= minSaturation)
 }
 
 // recordTick reports whether the connection should stay in its loop.
 func (p *policy) recordTick(now time.Duration, batch Batch) bool {
 	elapsed := p.addBatch(now, batch)
-	if elapsed < checkWindow && !p.isInTrial {
+	if !p.isInTrial && !p.window.isComplete(checkWindow, now) {
 		return true
 	}
 	count, expectedCount := float64(p.window.RequestCount), p.baseRate*elapsed.Seconds()

@@ -55,25 +55,28 @@ func TestOnlyConnectionsThatKeepTheirRateArePolled(t *testing.T) {
 	const microsecond, millisecond = time.Microsecond, time.Millisecond
 	idle, alone, busy := processLoad{cores: 0.3}, processLoad{cores: 1}, processLoad{cores: 1, hasDenseMember: true}
 	crowded := processLoad{cores: 1, sparseRate: 50_000}
+	saturated := processLoad{cores: 1, saturation: 1, sparseRate: 50_000}
 	for name, test := range map[string]struct {
 		client
 		minPercent, maxPercent float64
 	}{
-		"open loop":                        {client{millisecond, 5, false, false, alone}, 97, 100},
-		"finely paced":                     {client{100 * microsecond, 1, false, false, alone}, 97, 100},
-		"idle process":                     {client{millisecond, 5, false, false, idle}, 0, 0},
-		"lone caller":                      {client{50 * microsecond, 1, true, false, alone}, 0, 0},
-		"lone caller beside many":          {client{50 * microsecond, 1, true, false, crowded}, 0, 0},
-		"paced lone caller":                {client{10 * millisecond, 1, true, false, busy}, 0, 0},
-		"large batches":                    {client{millisecond, 512, true, false, alone}, 0, 0},
-		"closed loop":                      {client{200 * microsecond, 16, true, false, alone}, 0, 0.2},
-		"slower closed loop":               {client{700 * microsecond, 16, true, false, alone}, 0, 1},
-		"sparse writes":                    {client{7 * millisecond, 1, false, true, busy}, 95, 100},
-		"only sparse writes":               {client{7 * millisecond, 1, false, true, alone}, 0, 0},
-		"rare writes":                      {client{200 * millisecond, 1, false, true, busy}, 0, 0},
-		"one of many paced callers":        {client{7 * millisecond, 1, false, false, crowded}, 95, 100},
-		"one of many waiting callers":      {client{2 * millisecond, 1, true, false, crowded}, 0, 0},
-		"sparse batches beside dense ones": {client{3 * millisecond, 1, false, false, busy}, 90, 100},
+		"open loop":                         {client{millisecond, 5, false, false, alone}, 97, 100},
+		"finely paced":                      {client{100 * microsecond, 1, false, false, alone}, 97, 100},
+		"idle process":                      {client{millisecond, 5, false, false, idle}, 0, 0},
+		"lone caller":                       {client{50 * microsecond, 1, true, false, alone}, 0, 0},
+		"lone caller beside many":           {client{50 * microsecond, 1, true, false, saturated}, 0, 0},
+		"paced lone caller":                 {client{10 * millisecond, 1, true, false, busy}, 0, 0},
+		"large batches":                     {client{millisecond, 512, true, false, alone}, 0, 0},
+		"closed loop":                       {client{200 * microsecond, 16, true, false, alone}, 0, 0.2},
+		"slower closed loop":                {client{700 * microsecond, 16, true, false, alone}, 0, 1},
+		"sparse writes":                     {client{7 * millisecond, 1, false, true, busy}, 95, 100},
+		"only sparse writes":                {client{7 * millisecond, 1, false, true, alone}, 0, 0},
+		"rare writes":                       {client{time.Second, 1, true, true, busy}, 0, 0},
+		"one of many paced callers":         {client{7 * millisecond, 1, false, false, crowded}, 95, 100},
+		"waiting caller, saturated process": {client{2 * millisecond, 1, true, false, saturated}, 97, 100},
+		"one of many quiet callers":         {client{50 * millisecond, 1, false, false, crowded}, 80, 100},
+		"one of many waiting callers":       {client{2 * millisecond, 1, true, false, crowded}, 0, 0},
+		"sparse batches beside dense ones":  {client{3 * millisecond, 1, false, false, busy}, 90, 100},
 	} {
 		percent := measurePolledPercent(func(time.Duration) client { return test.client })
 		if percent < test.minPercent || percent > test.maxPercent {

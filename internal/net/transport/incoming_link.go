@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 	"github.com/tidemark-db/tidemark/internal/net/socket"
 	"github.com/tidemark-db/tidemark/internal/net/tickloop"
 )
@@ -82,6 +83,9 @@ func (l *incomingLink) endBatch() tickloop.Batch {
 
 // SetPolled implements tickloop.Handler.
 func (*incomingLink) SetPolled(bool) {}
+
+// PrefetchState implements tickloop.Handler.
+func (l *incomingLink) PrefetchState() { prefetch.LoadObject(l) }
 
 // ServeTick implements tickloop.Handler.
 func (l *incomingLink) ServeTick() (batch tickloop.Batch, canContinue bool) {

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"errors"
 	"net"
-	"sync"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
@@ -91,7 +90,7 @@ func (t *Transport) receiveFrames(conn net.Conn, from *peer, channel meta.Channe
 	var polling *tickloop.Conn
 	roundTrip := socket.GetMinRoundTrip(conn) + t.config.RoundTrips.GetDuration(t.config.Region, h.endpoint.region)
 	if t.config.Loops != nil && channel == meta.ChannelRaft && roundTrip >= tickloop.SlowRequestDuration {
-		polling = t.config.Loops.NewConn(conn, new(sync.Mutex), in) // Nothing writes to conn.
+		polling = t.config.Loops.NewConn(conn, in)
 	}
 	for in.err == nil {
 		if unbatched != nil && t.systemRequesterCount.Load() >= minBatchedCount {

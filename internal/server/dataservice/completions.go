@@ -39,7 +39,9 @@ func (c *connection) queueCompletion(finished completion) {
 
 func (c *connection) wakeDrainerLocked() {
 	switch queue := &c.completions; {
-	case queue.isPolled || len(queue.queued) == 0:
+	case len(queue.queued) == 0:
+	case queue.isPolled:
+		c.polling.RequestTick()
 	case queue.isDraining:
 		queue.hasWork.Signal()
 	default:

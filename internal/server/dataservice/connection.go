@@ -41,7 +41,7 @@ type connection struct {
 	input       progressReader
 	inline      responder
 	request     dataprotocol.ReadRequest
-	points      pointBatch
+	polling     *tickloop.Conn
 	writes      *writeGroup
 	batch       batchState
 	attempts    attemptLimiter
@@ -84,6 +84,8 @@ type connection struct {
 
 	completions  completionQueue
 	writeAnswers writeAnswers
+	// points belongs to the connection's goroutine too. It is last, because a lone request uses only its start.
+	points pointBatch
 }
 
 func newConnection(service *Service, stream net.Conn, authorize AuthorizeFunc) *connection {
@@ -174,7 +176,7 @@ func (c *connection) serveRequests() {
 	defer c.service.diskQueue.Submit()
 	defer c.flushDeferred()
 	defer c.isDisconnected.Store(true)
-	polling := c.service.loops.NewConn(c.stream, &c.writeMutex, c)
+	c.polling = c.service.loops.NewConn(c.stream, c)
 	for !c.hasFailed {
 		if !c.prepareInput() {
 			if !c.serveLargeFrame(c.reader.GetNextFrameBytes()) {
@@ -189,7 +191,7 @@ func (c *connection) serveRequests() {
 		if c.flushDeferred(); !c.flushReplies(&c.inline) {
 			return
 		}
-		polling.FinishBatch(c.endBatch())
+		c.polling.FinishBatch(c.endBatch())
 	}
 }
 

@@ -87,11 +87,12 @@ func (r *deferredRead) FinishLoad() {
 	if r.isPolled {
 		r.conn.polledLoadCount.Add(-1)
 	}
-	if !r.request.IsScan {
-		r.conn.queueCompletion(r)
-	} else if r.isPolled && r.conn.service.config.Time.ReadMonotonic() >= hlc.Instant(r.conn.polledScansResumeAt.Load()) {
-		r.conn.queueCompletion(loadedScan{r})
-	} else {
+	switch c := r.conn; {
+	case !r.request.IsScan:
+		c.queueCompletion(r)
+	case r.isPolled && c.service.config.Time.ReadMonotonic() >= hlc.Instant(c.polledScansResumeAt.Load()):
+		c.queueCompletion(loadedScan{r})
+	default:
 		r.queueAttempt()
 	}
 }

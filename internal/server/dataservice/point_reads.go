@@ -9,10 +9,10 @@ import (
 
 // pointBatch holds reads of one key each, which the store serves together. Read.Index leads to the frame.
 type pointBatch struct {
-	reads   [prefetch.GroupSize]meta.PointRead
-	frames  [prefetch.GroupSize]dataprotocol.Frame
 	count   int
 	replies *responder
+	reads   [prefetch.GroupSize]meta.PointRead
+	frames  [prefetch.GroupSize]dataprotocol.Frame
 }
 
 // tryAdd returns false if frame is any other request. The batch must not be full.

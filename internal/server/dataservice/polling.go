@@ -3,7 +3,9 @@ package dataservice
 import (
 	"errors"
 	"time"
+	"unsafe"
 
+	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 	"github.com/tidemark-db/tidemark/internal/net/socket"
 	"github.com/tidemark-db/tidemark/internal/net/tickloop"
 )
@@ -40,6 +42,18 @@ func (c *connection) finishPolledLoads() {
 		time.Sleep(loadPollInterval)
 		c.service.diskQueue.TakeCompletions()
 	}
+}
+
+// PrefetchState implements tickloop.Handler.
+func (c *connection) PrefetchState() {
+	var batch prefetch.Batch
+	batch.AddBytes(unsafe.Pointer(c), int(unsafe.Offsetof(c.points)+unsafe.Offsetof(c.points.reads)+unsafe.Sizeof(c.points.reads[0])))
+	prefetch.AddObject(&batch, &c.points.frames[0])
+	batch.Load()
+	prefetch.AddObject(&batch, c.reader)
+	prefetch.AddObject(&batch, c.client)
+	prefetch.AddSlice(&batch, c.inline.buffer[:cap(c.inline.buffer)])
+	batch.Load()
 }
 
 // ServeTick implements tickloop.Handler. It leaves a large frame to the connection's goroutine.

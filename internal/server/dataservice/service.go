@@ -111,7 +111,7 @@ func New(config Config) *Service {
 		drained:           make(chan struct{}),
 	}
 	s.loops = cmp.Or(config.Loops, new(tickloop.Pool))
-	s.loops.SetPassObserver(s.diskQueue.Submit)
+	s.loops.SetPassObserver(tickloop.PassObserver{BeginPass: s.diskQueue.TakeCompletions, FinishPass: s.diskQueue.Submit})
 	registerDiskMetrics(config.Registerer, &s.diskQueue)
 	registerLoopMetrics(config.Registerer, s.loops)
 	s.missWorkers = workerPool{tasks: make(chan func()), stopped: s.drained}
