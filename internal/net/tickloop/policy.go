@@ -2,6 +2,7 @@ package tickloop
 
 import (
 	"math"
+	"math/rand/v2"
 	"time"
 )
 
@@ -32,14 +33,16 @@ const (
 	// A sparse connection has a batch at least every maxSparseInterval, but too few requests for a trial.
 	// Instead minSlowFraction of them must be slow, or most of its batches must follow a pause of minPause.
 	maxSparseInterval, minSlowFraction, minPause = 100 * time.Millisecond, 0.75, tickInterval * 3 / 2
-	// Without a dense connection, a loop needs minSparseRate batches a second from all sparse ones. A lone caller needs them in any case.
+	// Without a dense connection, a loop needs minSparseRate batches a second from all sparse ones.
 	minSparseRate = 2500
-	// It must also take minLoneInterval per request anyway, unless the process has minSaturation, and the caller waits in its queue.
-	minLoneInterval, minSaturation = 4 * tickInterval, 0.8
+	// A lone caller needs minLoneRate of those, and must take minLoneInterval per request anyway.
+	// From minSaturation on, it waits for the process's other callers instead.
+	minLoneRate, minLoneInterval, minSaturation = 10_000, 4 * tickInterval, 0.8
 
 	// After a failed trial or a stall, the connection stays out for a time that grows by suspensionFactor.
 	minSuspension, maxSuspension, suspensionFactor = 100 * time.Millisecond, 16 * time.Second, 4
-	// A member is judged every checkWindow, by thresholds that are relaxed by memberTolerance. After maxMembership it is measured without the loop.
+	// A member is judged every checkWindow, by thresholds that are relaxed by memberTolerance. Within maxMembership it is measured
+	// without the loop, at a random time so that the loop keeps its other members.
 	checkWindow, memberTolerance, maxMembership = 250 * time.Millisecond, 2, 8 * time.Second
 )
 
@@ -60,9 +63,9 @@ type policy struct {
 
 	role      role
 	isInTrial bool
-	// baseRate is in requests per second, before joinedAt.
-	baseRate                       float64
-	joinedAt, suspension, resumeAt time.Duration
+	// baseRate is in requests per second, before the loop.
+	baseRate                    float64
+	endAt, suspension, resumeAt time.Duration
 }
 
 // addBatch returns the length of the window so far.
@@ -84,7 +87,7 @@ func (p *policy) recordBatch(now time.Duration, batch Batch) bool {
 	if !w.isComplete(rateWindow, now) {
 		return false
 	}
-	p.role, p.baseRate, p.joinedAt = roleNone, float64(w.RequestCount)/elapsed.Seconds(), now
+	p.role, p.baseRate, p.endAt = roleNone, float64(w.RequestCount)/elapsed.Seconds(), now+maxMembership-rand.N(maxMembership/2)
 	switch {
 	case now < p.resumeAt || p.baseRate >= maxRate:
 	case w.hasBatchEvery(maxDenseInterval, now) && w.hasSeveralCallers():
@@ -118,11 +121,10 @@ func (p *policy) canBeSparse(now time.Duration, tolerance float64) bool {
 		return false
 	}
 	load := p.updateLoad(now, w.batchCount)
-	hasEnoughBatches := load.sparseRate*tolerance >= minSparseRate
 	if isSlow || w.hasSeveralCallers() {
-		return hasEnoughBatches || load.hasDenseMember
+		return load.sparseRate*tolerance >= minSparseRate || load.hasDenseMember
 	}
-	return hasEnoughBatches && (!w.hasBatchEvery(minLoneInterval, now) || load.saturation*tolerance >= minSaturation)
+	return load.sparseRate*tolerance >= minLoneRate && (!w.hasBatchEvery(minLoneInterval, now) || load.saturation*tolerance >= minSaturation)
 }
 
 // recordTick reports whether the connection should stay in its loop.
@@ -149,7 +151,7 @@ func (p *policy) recordTick(now time.Duration, batch Batch) bool {
 		p.suspension /= 2
 	}
 	p.window = window{startedAt: now}
-	return now-p.joinedAt < maxMembership
+	return now < p.endAt
 }
 
 // recordExit follows each recordBatch that has returned true.
