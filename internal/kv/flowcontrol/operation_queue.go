@@ -37,7 +37,7 @@ type readClass struct {
 var (
 	// pageClass has gets of many keys, pages of scans, and counts within two ranges.
 	pageClass = readClass{
-		waitDivisor: 8, maxArrivalDelay: MaxPageDelay,
+		waitDivisor: 3, maxArrivalDelay: MaxPageDelay,
 		refusal: meta.NewOverloadedError(meta.ReasonReads, "the read would wait too long behind other large reads"),
 	}
 	longReadClass = readClass{
