@@ -24,6 +24,8 @@ const (
 	// maxStoreDelay is the wait for the store's thread from which a node is not ready. Writes, strong reads and
 	// replication all wait that long, so the node can neither serve them in time nor keep its replicas current.
 	maxStoreDelay = 2 * time.Second
+	// maxLagFactor times nodeCondition.maxLag is the lag at which a replica serves no usual follower read.
+	maxLagFactor = 3
 
 	redundancyReason = "is waiting for the system group and all ranges to have three voters, which takes three running nodes, and for its copies"
 )
@@ -131,8 +133,21 @@ func (c *nodeCondition) explainUnreadiness(hasStarted bool) string {
 	case c.status.Degradation.IsOngoing() && c.status.Degradation.Cause == peerhealth.CauseNetwork:
 		// Its gateway can route around any other cause.
 		return "has a degraded network: " + c.status.Degradation.String()
+	case c.status.Degradation != nil && c.areMostReplicasBehind():
+		// Only an outlier is degraded, so a lag that all nodes share leaves them ready.
+		return fmt.Sprintf("is degraded, and most of its replicas lag by over %v: %s", maxLagFactor*c.maxLag, c.status.Degradation)
 	}
 	return ""
+}
+
+func (c *nodeCondition) areMostReplicasBehind() bool {
+	behindCount, totalCount := 0, 0
+	for _, sample := range c.status.FollowerLags {
+		if totalCount += sample.ReplicaCount; sample.Lag > maxLagFactor*c.maxLag {
+			behindCount += sample.ReplicaCount
+		}
+	}
+	return 2*behindCount > totalCount
 }
 
 func describeStoreDelay(delay time.Duration) string {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
 	"github.com/tidemark-db/tidemark/internal/kv/store"
 	"github.com/tidemark-db/tidemark/internal/storage/mvcc"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
@@ -38,6 +39,8 @@ func TestThirdNodeIsNotReadyWhileOneDiskCanEndTheCluster(t *testing.T) {
 
 func TestUnreadinessIsExplained(t *testing.T) {
 	lagging := []store.LagSample{{Lag: time.Second, ReplicaCount: 9}, {Lag: 2 * time.Second, ReplicaCount: 1}}
+	behind := []store.LagSample{{Lag: time.Second, ReplicaCount: 4}, {Lag: 4 * time.Second, ReplicaCount: 5}}
+	slowDisk := &peerhealth.Degradation{Cause: peerhealth.CauseSync, Measured: time.Second}
 	for _, test := range []struct {
 		name         string
 		status       store.Status
@@ -49,6 +52,12 @@ func TestUnreadinessIsExplained(t *testing.T) {
 		{name: "caught up", status: store.Status{FollowerLags: lagging[:1]}},
 		{name: "lagging", status: store.Status{FollowerLags: lagging}, expected: "is starting: its replicas are catching up"},
 		{name: "lagging for long", status: store.Status{FollowerLags: lagging}, liveDuration: startupTimeout + 1},
+		{name: "behind with all nodes", status: store.Status{FollowerLags: behind}, liveDuration: startupTimeout + 1},
+		{name: "degraded", status: store.Status{FollowerLags: lagging, Degradation: slowDisk}, liveDuration: startupTimeout + 1},
+		{
+			name: "degraded and behind", status: store.Status{FollowerLags: behind, Degradation: slowDisk}, liveDuration: startupTimeout + 1,
+			expected: "is degraded, and most of its replicas lag by over 3s: its log syncs take 1s, against 0s on its peers",
+		},
 		{name: "cold", isCacheCold: true, liveDuration: startupTimeout + 1, expected: "is starting: it is loading its read cache"},
 		{name: "cold snapshot", status: store.Status{Cache: mvcc.CacheStats{HasColdSpans: true}}, expected: "is starting: it is loading its read cache"},
 		{name: "cold for long", isCacheCold: true, liveDuration: cacheLoadTimeout + 1},
