@@ -19,15 +19,17 @@ func compareRangeIDs(a, b RangeIndex) int { return cmp.Compare(a.RangeID, b.Rang
 
 // findRange returns the position that rangeID has or would get. It is fastest shortly after the last one.
 func (l *indexList) findRange(rangeID meta.RangeID) (position int, isFound bool) {
-	const nearCount = 16
-	low, high := 0, len(l.entries)
-	if l.cursor < high && l.entries[l.cursor].RangeID <= rangeID {
-		if low = l.cursor; low+nearCount < high && l.entries[low+nearCount].RangeID > rangeID {
-			high = low + nearCount
+	// A scan of that many takes less time than the mispredicted branches of a binary search.
+	const maxScannedCount = 128
+	if position = l.cursor; position < len(l.entries) && l.entries[position].RangeID <= rangeID {
+		for offset, entry := range l.entries[position:min(position+maxScannedCount, len(l.entries))] {
+			if entry.RangeID >= rangeID {
+				l.cursor += offset
+				return l.cursor, entry.RangeID == rangeID
+			}
 		}
 	}
-	position, isFound = slices.BinarySearchFunc(l.entries[low:high], RangeIndex{RangeID: rangeID}, compareRangeIDs)
-	l.cursor = low + position
+	l.cursor, isFound = slices.BinarySearchFunc(l.entries, RangeIndex{RangeID: rangeID}, compareRangeIDs)
 	return l.cursor, isFound
 }
 
