@@ -26,6 +26,7 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 - [Credit between peers](peer-credits.md)
 - [Failover of many ranges](mass-failover.md)
 - [Flow control](overload.md)
+- [A node finishes what it admits](node-admission.md)
 
 ## Cluster
 

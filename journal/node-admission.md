@@ -49,3 +49,28 @@ The model showed something else: a slow follower granted credit for 13 s of its 
 | What syncs in 500 ms | 2,609 | 34,982 | 120,685; 89,803 | 6 to 10 |
 
 The slow nodes still lose their epochs. The cause was not traced.
+
+## Goodput above the capacity
+
+`benchmarks/overload`, three nodes with `--max-procs 1` and the generator together on eight cores, before the client's single window. One run each.
+The generator is not kept off the nodes' cores, so a client that spends its time on refused calls also slows the nodes. No checked 3 s read failed in any run, and a call succeeded 2 s after each overload.
+
+| Operation | Goodput a second at 0.5, 1, 2 and 4 times the capacity | Lowest share of the peak before it |
+|---|---|---|
+| Scan of 1,000 rows | 4,206; 8,388; 11,800; 14,959 | 100% |
+| Scan of 10,000 rows | 609; 1,273; 1,425; 1,387 | 97% |
+| Put of 1 MiB | 43; 89; 89; 87 | 97% |
+| Commit of four keys | 2,332; 4,659; 8,644; 7,662 | **89%** |
+| Scan over HTTP | 2,473; 3,677; 2,822; 2,222 | **60%** |
+| Put | 53,602; 108,358; 221,037; 67,831 | **31%** |
+| Batch of 10,000 puts | 10; 20; 21; 4.4 | **21%** |
+| Get of 10,000 keys | 359; 598; 338; 101 | **17%** |
+| Commit of 10,000 keys and 8 MB | 4.5; 9.2; 1.7; 0 | **0%** |
+
+A node now admits all its parts of a wide commit or none, since its limit of 2 MiB could never hold its 4 MB of one. **That did not help this benchmark.**
+Nodes still admit different attempts, and each refused one is sent again in full: one node aborted 11,836 parts and committed 1,980. Admitting only what is replicated in 400 ms changed nothing either, and was not kept.
+
+## Not done
+
+The store's admission, the window, the transactions' window, the heap's limit on writes, the memory pool and the queue of uncached gets are still separate mechanisms. No class has priority over another's CPU time, except by the large reads' half of the processors.
+A degraded node still passes on all its leases, also if its cause has ended meanwhile. The queue of peer messages turned out to be bounded already, by 64 MiB or more per channel.
