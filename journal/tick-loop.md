@@ -12,9 +12,12 @@ A socket in Go's poller wakes a thread for each segment, whether or not a gorout
 
 | Option | For | Against |
 |---|---|---|
-| All client sockets in an epoll instance of our own | Also serves thousands of quiet connections | Deadlines, blocked writes and Close must be written again, and a lone caller pays a second poll. Not built |
-| Duplicate the descriptor and close the original, as `BatchPoller` does | Exists | The socket then takes no writes and no deadlines, and cannot return. Not built |
-| **Raise `SO_RCVLOWAT`** | One `setsockopt` each way. The socket stays in Go's poller, and a read that does not wait still returns what is there | No epoll sees the input, so the loop reads each socket at each tick. That suits only busy ones. Linux only |
+| All client sockets in an epoll instance of our own, always | No changes between two states | Deadlines, blocked writes and Close must be written again, and a lone caller pays a second poll. Not built |
+| Raise `SO_RCVLOWAT`. Built first, in bcc80403 | One `setsockopt` each way. The socket stays in Go's poller, and a read that does not wait still returns what is there | No epoll sees the input either, so the loop reads each socket at each tick. With cold caches an empty read takes about 2 µs |
+| **Change between duplicates of the descriptor**, and use epoll | A quiet socket costs nothing. A write that must wait, or a deadline, just moves the socket back | More code, and about 40 µs per change |
+
+I first guessed 0.7 µs per empty read, and that polling would pay down to one batch in 25 ms. With 200 connections of 150 reads a second each, it took 27.6, 27.4 and 26.9 µs per read instead of 23.8, 24.4 and 24.2.
+A full-size node has 30 to 120 connections, most of them for sparse writes, so that decided it.
 
 TLS needs nothing more: `crypto/tls` survives a temporary read error, and keeps a partial record.
 
@@ -30,11 +33,35 @@ A tick cuts callers that wait for each reply to one batch a millisecond, and the
 A trial that halves the rate ends after 8 ms, and the next follows after 0.1, 0.4, 1.6, 6.4 and then 16 s. A lone caller never has a batch of two, so it gets no trial.
 The rate is measured again every 8 s, which bounds the loss of an open loop that becomes a closed one.
 
+Sparse connections have too few requests for a trial. Those of writes across regions join because a tick cannot matter to them, and so does the replication from distant peers.
+Left outside, the write connections took 9% of a node's CPU time, of which 2.6 went into submitting the disk reads that the loop was still collecting.
+Lone callers join only in large numbers. At 3,300 reads a second from 170 of them, a loop saved nothing (71 and 63 µs against 64 and 62) and raised the median from 0.3 to 0.8 ms.
+
+gRPC and HTTP are not polled. Their cancellation and their detection of pauses rely on a reader that has found its socket empty, and any frame for grpc-go would make the connection leave.
+
+## Misses and scans
+
+- **The repeated get** searched the cache, the filters and the intervals again, and all were as cold as a millisecond before. It now skips the cache and the sorted runs that it has passed, unless the set of runs has changed.
+- **A burst of over 128 misses** went to threads, at about three times the CPU time. Up to 1,024 now wait in the queue, for at most 20 ms.
+- **A scan** reads ahead in each sorted run, by its row limit and within its range, and its later attempts run in the loop. The first stays on a worker, because it may have to sort the write buffer.
+- **The raw `io_submit` is gone.** It could stop a garbage collection on a hung disk. Its cost with one submission per tick was not measured alone.
+
 ## Measurements
 
-`benchmarks/slice --warm-up 18s --duration 10s`, with the nodes and the generators on 8 cores of a busy machine. No answer was wrong.
+No answer was wrong in any run. The first loop, against its parent, with `benchmarks/slice --warm-up 18s --duration 10s` on 8 cores of a busy machine, one run each:
+48,300 reads per CPU-second instead of 38,900, and a read p50 and p99 of 1.9 and 12.1 ms instead of 2.2 and 11.9.
 
-| Build | Reads per CPU-second | Read p50 / p99, ms |
+All later changes together, against that loop with the same storage and replication, in three alternating runs. The slice had 14 cores and a warm-up of only 8 s, and both `stores` benchmarks ran beside it, so all 32 cores were busy and every figure is high.
+The changes were not timed one by one. The profile's rows tell them apart.
+
+| Measure | First loop | With the later changes |
 |---|---|---|
-| Before, generators in phase | 38,400 | 3.0 / 20.9 |
-| The loop | 48,300 | 1.9 / 12.1 |
+| `points`: thousand reads per CPU-second | 28.0, 27.6, 28.4 | 30.3, 30.4, 34.4 |
+| Its read p99, ms | 12.1, 8.5, 8.2 | **36.9, 71.8, 22.3** |
+| Its connections outside a loop, CPU-seconds in 3 s | 0.53, 0.41, 0.43 | 0.09, under 0.03, 0.08 |
+| Its lookups of misses, likewise | 1.61, 1.65, 1.63 | 1.35, 1.60, 1.27 |
+| `mixed`: thousand requests per CPU-second | 5.8, 5.7, 5.7 | 6.6, 6.7, 7.3 |
+| Its read p99, ms | 22.4, 19.8, 22.7 | 13.8, 13.9, 11.7 |
+| Its scans in storage, CPU-seconds in 3 s | 1.71, 2.12, 1.78 | 0.96, 1.34, 0.97 |
+| 600 separate clients in a closed loop, µs per read | 21.6, 21.0, 23.9 | 18.5, 17.8, 16.2 |
+| The same at 90,000 reads a second | 26.3, 26.7, 25.9 | 22.8, 22.3, 20.3 |
