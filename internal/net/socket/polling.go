@@ -33,10 +33,13 @@ func (s *Conn) StopPolling() {
 // BeginPoll lets the next reads take the input that has arrived. They make no system call
 // unless isReadable is true, nor after one has emptied the socket.
 func (s *Conn) BeginPoll(isReadable bool) {
-	if s.remainingPollBytes = 0; isReadable {
+	if s.remainingPollBytes, s.isPollFull = 0, false; isReadable {
 		s.remainingPollBytes = maxPollBytes
 	}
 }
+
+// IsPollFull reports whether the reads since BeginPoll have reached their limit, so that polling may bound the throughput.
+func (s *Conn) IsPollFull() bool { return s.isPollFull }
 
 // Control is that of syscall.RawConn. From StartPolling to StopPolling, the descriptor stays the same.
 func (s *Conn) Control(use func(descriptor uintptr)) error { return s.raw.Control(use) }
@@ -47,7 +50,8 @@ func (s *Conn) readPolledLocked(buffer []byte) (int, error) {
 		return 0, ErrNoInput
 	}
 	size, err := s.reader.runLocked("read", s.raw.Read, buffer, false)
-	if s.remainingPollBytes -= size; size < len(buffer) {
+	s.remainingPollBytes -= size
+	if s.isPollFull = s.remainingPollBytes <= 0; size < len(buffer) {
 		s.remainingPollBytes = 0
 	}
 	if err == nil && s.drain.isEmpty.Load() {

@@ -47,6 +47,24 @@ func TestPolledSocketNeverWaitsForInputAndWorksAsBeforeAfterwards(t *testing.T) 
 	}
 }
 
+func TestPollOfAStreamEndsAtItsLimit(t *testing.T) {
+	client, server, _ := startPolling(t)
+	go func() { _, _ = client.Write(make([]byte, 2*maxPollBytes)) }()
+	server.BeginPoll(true)
+	receivedBytes := 0
+	for buffer := make([]byte, 1); !server.IsPollFull(); receivedBytes++ {
+		for !HasUnreadInput(server) {
+			time.Sleep(time.Millisecond)
+		}
+		if _, err := server.Read(buffer); err != nil {
+			t.Fatalf("the read of byte %d returns %v", receivedBytes, err)
+		}
+	}
+	if _, err := server.Read(make([]byte, 1)); receivedBytes != maxPollBytes || !errors.Is(err, ErrNoInput) {
+		t.Errorf("the poll has %d bytes and then %v, expected %d and ErrNoInput", receivedBytes, err, maxPollBytes)
+	}
+}
+
 func TestWriteOfAPolledSocketReportsThatItWillWait(t *testing.T) {
 	const sizeBytes = 32 << 20
 	client, server, interrupts := startPolling(t)

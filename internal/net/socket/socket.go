@@ -26,8 +26,8 @@ type Conn struct {
 	// impaired is nil without fault injection.
 	impaired *impairedOutput
 	// These belong to the reader, and to polling.go.
-	isPolled           bool
-	remainingPollBytes int
+	isPolled, isPollFull bool
+	remainingPollBytes   int
 }
 
 // socketCall is the state of the calls in one direction, so that a call allocates no closure.

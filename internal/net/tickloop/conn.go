@@ -70,7 +70,7 @@ func (c *Conn) FinishBatch(batch Batch) {
 		c.handler.SetPolled(false)
 		c.member.Store(nil)
 	}
-	c.policy.recordExit(readClock(), !isPolled || member.isEvicted.Load())
+	c.policy.recordExit(readClock(), !isPolled || member.isEvicted.Load() || c.socket.IsPollFull())
 }
 
 // RequestTick makes the loop of a polled connection call ServeTick, even without input. It is safe for concurrent use.
@@ -83,7 +83,10 @@ func (c *Conn) RequestTick() {
 func (c *Conn) serveTick(now time.Duration, isReadable bool) (canStay bool) {
 	c.socket.BeginPoll(isReadable)
 	batch, canContinue := c.handler.ServeTick()
-	return canContinue && (c.pool.IsForced || c.policy.recordTick(now, batch))
+	if c.pool.IsForced {
+		return canContinue
+	}
+	return canContinue && !c.socket.IsPollFull() && c.policy.recordTick(now, batch)
 }
 
 var processStart = time.Now()
