@@ -65,3 +65,15 @@ The changes were not timed one by one. The profile's rows tell them apart.
 | Its scans in storage, CPU-seconds in 3 s | 1.71, 2.12, 1.78 | 0.96, 1.34, 0.97 |
 | 600 separate clients in a closed loop, µs per read | 21.6, 21.0, 23.9 | 18.5, 17.8, 16.2 |
 | The same at 90,000 reads a second | 26.3, 26.7, 25.9 | 22.8, 22.3, 20.3 |
+
+**The p99 of `points` is not explained.** In all three runs, reads and writes stalled at the very end of the period. All members had joined together, so I suspected their common exit after twice 8 s.
+A trace refuted that: a change takes under a millisecond, and a common exit stalls nothing. The exits are random now anyway.
+The neighbouring benchmark deleted its cluster at about that time, on the same disk, and those runs took 3 s longer, so their periods may have reached that moment.
+If the load of the rows was what took longer, the limit of 256 KiB per tick is the likely cause. A connection that reaches it now leaves.
+
+## What is left
+
+- **Separate clients miss 1.1 times Valkey.** On a saturated node the write to the socket is 54% of the profile, the read 18% and epoll 6%. An echo server takes two thirds of Valkey's time.
+- **A scan** spends half of its time in storage on opening its sources, mostly by searching each sorted run's intervals, again in each attempt. Reverse scans still wait on a thread.
+- **A miss** is mostly misses of the processor's caches, in the indexes of files and of the row cache's runs.
+- The store's thread does not share the loop.
