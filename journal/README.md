@@ -167,6 +167,8 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 - [Fences for writes with an unknown outcome](write-fences.md)
 - [Names, proxies and containers](names-proxies-containers.md)
 - [Backup, restore and revert](backup.md)
+- [Totals in one request](aggregate.md)
+- [One window per node in the client](client-window.md)
 - [Restores and sorted imports](bulk-loads.md)
 - [Three tiers of tests](test-tiers.md)
 - [The promises at the new target, checked from outside](promises-at-the-new-target.md)

@@ -68,5 +68,5 @@ func (e *Error) WithRetryAfter(drainTime time.Duration) *Error {
 
 // IsCapacityError reports whether e is a refusal that a sender avoids by having fewer requests in progress on the node.
 func (e *Error) IsCapacityError() bool {
-	return e.Code == CodeOverloaded && e.Reason != ReasonDiskSpace && e.Reason != ReasonRate
+	return e.Code == CodeOverloaded && e.Reason != ReasonDiskSpace && e.Reason != ReasonRate && e.Reason != ReasonLimit
 }

@@ -3,7 +3,7 @@ package router
 import "context"
 
 // A node divides its capacity among connections, and all callers of a gateway share the gateway's. So the writes of callers that
-// have many in progress use a separate connection, where only they are throttled and refused.
+// have many in progress use a separate connection, where only they are delayed and refused.
 
 // minBulkBytes is well below the lowest share of a connection.
 const minBulkBytes = 256 << 10

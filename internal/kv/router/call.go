@@ -69,8 +69,10 @@ type call struct {
 	// callerCanceled is that of the commit, for a step that can write. No such step is sent after a cancellation.
 	callerCanceled <-chan struct{}
 
-	entry        *rangecache.Entry
-	target       *connection.Node
+	entry  *rangecache.Entry
+	target *connection.Node
+	// ticket is nil unless the call is a write or a large read.
+	ticket       *connection.Ticket
 	attemptCount int
 	roundCount   int
 	// fetchFailureCount counts the requests of the call that the directory did not answer.
@@ -143,6 +145,12 @@ func (c *call) dispatchAttempt(now hlc.Instant) {
 			return
 		}
 	}
+	if c.acquireTicket(now) {
+		c.sendAttempt(now)
+	}
+}
+
+func (c *call) sendAttempt(now hlc.Instant) {
 	conn := c.chooseConnection()
 	if c.measurement.needsSample {
 		conn.RequestPing()
@@ -167,7 +175,9 @@ func (c *call) newRequest(pending connection.Attempt, now hlc.Instant) connectio
 	case !c.ExpectsClosed(&c.retry) || c.read.request.IsLarge():
 		kind = connection.KindLongRead
 	}
-	return connection.NewRequest(pending, kind, now, c.deadline, c.hasProgressTimeout)
+	request := connection.NewRequest(pending, kind, now, c.deadline, c.hasProgressTimeout)
+	request.IsLargeRead = c.read != nil && c.ticket != nil
+	return request
 }
 
 func (c *call) countAttempt() {
@@ -250,7 +260,11 @@ func (c *call) failWithLastError(now hlc.Instant) {
 }
 
 func (c *call) HandleReply(frame dataprotocol.Frame) {
+	if frame.Kind != dataprotocol.KindError {
+		c.releaseAfterSuccess()
+	}
 	if requestErr := c.measurement.checkClock(c.client); requestErr == errClockCorrected || requestErr == errDowntimeUnknown {
+		c.ticket.Release(false)
 		c.operation.failCall(requestErr)
 		return
 	} else if requestErr != nil && frame.Kind != dataprotocol.KindError {
@@ -277,6 +291,10 @@ func (c *call) HandleReply(frame dataprotocol.Frame) {
 }
 
 func (c *call) handleError(requestErr *Error) {
+	// A write that is sent again must name the range that a split has left it in.
+	if c.client.ranges.Update(requestErr.Ranges...); c.releaseAfterError(requestErr) {
+		return
+	}
 	if requestErr.Code == meta.CodeRateExceeded {
 		c.operation.failCall(meta.NewOverloadedError(meta.ReasonRate, "%s", requestErr.Message))
 		return
@@ -286,7 +304,7 @@ func (c *call) handleError(requestErr *Error) {
 
 // HandleFailure learns what it can from a failed attempt, and carries out the policy's decision.
 func (c *call) HandleFailure(requestErr *Error, wasSent bool) {
-	c.client.ranges.Update(requestErr.Ranges...)
+	c.ticket.Release(false)
 	var action retrypolicy.Action
 	c.retry, action = c.DecideRetry(c.retry, retrypolicy.Failure{
 		Cause:                    requestErr,
@@ -308,7 +326,10 @@ func (c *call) HandleFailure(requestErr *Error, wasSent bool) {
 // tryShed reports whether the budget lets a read that was refused as overloaded ask a further replica.
 func (c *call) tryShed(requestErr *Error) bool {
 	now := c.client.time.ReadMonotonic()
-	c.target.RecordOverload(now)
+	// The window has recorded a refusal of a large read, which must not send the small ones away.
+	if c.ticket == nil || !c.ticket.Class.IsLimitedBy(requestErr) {
+		c.target.RecordOverload(now)
+	}
 	return requestErr == connection.ErrQueueFull || c.client.nodes.Budget.TryHedge(now)
 }
 

@@ -63,7 +63,6 @@ type Client struct {
 	nodes     *connection.Pool
 	directory *directory.Directory
 	waiting   waitingCalls
-	scans     scanLimiters
 	commits   commitState
 	watches   watchState
 	memory    *budget.Budget

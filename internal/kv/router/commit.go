@@ -35,6 +35,9 @@ type commitCall struct {
 	// availableAt is startedAt, or the end of the last wait for an unavailable range.
 	availableAt   hlc.Instant
 	needsOneRange bool
+	// class and sizeBytes are the Class and the Cost of the commit's tickets.
+	class     connection.Class
+	sizeBytes int
 	// partitionBytes is the memory that is reserved for what the parts of an attempt add to whole.
 	partitionBytes int
 	// refusal is nil unless planAttempt has refused a commit whose request ID the home range must look up first.
@@ -65,12 +68,14 @@ func (c *commitCall) runCommit(request *CommitRequest) (_ Timestamp, err *Error)
 	if err := c.client.admitWaitingCall(c.ctx); err != nil {
 		return 0, err
 	}
-	sizeBytes := callOverheadBytes + c.whole.GetSizeBytes() + commitItemBytes*c.whole.CountItems()
-	if err := c.client.reserveMemory(sizeBytes); err != nil {
+	c.sizeBytes = callOverheadBytes + c.whole.GetSizeBytes() + commitItemBytes*c.whole.CountItems()
+	if err := c.client.reserveMemory(c.sizeBytes); err != nil {
 		return 0, err
 	}
-	defer c.client.memory.Release(sizeBytes)
-	c.key, c.isBulk = c.header.Key, c.client.isBulkCaller(c.ctx, nil) || c.client.gateway != nil && sizeBytes > minBulkBytes
+	defer c.client.memory.Release(c.sizeBytes)
+	c.key, c.isBulk = c.header.Key, c.client.isBulkCaller(c.ctx, nil) || c.client.gateway != nil && c.sizeBytes > minBulkBytes
+	c.chooseClass(c.client.commits.writers.addWriter(c.whole.Writes, 1))
+	defer c.client.commits.writers.addWriter(c.whole.Writes, -1)
 	// A renewal writes nothing, so it has no order among the writes of its keys.
 	isRenewal := meta.IsRenewal(&c.header, request.ConflictCount)
 	if !isRenewal {
@@ -108,10 +113,10 @@ func (c *commitCall) waitForEarlierWrites() *Error {
 
 func (c *commitCall) runAttempts(parts []transaction.Part) (Timestamp, *Error) {
 	for {
-		var leaseholders []*connection.Node
+		var tickets []commitTicket
 		err := c.reservePartitionMemory(parts)
 		if err == nil {
-			leaseholders, err = c.acquireWindows(parts)
+			tickets, err = c.acquireTickets(parts)
 		}
 		if err != nil {
 			c.coordinator.Abandon(err)
@@ -126,7 +131,7 @@ func (c *commitCall) runAttempts(parts []transaction.Part) (Timestamp, *Error) {
 			c.lifetime = lifetime
 			c.lifetime.expiration, c.lifetime.expiresAt = header.Expiration, lifetime.expiresAt.Add(header.Expiration.Sub(lifetime.expiration))
 		}
-		attempt := &commitAttempt{template: c.call, leaseholders: leaseholders, coordinator: c.coordinator, finished: make(chan struct{})}
+		attempt := &commitAttempt{template: c.call, tickets: tickets, coordinator: c.coordinator, finished: make(chan struct{})}
 		attempt.sendSteps(requests)
 		if !c.client.waitForCall(c.ctx, attempt.finished) {
 			// The attempt sends no further part, but goes on, so that its locks are released as soon as it has all votes.
@@ -179,7 +184,7 @@ func (c *commitCall) waitForRetry() *Error {
 	case cause == nil:
 		return nil
 	case !c.retry.IsAmbiguous && cause.Code == meta.CodeOverloaded && (now > c.getOverloadDeadline() || !cause.IsCapacityError()):
-		// The CommitWindow limits these retries. The retry budget would fail the backlog of a failover.
+		// The windows limit these retries. The retry budget would fail the backlog of a failover.
 		return cause
 	}
 	backoff := min(max(elapsed/4, connection.MinCheckInterval), maxBackoff)

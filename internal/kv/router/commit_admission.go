@@ -2,13 +2,11 @@ package router
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/kv/router/connection"
 	"github.com/tidemark-db/tidemark/internal/kv/transaction"
 )
 
@@ -88,45 +86,6 @@ func (p *rangeProbe) describeFailure() *Error {
 
 func newRangeTimeoutError(rangeID RangeID) *Error {
 	return meta.NewError(meta.CodeUnavailable, "range %d of the commit did not become available before the timeout", rangeID)
-}
-
-// getOverloadDeadline ends the wait for capacity. Like a throttled write, the commit leaves half of its time for the last attempt.
-// That time counts from availableAt, because all commits that have waited for a failover need capacity at once.
-func (c *commitCall) getOverloadDeadline() hlc.Instant {
-	return c.availableAt.Add(c.deadline.Sub(c.availableAt) / 2)
-}
-
-// acquireWindows returns the leaseholders of parts, with a slot in the window of each. It takes them in the order of their IDs.
-func (c *commitCall) acquireWindows(parts []transaction.Part) ([]*connection.Node, *Error) {
-	nodes := make([]*connection.Node, 0, len(parts))
-	for i := range parts {
-		if leaseholder := c.client.nodes.FindNode(parts[i].Range.Leaseholder); leaseholder != nil && !slices.Contains(nodes, leaseholder) {
-			nodes = append(nodes, leaseholder)
-		}
-	}
-	slices.SortFunc(nodes, func(a, b *connection.Node) int { return cmp.Compare(a.ID, b.ID) })
-	deadline := c.deadline
-	if !c.retry.IsAmbiguous {
-		deadline = c.getOverloadDeadline()
-	}
-	for i, leaseholder := range nodes {
-		waiter, isRefused := leaseholder.CommitWindow.Acquire(c.startedAt, c.client.time.ReadMonotonic())
-		if waiter != nil && !c.waitForSignal(deadline, waiter.Granted) {
-			leaseholder.CommitWindow.Cancel(waiter)
-			isRefused = true
-		}
-		if isRefused {
-			releaseWindows(nodes[:i], false)
-			return nil, meta.NewOverloadedError(meta.ReasonTransactions, "node %d has no capacity for further commits of this client", leaseholder.ID)
-		}
-	}
-	return nodes, nil
-}
-
-func releaseWindows(nodes []*connection.Node, isAnswered bool) {
-	for _, leaseholder := range nodes {
-		leaseholder.CommitWindow.Release(isAnswered)
-	}
 }
 
 // waitForSignal reports whether signal is closed before instant, and before the call must end.

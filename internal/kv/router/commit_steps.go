@@ -24,6 +24,7 @@ type commitState struct {
 	// probes has each running *rangeProbe by its RangeID.
 	probes               sync.Map
 	pendingDecisionCount atomic.Int64
+	writers              writerCounts
 }
 
 // waitForDecisions keeps a process that commits and exits from leaving its locks behind.
@@ -36,8 +37,8 @@ func (s *commitState) waitForDecisions() {
 // commitAttempt sends the steps of one attempt, and passes their answers to the coordinator, on the connections' goroutines.
 type commitAttempt struct {
 	template call
-	// leaseholders each have given the attempt a slot of their CommitWindow.
-	leaseholders []*connection.Node
+	// tickets are held until the attempt has finished. mutex guards their refusals until then.
+	tickets []commitTicket
 	// finished is closed once the coordinator has left StatusWaiting. It then belongs to the commitCall again.
 	finished chan struct{}
 
@@ -90,7 +91,7 @@ func (a *commitAttempt) handleAnswer(step *stepCall, vote *meta.Vote, err *Error
 	}
 	requests, isLast := a.advanceCoordinator(step.request, vote, err)
 	if a.sendSteps(requests); isLast {
-		releaseWindows(a.leaseholders, err == nil)
+		step.client.releaseTickets(a.tickets, err == nil)
 		close(a.finished)
 	}
 }
@@ -155,8 +156,8 @@ func (s *stepCall) failCall(cause *Error) {
 	if isUnanswered && s.entry != nil && !isCanceled {
 		s.client.commits.failedRanges.Store(s.entry.RangeID, nil)
 	}
-	if cause.IsCapacityError() && s.target != nil {
-		s.target.CommitWindow.RecordRefusal(s.startedAt, s.client.time.ReadMonotonic())
+	if cause.IsCapacityError() {
+		s.attempt.recordRefusal(s.target, cause)
 	}
 	if s.retry.IsAmbiguous {
 		cause = meta.NewError(meta.CodeOutcomeUnknown, "%s", cause.Message)

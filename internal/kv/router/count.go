@@ -56,6 +56,7 @@ func (c *Client) runSummary(ctx context.Context, interval Interval, options Read
 // summarizeSpan has the replicas count the rows of span in parallel, and compute their subtotals unless grouping is nil.
 // It passes the replies to collect, in no particular order. They are all at one timestamp, and cover each key once.
 func (m *multiRead) summarizeSpan(span meta.Span, grouping *meta.Grouping, collect func(*readPart) *Error) (result CountResult, err *Error) {
+	defer m.beginAdmission()()
 	for pending, width := []meta.Span{span}, minSummaryBatchRanges; len(pending) > 0; {
 		var spans []meta.Span
 		if spans, pending, err = m.splitSpans(pending, width); err != nil {

@@ -26,6 +26,10 @@ func (c *call) HasLostLease(nodeID NodeID, now hlc.Instant) bool {
 	if !c.CanRepeat() || !c.PrefersLeaseholder() || c.entry.Leaseholder != nodeID {
 		return false
 	}
+	// Repeating a large write elsewhere would turn its coming refusal into an unknown outcome, since the same load overloads the next leaseholder.
+	if c.isLargeWrite() && c.ticket.HasRecentRefusal(largeWriteLatency, now) {
+		return false
+	}
 	if c.client.findRange(c.key, c.Route).Leaseholder != nodeID {
 		return true
 	}

@@ -18,9 +18,10 @@ import (
 // parked meanwhile. It takes the first answer, or the last failure, and the loser's reply is dropped.
 type hedge struct {
 	readCall
-	// lateRequest and lateNode are those of the late attempt, which can outlive the original call.
+	// lateRequest, lateNode and lateTicket are those of the late attempt, which can outlive the original call.
 	lateRequest dataprotocol.ReadRequest
 	lateNode    NodeID
+	lateTicket  *connection.Ticket
 	// parent is the hedge that the original call is, or nil.
 	parent        *hedge
 	reservedBytes int
@@ -53,7 +54,7 @@ func (r *readCall) tryHedge(now hlc.Instant) *hedge {
 	h := &hedge{lateRequest: r.request.Clone(), lateNode: r.target.ID, parent: r.hedge, reservedBytes: size}
 	h.call, h.request, h.spanEnd, h.userCall = r.call, h.lateRequest, bytes.Clone(r.spanEnd), r.userCall
 	h.operation, h.read, h.hedge, h.key, h.retry.Round, h.roundCount = h, &h.readCall, h, h.request.GetFirstKey(), retrypolicy.Round{}, 0
-	r.isHedged = true
+	h.lateTicket, h.ticket, r.ticket, r.isHedged = r.ticket, nil, nil, true
 	h.original.Store(r)
 	h.isLatePending.Store(true)
 	return h
@@ -130,12 +131,14 @@ func (a hedgedAttempt) AppendRequest(buffer []byte, callID dataprotocol.CallID) 
 }
 
 func (a hedgedAttempt) HandleReply(frame dataprotocol.Frame) {
+	a.race.lateTicket.Release(frame.Kind != dataprotocol.KindError)
 	if original := a.race.endLateAttempt(frame.Kind != dataprotocol.KindError); original != nil {
 		original.HandleReply(frame)
 	}
 }
 
 func (a hedgedAttempt) HandleFailure(cause *Error, wasSent bool) {
+	a.race.lateTicket.Release(false)
 	if original := a.race.endLateAttempt(false); original != nil {
 		original.HandleFailure(cause, wasSent)
 	}

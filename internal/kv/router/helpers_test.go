@@ -34,8 +34,15 @@ func dialNode(t *testing.T, cluster *fakecluster.Cluster, nodeID router.NodeID) 
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(db.Close)
+	t.Cleanup(func() { closeAndCheckTickets(t, db) })
 	return db
+}
+
+// closeAndCheckTickets requires that every way in which a call can end has released its ticket.
+func closeAndCheckTickets(t *testing.T, db *router.Client) {
+	t.Helper()
+	db.Close()
+	testkit.WaitUntil(t, testTimeout, "all tickets are released", func() bool { return db.SumHeldTickets() == 0 })
 }
 
 // disableHedging is only for tests that assert which replica answers.
@@ -116,7 +123,7 @@ func dialWithTimeout(t *testing.T, cluster *fakecluster.Cluster, timeout time.Du
 	t.Helper()
 	db, err := cluster.DialWithConfig(router.Config{Addresses: listAddresses(cluster, nodeIDs...), Timeout: timeout})
 	testkit.RequireNoError(t, err)
-	t.Cleanup(db.Close)
+	t.Cleanup(func() { closeAndCheckTickets(t, db) })
 	return db
 }
 

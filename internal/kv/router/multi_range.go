@@ -46,6 +46,8 @@ type multiRead struct {
 	// startedAt, isLong and hasResults describe the read in the connection.Operation of each batch.
 	startedAt          hlc.Instant
 	isLong, hasResults bool
+	// admission is nil before beginAdmission.
+	admission *admission
 	// isRetried is true if some range took more than one attempt to resolve the timestamp, or keys were regrouped.
 	isRetried bool
 	// resolved merges the timestamps that ranges have proposed so far, and is zero before the first.
@@ -134,6 +136,7 @@ func (m *multiRead) runParts(parts []readPart) *Error {
 		part := &parts[index]
 		part.joinBatch(batch, callerMemory)
 		part.initializeCall(m.client, &m.plan, batch.startedAt, batch.finished)
+		part.admission = m.admission
 		part.isSpeculative = part.request.IsScan && part.isOptional && index > 0 && part.request.ByteLimit < meta.MaxValueBytes/2
 		part.dispatchAttempt(batch.startedAt)
 	})

@@ -41,6 +41,8 @@ type readCall struct {
 	callerMemory *budget.Reservation
 	// userCall is the operation to which a part of a multiRead belongs, and otherwise nil.
 	userCall *connection.Operation
+	// admission is that of the multiRead, or nil.
+	admission *admission
 	// mayBeOutdated asks for the range's current descriptor with the first attempt.
 	mayBeOutdated bool
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 )
 
 // Bounds on one page of a scan.
@@ -175,24 +176,17 @@ func (c *Client) beginPage(ctx context.Context, request *ScanRequest, options *R
 	return page, nil
 }
 
-// readWithinLimit limits the scans of a gateway's callers by their memory, and all others by their number.
+// readWithinLimit limits the scans of a gateway's callers by their memory.
 func (p *pageRead) readWithinLimit() *Error {
 	reply, err := p.beginReply(budget.ReplyToScan, p.limit)
 	if err != nil {
 		return err
 	}
-	if p.maxBytes = reply.reservePage(); reply.caller != nil {
-		err = p.readOrShorten()
-		reply.endReply(&p.result, p.byteCount, err)
-		return err
+	if p.maxBytes = reply.reservePage(); reply.caller == nil {
+		return p.readRanges()
 	}
-	c, ticket := p.client, scanTicket{rowCount: min(p.limit, DefaultScanLimit)}
-	ticket.group = scanGroup{needsLeaseholder: p.plan.needsLeaseholder(), isSmall: p.limit <= maxSmallScanRows}
-	err = c.scans.beginScan(ticket, c.time.ReadMonotonic())
-	if err == nil {
-		err = p.readRanges()
-		c.scans.endScan(ticket, c.time.ReadMonotonic(), err)
-	}
+	err = p.readOrShorten()
+	reply.endReply(&p.result, p.byteCount, err)
 	return err
 }
 
@@ -223,6 +217,9 @@ func (p *pageRead) getFreeBytes() int {
 // readRanges fills the page. It starts with one range, and then reads as many at once as the rows so far suggest.
 func (p *pageRead) readRanges() *Error {
 	defer func() { p.memory.Release(p.heldBytes) }()
+	if p.limit >= dataprotocol.MaxSmallReadRows {
+		defer p.beginAdmission()()
+	}
 	for width, maxWidth := 1, maxBatchRanges; !p.isComplete; width = min(p.estimateWidth(), maxWidth) {
 		p.memory.Charge(p.byteCount - p.heldBytes)
 		p.heldBytes = p.byteCount

@@ -117,23 +117,23 @@ func (w *waitingCalls) startWheelLocked() {
 }
 
 func (w *waitingCalls) runWheel() {
-	var due, shed []*call
+	var due, refused []*call
 	for isRunning := true; isRunning; {
 		time.Sleep(connection.MinCheckInterval)
-		due, shed, isRunning = w.advanceWheel(due[:0], w.client.time.ReadMonotonic())
+		due, refused, isRunning = w.advanceWheel(due[:0], w.client.time.ReadMonotonic())
 		for _, c := range due {
 			c.resumeAfterWait(nil)
 		}
 		clear(due)
-		for _, c := range shed {
+		for _, c := range refused {
 			w.client.memory.Release(callOverheadBytes)
-			c.operation.failCall(errWriteShed)
+			c.operation.failCall(errWriteFlood)
 		}
 	}
 }
 
-// advanceWheel appends the calls that go on now to due, and reports whether others still wait. Those in shed must fail.
-func (w *waitingCalls) advanceWheel(due []*call, now hlc.Instant) (_, shed []*call, isRunning bool) {
+// advanceWheel appends the calls that go on now to due, and reports whether others still wait. Those in refused must fail.
+func (w *waitingCalls) advanceWheel(due []*call, now hlc.Instant) (_, refused []*call, isRunning bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for w.tick < getTick(now) {
@@ -148,8 +148,8 @@ func (w *waitingCalls) advanceWheel(due []*call, now hlc.Instant) (_, shed []*ca
 	if now.Sub(w.sweptAt) >= connection.MaxCheckInterval {
 		isExpired := func(waiting waitingCall) bool { return waiting.expiresAt <= now }
 		due, w.sweptAt = w.forDirectory.takeCalls(w.forBudget.takeCalls(due, isExpired), isExpired), now
-		shed = w.forBudget.takeCalls(nil, func(waiting waitingCall) bool { return waiting.call.isShedWrite(now) })
+		refused = w.forBudget.takeCalls(nil, func(waiting waitingCall) bool { return waiting.call.isFloodingWrite(now) })
 	}
 	w.isRunning = w.pausedCount+len(w.forBudget)+len(w.forDirectory) > 0
-	return due, shed, w.isRunning
+	return due, refused, w.isRunning
 }

@@ -119,6 +119,8 @@ type writeCall struct {
 	group         *writeGroup
 	groupIndex    int
 	state         connection.WriteState
+	// ownTicket is that of call.
+	ownTicket connection.Ticket
 }
 
 func newWriteCall() any { return &writeCall{} }
@@ -132,7 +134,7 @@ func (w *writeCall) beginCall(client *Client, write *Write, now, deadline hlc.In
 		client: client, operation: w, callPolicy: callPolicy{Policy: policy, isBulk: isBulk},
 		startedAt: now, deadline: deadline, canceled: canceled,
 	}
-	w.state = connection.WriteState{StartedAt: now, BatchIndex: w.groupIndex, IsInBatch: w.group != nil && len(w.group.members) > 1, SizeBytes: len(write.Key) + len(write.Value)}
+	w.state, w.ticket, w.ownTicket = connection.WriteState{}, &w.ownTicket, newWriteTicket(w, len(write.Key)+len(write.Value))
 	if err := w.buildRequest(write); err != nil {
 		w.failCall(err)
 		return
@@ -183,8 +185,7 @@ func (w *writeCall) prepareAttempt() *Error {
 	if last := w.retry.LastError; w.retry.IsAmbiguous && last.Code == meta.CodeWriteExpired && last.Timestamp > w.request.Expiration {
 		return last
 	}
-	w.state.Deadline = w.deadline
-	if refusal := w.state.GetFinalRefusal(w.client.time); refusal != nil && !w.retry.IsAmbiguous {
+	if refusal := w.getFinalRefusal(); refusal != nil {
 		return refusal
 	}
 	w.request.RangeID = w.entry.RangeID

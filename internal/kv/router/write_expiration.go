@@ -72,6 +72,7 @@ func (c *call) requestClockSample(now hlc.Instant) {
 
 // WaitForClockSample retries the call once a node has answered a ping, or after connection.PingInterval.
 func (c *call) WaitForClockSample(now hlc.Instant) {
+	c.ticket.Release(false)
 	c.requestClockSample(now)
 	c.target.StartProbe(now)
 	if c.retry.LastError = connection.ErrNoClusterTime; c.beginWait() {

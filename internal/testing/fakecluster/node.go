@@ -46,8 +46,8 @@ type Node struct {
 	watchHandler atomic.Pointer[WatchHandler]
 	process      atomic.Pointer[process]
 
-	readInterceptor atomic.Pointer[func() *meta.Error]
-	frozenTopology  atomic.Pointer[tidemarkv1.GetTopologyResponse]
+	readInterceptor, largeReadInterceptor atomic.Pointer[func() *meta.Error]
+	frozenTopology                        atomic.Pointer[tidemarkv1.GetTopologyResponse]
 	// uploadTimePerByte and uploadGap are in nanoseconds.
 	uploadTimePerByte        atomic.Int64
 	uploadGap                atomic.Int64
@@ -219,6 +219,11 @@ func (n *Node) CountSentBytes() int { return int(n.sentBytes.Load()) }
 
 // InterceptReads makes the node answer each read with the error of intercept, unless that is nil.
 func (n *Node) InterceptReads(intercept func() *meta.Error) { n.readInterceptor.Store(&intercept) }
+
+// RefuseLargeReads is InterceptReads for the scans of over dataprotocol.MaxSmallReadRows rows.
+func (n *Node) RefuseLargeReads(intercept func() *meta.Error) {
+	n.largeReadInterceptor.Store(&intercept)
+}
 
 // InterceptWrites passes the node's writes to intercept, or to none if that is nil.
 func (n *Node) InterceptWrites(intercept WriteInterceptor) { n.interceptor.Store(&intercept) }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 )
 
 const maxClockOffset = 500 * time.Millisecond
@@ -106,6 +107,11 @@ func (s store) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult, *met
 	}
 	time.Sleep(time.Duration(s.readDelay.Load()))
 	if intercept := s.readInterceptor.Load(); intercept != nil {
+		if requestErr := (*intercept)(); requestErr != nil {
+			return meta.ReadResult{}, requestErr
+		}
+	}
+	if intercept := s.largeReadInterceptor.Load(); intercept != nil && read.RowLimit > dataprotocol.MaxSmallReadRows {
 		if requestErr := (*intercept)(); requestErr != nil {
 			return meta.ReadResult{}, requestErr
 		}

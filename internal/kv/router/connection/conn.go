@@ -1,7 +1,6 @@
 package connection
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -65,8 +64,6 @@ type UpdateAttempt interface {
 type WriteAttempt interface {
 	UpdateAttempt
 	GetWriteState() *WriteState
-	// UpdateRangeID applies the splits that the client has learned of while the write was throttled.
-	UpdateRangeID()
 }
 
 // HedgeableAttempt is the attempt of a follower read that has not been hedged.
@@ -92,7 +89,6 @@ const (
 	// kindNone marks a free slot.
 	kindNone RequestKind = iota
 	KindWrite
-	// KindStep is not throttled, because the other parts of its transaction would hold their locks meanwhile.
 	KindStep
 	// KindPinnedRead can be answered by its target only.
 	KindPinnedRead
@@ -115,6 +111,8 @@ type Request struct {
 	kind      RequestKind
 	// hasProgressTimeout is that of the call.
 	hasProgressTimeout bool
+	// IsLargeRead is true for a read of a Class. The limit of small reads neither counts nor refuses it.
+	IsLargeRead bool
 	// encodedBytes is zero while the request is in the backlog, where it cannot have an effect.
 	encodedBytes int32
 }
@@ -146,6 +144,8 @@ type Conn struct {
 	wakeWriter chan struct{}
 	// These count slots by their kind. Like isEstablished, they change only under mutex.
 	followerReadCount, pinnedReadCount atomic.Int32
+	// largeReadCount is the part of those reads with IsLargeRead.
+	largeReadCount atomic.Int32
 	// isEstablished is false until the node accepts the hello. Until then all requests are in backlog.
 	isEstablished atomic.Bool
 	// hasOperations is true if the node supports clusterversion.ReadOperations. It is set before isEstablished.
@@ -165,8 +165,6 @@ type Conn struct {
 	// nextExpiry is at or before the expiresAt of every waiting call.
 	nextExpiry hlc.Instant
 	health     health
-	// throttles has one for small writes and one for large ones.
-	throttles [2]writeThrottle
 	// detachedAttempts holds those that are still in flight.
 	detachedAttempts map[dataprotocol.CallID]*detachedAttempt
 }
@@ -185,13 +183,10 @@ func (c *Conn) SendRequest(request Request) *meta.Error {
 	if c.isEstablished.Load() && request.needsClockSample(request.timing.SentAt) {
 		return ErrNoClusterTime // On a new connection, markEstablished checks this after the sample of the handshake.
 	}
-	if err := c.admitLocked(request.kind.isRead()); err != nil {
+	if err := c.admitLocked(&request); err != nil {
 		return err
 	}
 	wasEmpty, callID := len(c.queue) == 0, c.addRequestLocked(&request)
-	if c.queueBehindRefusedLocked(callID) {
-		return nil
-	}
 	if c.isEstablished.Load() && len(c.backlog) == 0 && len(c.queue) < maxBatchBytes {
 		c.queueRequestLocked(callID)
 	} else {
@@ -209,7 +204,7 @@ func (c *Conn) TryQueueReads(requests []Request) (queuedCount int, needsSignal b
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	wasEmpty := len(c.queue) == 0
-	for ; queuedCount < len(requests) && c.isEstablished.Load() && c.admitLocked(true) == nil; queuedCount++ {
+	for ; queuedCount < len(requests) && c.isEstablished.Load() && c.admitLocked(&requests[queuedCount]) == nil; queuedCount++ {
 		c.queueRequestLocked(c.addRequestLocked(&requests[queuedCount]))
 	}
 	return queuedCount, wasEmpty && queuedCount > 0
@@ -224,16 +219,19 @@ func (c *Conn) addRequestLocked(request *Request) dataprotocol.CallID {
 	}
 	c.slots[callID] = *request
 	c.nextExpiry = min(c.nextExpiry, request.expiresAt)
-	c.countRequestLocked(request.kind, 1)
+	c.countRequestLocked(request, 1)
 	c.startMonitoringLocked()
 	return callID
 }
 
-func (c *Conn) countRequestLocked(kind RequestKind, change int32) {
-	if kind.isFollowerRead() {
+func (c *Conn) countRequestLocked(request *Request, change int32) {
+	if request.kind.isFollowerRead() {
 		c.followerReadCount.Add(change)
-	} else if kind.isRead() {
+	} else if request.kind.isRead() {
 		c.pinnedReadCount.Add(change)
+	}
+	if request.IsLargeRead {
+		c.largeReadCount.Add(change)
 	}
 }
 
@@ -245,8 +243,11 @@ func (c *Conn) CountReads() int32 { return c.followerReadCount.Load() + c.pinned
 
 func (c *Conn) isBusy() bool { return c.CountReads() >= spillReadCount }
 
-func (c *Conn) admitLocked(isRead bool) *meta.Error {
-	hasTooManyReads := isRead && c.CountReads() >= cmp.Or(c.health.reads.limit, maxReadsInFlight)
+func (c *Conn) countSmallReads() int32 { return c.CountReads() - c.largeReadCount.Load() }
+
+func (c *Conn) admitLocked(request *Request) *meta.Error {
+	isRead := request.kind.isRead()
+	hasTooManyReads := isRead && !c.admitsRead(request.IsLargeRead)
 	switch {
 	case c.failure != nil:
 		return c.failure
@@ -258,7 +259,7 @@ func (c *Conn) admitLocked(isRead bool) *meta.Error {
 	case !isRead:
 		return errTooManyRequests
 	}
-	c.health.reads.hasRefusedRead = true
+	c.health.hasRefusedSmallRead = c.health.hasRefusedSmallRead || !request.IsLargeRead
 	return ErrQueueFull
 }
 
@@ -296,7 +297,7 @@ func (c *Conn) freeSlotLocked(callID dataprotocol.CallID) Attempt {
 	freed := c.slots[callID]
 	c.slots[callID] = Request{}
 	c.freeSlots = append(c.freeSlots, callID)
-	c.countRequestLocked(freed.kind, -1)
+	c.countRequestLocked(&freed, -1)
 	return freed.call
 }
 
@@ -320,9 +321,6 @@ func (c *Conn) abandonCallsLocked(isSelected func(*Request) bool) []Request {
 	}
 	isFree := func(callID dataprotocol.CallID) bool { return c.slots[callID].kind == kindNone }
 	c.backlog = slices.DeleteFunc(c.backlog, isFree)
-	for i := range c.throttles {
-		c.throttles[i].removeWrites(isFree)
-	}
 	return abandoned
 }
 

@@ -296,9 +296,6 @@ func (c *Conn) matchReplies(reader *dataprotocol.FrameReader, replies []reply) (
 			if len(frame.Body) >= minLargeFrameBytes {
 				c.recordLargeReplyLocked(frame, now)
 			}
-			if c.slots[frame.CallID].kind == KindWrite && c.throttleWriteLocked(frame, now) {
-				continue
-			}
 			if pending := c.freeSlotLocked(frame.CallID); pending != nil {
 				pending.PrefetchState()
 				replies = append(replies, reply{frame, pending})

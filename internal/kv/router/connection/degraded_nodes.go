@@ -39,5 +39,5 @@ func (c *Conn) setDegradedNodesLocked(nodeIDs []meta.NodeID) {
 // This node's redirect, or the reply itself, can wait for seconds in its network.
 func (c *Conn) hasLostLease(waiting *Request, now hlc.Instant) bool {
 	attempt, needsLease := waiting.call.(LeaseholderAttempt)
-	return needsLease && attempt.HasLostLease(c.node.ID, now) && !c.awaitsRefusalLocked(waiting, now)
+	return needsLease && attempt.HasLostLease(c.node.ID, now)
 }

@@ -47,14 +47,14 @@ type health struct {
 	ping                         routepolicy.Attempt
 	// isPingBehindReads is true if the node's own queue may explain the ping's delay.
 	isPingBehindReads   bool
-	reads               readLimiter
 	largestRequestBytes int
 	// uploadCount is the number of large requests that are encoded and have no reply.
 	uploadCount int
 	download    download
 	frameInput  frameInput
-	// answerCount covers the successful replies since the last check.
-	answerCount int
+	// These cover the time since the last check. The counts are of successful replies.
+	answerCount, smallReadAnswerCount int
+	hasRefusedSmallRead               bool
 	// degradedNodes is from the last dataprotocol.KindDegradedNodes.
 	degradedNodes []*Node
 	// nextLeaseCheck is when the calls that wait for a degraded node are next compared with the range cache.
@@ -66,8 +66,8 @@ func (h *health) recordReply(request *Request, kind dataprotocol.Kind, now hlc.I
 		h.meter.RecordReply(request.timing, now)
 	}
 	if kind != dataprotocol.KindError {
-		if h.answerCount++; request.kind.isRead() {
-			h.reads.answerCount++
+		if h.answerCount++; request.kind.isRead() && !request.IsLargeRead {
+			h.smallReadAnswerCount++
 		}
 	}
 	if request.encodedBytes >= minLargeFrameBytes {
@@ -165,7 +165,6 @@ func (c *Conn) handlePongLocked(frame dataprotocol.Frame, now hlc.Instant) error
 
 // checkHealth hedges the reads that are late, and fails the calls whose node is down or whose deadline has passed.
 func (c *Conn) checkHealth(current *check) {
-	c.checkThrottle(current.now)
 	c.mutex.Lock()
 	state, now := &c.health, current.now
 	if current.wasPaused {
@@ -242,7 +241,7 @@ func (c *Conn) measureIdleDurationLocked(current *check) time.Duration {
 		state.meter.RecordPending(&state.ping, current.now)
 	}
 	isUnresponsive := state.idleDuration >= PingInterval
-	c.limitReadsLocked(current.now)
+	c.reportSmallReadsLocked(current.now)
 	isOverdue := state.idleDuration >= PingInterval+roundTrip+congestion.GetOwnDelay()
 	if state.isOverdue.Store(isOverdue && state.uploadCount == 0); c.isBusy() || isOverdue {
 		c.sendPingLocked(current.now)

@@ -26,8 +26,6 @@ type monitor struct {
 	// added holds the connections that the goroutine has not seen yet.
 	added     []*Conn
 	isRunning bool
-
-	shedding, bulkShedding sheddingState
 }
 
 // check is one visit of all monitored connections.
@@ -78,9 +76,8 @@ func (m *monitor) checkConnections(watched []*Conn, current *check) []*Conn {
 	for _, conn := range watched {
 		conn.checkHealth(current)
 	}
-	m.shedding.finishCheck(current.now)
-	m.bulkShedding.finishCheck(current.now)
 	watched = slices.DeleteFunc(watched, func(conn *Conn) bool {
+		conn.node.limitSmallReads(current.now)
 		conn.node.policy.Update(conn.node.getDistance(), &m.pool.congestion, current.now)
 		return conn.stopMonitoringIfIdle()
 	})

@@ -59,9 +59,8 @@ type Node struct {
 	probedAt  atomic.Int64
 	// degradedReportCount is the number of connections, to any node, that list this one as degraded.
 	degradedReportCount atomic.Int32
-	// CommitWindow counts the attempts of commits that have a part on the node.
-	CommitWindow routepolicy.Window
-	connections  [bulkConnectionIndex + 1]atomic.Pointer[Conn]
+	window              window
+	connections         [bulkConnectionIndex + 1]atomic.Pointer[Conn]
 	// mutex serializes opening connections, and guards meter, which counts the requests of all of them.
 	mutex sync.Mutex
 	meter rateMeter

@@ -54,9 +54,11 @@ type Pool struct {
 	region     meta.Region
 	gateway    *Gateway
 
-	monitor    monitor
-	gatherer   gatherer
-	congestion routepolicy.Congestion
+	// waitingCounts counts the tickets that wait in the windows of all nodes.
+	waitingCounts [classCount]atomic.Int64
+	monitor       monitor
+	gatherer      gatherer
+	congestion    routepolicy.Congestion
 	// shortestDial is the duration of a Go client's fastest dial in nanoseconds, or zero.
 	shortestDial atomic.Int64
 	// isHedgingForced is false except in tests.

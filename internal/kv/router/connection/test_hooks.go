@@ -36,3 +36,13 @@ func (p *Pool) StartGathering(requestsPerSecond int) (flushed <-chan struct{}) {
 	p.gatherer.windowsLeft = minGatherWindowCount
 	return p.gatherer.planWrite(&rateMeter{rate: float64(requestsPerSecond)}, 1, 0)
 }
+
+// SumHeldTickets returns the cost of the tickets that are held in the windows of all nodes.
+func (p *Pool) SumHeldTickets() (cost int64) {
+	for _, member := range *p.byID.Load() {
+		for class := range classCount {
+			cost += member.window.classes[class].inFlightCost.Load()
+		}
+	}
+	return cost
+}

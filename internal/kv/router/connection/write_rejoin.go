@@ -17,6 +17,15 @@ type detachedAttempt struct {
 	reply *dataprotocol.Frame
 }
 
+// WriteState is what the connections keep of a write from one attempt to the next.
+type WriteState struct {
+	// detached is nil unless an attempt has been left to an unresponsive node.
+	detached *detachedAttempt
+}
+
+// getWrite requires a slot of KindWrite whose call still waits.
+func (s *Request) getWrite() *WriteState { return s.call.(WriteAttempt).GetWriteState() }
+
 // detachWritesLocked precedes the abandonment of the repeatable calls on an unresponsive connection.
 func (c *Conn) detachWritesLocked() {
 	for index := range c.slots {

@@ -70,6 +70,7 @@ func ListGroups() []Group {
 		{"Aggregates", aggregateMutations},
 		{"Limits on clients", clientMutations},
 		{"Routing and hedging", routingMutations},
+		{"The client's window", clientWindowMutations},
 		{"Upgrades", upgradeMutations},
 		{"Gateways", gatewayMutations},
 		{"Overload", overloadMutations},

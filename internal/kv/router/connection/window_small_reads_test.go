@@ -9,6 +9,18 @@ import (
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 )
 
+func newTestConnection() *Conn {
+	c := &Conn{node: &Node{pool: &Pool{}}}
+	c.node.location.Store(&Location{IsInRegion: true})
+	c.node.connections[0].Store(c)
+	return c
+}
+
+func checkSmallReads(c *Conn, now hlc.Instant) {
+	c.reportSmallReadsLocked(now)
+	c.node.limitSmallReads(now)
+}
+
 // admitsRead reports whether c takes a further read after a check at now, if delayedCount of its readCount reads have the given age.
 func admitsRead(c *Conn, now hlc.Instant, kind RequestKind, readCount, delayedCount int, age time.Duration) bool {
 	c.slots = nil
@@ -20,13 +32,12 @@ func admitsRead(c *Conn, now hlc.Instant, kind RequestKind, readCount, delayedCo
 		c.slots = append(c.slots, Request{kind: kind, encodedBytes: 1, timing: routepolicy.Attempt{SentAt: sentAt}})
 	}
 	c.followerReadCount.Store(int32(readCount))
-	c.limitReadsLocked(now)
-	return c.admitLocked(true) == nil
+	checkSmallReads(c, now)
+	return c.admitLocked(&Request{kind: KindShortRead}) == nil
 }
 
 func TestReadsAreRefusedByTheirWaitingTime(t *testing.T) {
-	c, now := &Conn{node: &Node{pool: &Pool{}}}, hlc.Instant(time.Hour)
-	c.node.location.Store(&Location{IsInRegion: true})
+	c, now := newTestConnection(), hlc.Instant(time.Hour)
 	roundTrip := c.node.GetRoundTrip()
 	short, medium, long := roundTrip+maxStandingQueueDelay/2, roundTrip+2*maxStandingQueueDelay, roundTrip+2*maxQueueDelay
 	for _, step := range []struct {
@@ -54,15 +65,14 @@ func TestReadsAreRefusedByTheirWaitingTime(t *testing.T) {
 		if isAdmitted := admitsRead(c, now, step.kind, step.readCount, step.delayedCount, step.age); isAdmitted != step.isExpectedAdmitted {
 			t.Errorf("isAdmitted is %t after %s", isAdmitted, step.description)
 		}
-		if c.admitLocked(false) != nil {
+		if c.admitLocked(&Request{kind: KindWrite}) != nil {
 			t.Errorf("a write is refused after %s", step.description)
 		}
 	}
 }
 
 func TestReadLimitLastsThroughAGapInTheReplies(t *testing.T) {
-	c, now := &Conn{node: &Node{pool: &Pool{}}}, hlc.Instant(time.Hour)
-	c.node.location.Store(&Location{IsInRegion: true})
+	c, now := newTestConnection(), hlc.Instant(time.Hour)
 	age := c.node.GetRoundTrip() + 2*maxQueueDelay
 	for _, idleDuration := range []time.Duration{0, PingInterval, 2 * PingInterval} {
 		c.health.idleDuration, now = idleDuration, now.Add(PingInterval)
@@ -74,13 +84,12 @@ func TestReadLimitLastsThroughAGapInTheReplies(t *testing.T) {
 
 func TestReadsAtTwiceTheCapacityWaitBriefly(t *testing.T) {
 	const answersPerMillisecond = 40
-	c, now := &Conn{node: &Node{pool: &Pool{}}}, hlc.Instant(time.Hour)
-	c.node.location.Store(&Location{IsInRegion: true})
+	c, now := newTestConnection(), hlc.Instant(time.Hour)
 	for elapsed := time.Duration(0); elapsed < 2*time.Second; elapsed, now = elapsed+time.Millisecond, now.Add(time.Millisecond) {
 		if elapsed%MaxCheckInterval == 0 {
-			c.limitReadsLocked(now)
+			checkSmallReads(c, now)
 		}
-		for count := 0; count < 2*answersPerMillisecond && c.admitLocked(true) == nil; count++ {
+		for count := 0; count < 2*answersPerMillisecond && c.admitLocked(&Request{kind: KindShortRead}) == nil; count++ {
 			c.slots = append(c.slots, Request{kind: KindShortRead, encodedBytes: 1, timing: routepolicy.Attempt{SentAt: now}})
 			c.followerReadCount.Add(1)
 		}
@@ -99,5 +108,20 @@ func TestReadsAtTwiceTheCapacityWaitBriefly(t *testing.T) {
 		}
 		c.slots = c.slots[answersPerMillisecond:]
 		c.followerReadCount.Add(-answersPerMillisecond)
+	}
+}
+
+func TestSmallAndLargeReadsDoNotCountAgainstEachOther(t *testing.T) {
+	c, now := newTestConnection(), hlc.Instant(time.Hour)
+	small, large := &Request{kind: KindShortRead}, &Request{kind: KindLongRead, IsLargeRead: true}
+	if admitsRead(c, now, KindShortRead, spillReadCount, spillReadCount, time.Second) || c.admitLocked(large) != nil {
+		t.Fatal("a queue of small reads must refuse a small read, and admit a large one")
+	}
+	c.followerReadCount.Store(0)
+	for range maxReadsInFlight {
+		c.countRequestLocked(large, 1)
+	}
+	if c.admitLocked(small) != nil || c.admitLocked(large) == nil {
+		t.Fatal("a flood of large reads must refuse a large read, and admit a small one")
 	}
 }

@@ -1,0 +1,260 @@
+package connection
+
+import (
+	"cmp"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/google/btree"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+const (
+	// A class is flooded once a client has over maxWaitingCount of its tickets waiting for all nodes, or one outside a batch
+	// has waited in vain: a write or commit for at least minFloodDelay. That ends after floodDuration without a refusal, and so does the limit.
+	maxWaitingCount = 16 << 10
+	minFloodDelay   = time.Second
+	floodDuration   = 2 * time.Second
+	// After RetryAfter, a probe sends 1/probeDivisor of what was in flight when the node began to refuse.
+	probeDivisor = 4
+	// commitGrowth is about that of a node's transaction.Window. A refused commit wastes its other parts, so it does not double.
+	commitGrowth = 0.25
+	// sweepInterval bounds the time for which an abandoned or rerouted request stays in the queue.
+	sweepInterval = PingInterval
+	queueDegree   = 16
+)
+
+// classLimiter is the part of a window for one Class.
+//
+// A refusal lowers the limit to what is still in flight, so each further request is sent in exchange for an answered one.
+// The limit then doubles in each round trip without a refusal. Without an answer, no request is repeated before the refusal's RetryAfter.
+// Requests beyond the limit wait. In a flood, no read waits, and only as many other requests as are in flight.
+// The rest are refused at once.
+type classLimiter struct {
+	// Until isLimited, a request only adds to inFlightCost, and takes no lock.
+	inFlightCost atomic.Int64
+	isLimited    atomic.Bool
+	// These change only under mutex. refusedAt and floodEndsAt are each an hlc.Instant.
+	refusalCount           atomic.Uint64
+	refusedAt, floodEndsAt atomic.Int64
+
+	mutex sync.Mutex
+	// node, queue and refusal are nil before the first refusal.
+	node    *Node
+	refusal *meta.Error
+	// The limit is raised to admit probeCost more at probeAt.
+	limit, probeCost float64
+	probeAt          hlc.Instant
+	// No trial is sent before trialAt.
+	trialAt      hlc.Instant
+	queue        *btree.BTreeG[*Ticket]
+	waitingCost  int
+	lastSequence uint64
+	// sweepAt is at or before the WaitDeadline of every waiting ticket.
+	sweepAt hlc.Instant
+	// isChecked is true while runChecks runs, and isGranting while grantAndUnlock calls waiters.
+	isChecked, isGranting bool
+}
+
+func isGrantedBefore(a, b *Ticket) bool {
+	return cmp.Or(cmp.Compare(a.StartedAt, b.StartedAt), cmp.Compare(a.BatchIndex, b.BatchIndex), cmp.Compare(a.sequence, b.sequence)) < 0
+}
+
+func (l *classLimiter) isFlooded(now hlc.Instant) bool { return int64(now) < l.floodEndsAt.Load() }
+
+func (l *classLimiter) extendFloodLocked(now hlc.Instant) {
+	l.floodEndsAt.Store(int64(now.Add(floodDuration)))
+}
+
+func (l *classLimiter) grantTicket(ticket *Ticket) {
+	ticket.limiter, ticket.refusalCount, ticket.isTrial = l, l.refusalCount.Load(), false
+	l.inFlightCost.Add(int64(ticket.Cost))
+}
+
+// hasCapacityLocked also holds for a node that is down, because a request then finds another one.
+func (l *classLimiter) hasCapacityLocked() bool {
+	return float64(l.inFlightCost.Load()) < l.limit || !l.isLimited.Load() || l.node.GetOutage() != nil
+}
+
+func (l *classLimiter) acquireTicket(ticket *Ticket, now hlc.Instant) (isHeld bool, refusal *meta.Error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.updateLimitLocked(now); l.queue.Len() == 0 && l.hasCapacityLocked() {
+		l.grantTicket(ticket)
+		return true, nil
+	}
+	// The node may have refused only particular requests, so a new one is tried if nothing else can show that.
+	if ticket.LastRefusal == nil && l.inFlightCost.Load() == 0 && now >= l.trialAt {
+		l.grantTicket(ticket)
+		ticket.isTrial = true
+		return true, nil
+	}
+	if l.isFlooded(now) && (ticket.Class.isRead() || float64(l.waitingCost) >= l.limit) {
+		l.extendFloodLocked(now)
+		return false, l.refusal
+	}
+	if !l.tryQueueLocked(ticket, now) {
+		return false, l.refusal
+	}
+	return false, nil
+}
+
+// updateLimitLocked applies what depends only on the time.
+func (l *classLimiter) updateLimitLocked(now hlc.Instant) {
+	if now < l.probeAt {
+		return
+	}
+	if l.queue.Len() == 0 && !l.isFlooded(now) && now.Sub(hlc.Instant(l.refusedAt.Load())) >= floodDuration {
+		l.isLimited.Store(false)
+	}
+	// What is in flight may never be answered, such as a write to an unavailable range.
+	l.limit, l.probeAt = max(l.limit, float64(l.inFlightCost.Load())+l.probeCost), now.Add(l.refusal.RetryAfter)
+}
+
+// recordRefusalLocked releases ticket.
+func (l *classLimiter) recordRefusalLocked(node *Node, ticket *Ticket, refusal *meta.Error, now hlc.Instant) {
+	remainingCost := float64(l.inFlightCost.Add(-int64(ticket.Cost)))
+	if ticket.refusalCount == l.refusalCount.Load() {
+		l.probeCost = (remainingCost + float64(ticket.Cost)) / probeDivisor
+	}
+	if ticket.isTrial {
+		l.trialAt = now.Add(refusal.RetryAfter)
+	}
+	l.lowerLimitLocked(node, remainingCost, refusal, now)
+	ticket.LastRefusal, ticket.limiter = refusal, nil
+}
+
+func (l *classLimiter) lowerLimit(node *Node, limit float64, refusal *meta.Error, now hlc.Instant) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.lowerLimitLocked(node, limit, refusal, now)
+}
+
+func (l *classLimiter) lowerLimitLocked(node *Node, limit float64, refusal *meta.Error, now hlc.Instant) {
+	if l.queue == nil {
+		l.node, l.queue = node, btree.NewG(queueDegree, isGrantedBefore)
+	}
+	if !l.isLimited.Swap(true) || limit < l.limit {
+		l.limit = limit
+	}
+	if l.isFlooded(now) {
+		l.extendFloodLocked(now)
+	}
+	l.refusalCount.Add(1)
+	l.refusedAt.Store(int64(now))
+	l.refusal, l.probeAt = refusal, now.Add(refusal.RetryAfter)
+}
+
+func (l *classLimiter) releaseTicket(ticket *Ticket, isAnswered bool) {
+	l.mutex.Lock()
+	wasFull := !l.hasCapacityLocked()
+	remainingCost := l.inFlightCost.Add(-int64(ticket.Cost))
+	if isAnswered && wasFull && ticket.refusalCount == l.refusalCount.Load() {
+		growth := 1.0
+		if ticket.Class.isCommit() {
+			growth = commitGrowth
+		}
+		l.limit += growth * float64(ticket.Cost)
+	}
+	if isAnswered && remainingCost == 0 && l.queue.Len() == 0 {
+		l.isLimited.Store(false)
+	}
+	l.grantAndUnlock()
+}
+
+// tryQueueLocked returns false if it is too late for ticket to wait.
+func (l *classLimiter) tryQueueLocked(ticket *Ticket, now hlc.Instant) bool {
+	if now >= ticket.WaitDeadline {
+		return false
+	}
+	l.lastSequence++
+	ticket.sequence, ticket.LastRefusal = l.lastSequence, l.refusal
+	l.queue.ReplaceOrInsert(ticket)
+	l.waitingCost, l.sweepAt = l.waitingCost+ticket.Cost, min(l.sweepAt, ticket.WaitDeadline)
+	if l.node.pool.waitingCounts[ticket.Class].Add(1) > maxWaitingCount {
+		l.extendFloodLocked(now)
+	}
+	if !l.isChecked {
+		l.isChecked = true
+		go l.runChecks()
+	}
+	return true
+}
+
+func (l *classLimiter) removeTicketLocked(ticket *Ticket) {
+	l.queue.Delete(ticket)
+	l.waitingCost -= ticket.Cost
+	l.node.pool.waitingCounts[ticket.Class].Add(-1)
+}
+
+// grantAndUnlock grants the waiting tickets that fit. One goroutine does that at a time, so they are sent in order,
+// and a waiter that releases its ticket at once does not recurse.
+func (l *classLimiter) grantAndUnlock() {
+	defer l.mutex.Unlock()
+	if l.isGranting {
+		return
+	}
+	for l.isGranting = true; l.queue.Len() > 0 && l.hasCapacityLocked(); l.mutex.Lock() {
+		ticket, _ := l.queue.Min()
+		l.removeTicketLocked(ticket)
+		l.grantTicket(ticket)
+		l.mutex.Unlock()
+		ticket.Waiter.EndWait(nil, l.node.pool.config.Time.ReadMonotonic())
+	}
+	l.isGranting = false
+}
+
+// runChecks runs while a ticket waits.
+func (l *classLimiter) runChecks() {
+	for isWaiting := true; isWaiting; {
+		time.Sleep(MaxCheckInterval)
+		now := l.node.pool.config.Time.ReadMonotonic()
+		l.mutex.Lock()
+		stopped, refused := l.sweepQueueLocked(now)
+		refusal := l.refusal
+		l.updateLimitLocked(now)
+		isWaiting = l.queue.Len() > 0
+		l.isChecked = isWaiting
+		l.grantAndUnlock()
+		for _, ticket := range stopped {
+			ticket.Waiter.EndWait(nil, now)
+		}
+		for _, ticket := range refused {
+			ticket.Waiter.EndWait(refusal, now)
+		}
+	}
+}
+
+// sweepQueueLocked removes the tickets that no longer need the node, those at their WaitDeadline, and in a flood those beyond the limit.
+func (l *classLimiter) sweepQueueLocked(now hlc.Instant) (stopped, refused []*Ticket) {
+	isClosed := l.node.pool.config.Lifetime.Err() != nil
+	if now < l.sweepAt && !isClosed && (!l.isFlooded(now) || float64(l.waitingCost) <= l.limit) {
+		return nil, nil
+	}
+	l.sweepAt = now.Add(sweepInterval)
+	keptCost := 0
+	l.queue.Ascend(func(ticket *Ticket) bool {
+		switch {
+		case isClosed || ticket.Waiter.ShouldStopWaiting(now):
+			stopped = append(stopped, ticket)
+		case now >= ticket.WaitDeadline:
+			if refused = append(refused, ticket); !ticket.IsInBatch && (ticket.Class.isRead() || now.Sub(ticket.StartedAt) >= minFloodDelay) {
+				l.extendFloodLocked(now)
+			}
+		case l.isFlooded(now) && float64(keptCost) >= l.limit:
+			refused = append(refused, ticket)
+		default:
+			keptCost, l.sweepAt = keptCost+ticket.Cost, min(l.sweepAt, ticket.WaitDeadline)
+		}
+		return true
+	})
+	for _, tickets := range [][]*Ticket{stopped, refused} {
+		for _, ticket := range tickets {
+			l.removeTicketLocked(ticket)
+		}
+	}
+	return stopped, refused
+}
