@@ -36,10 +36,16 @@ Old and new alternately, unless stated.
 | Measure | Tables | Block files |
 |---|---|---|
 | `BenchmarkScanOfLongHistory`, µs per row, one run each | 17 | 3.5 |
-| The same load on three nodes, 120 scans a second, one run each | 42 | **17.6; the target of 5 is missed** |
+| The same load on three nodes, 120 scans a second, one run each | 42 | **17.6, then 16.5 and 14.2 on another cluster. The target of 5 is missed** |
+| The same at 1,000 scans a second | Not run | 8.0 |
 | `benchmarks/stores`, `batched/mix`, µs per read, 8 shared cores | 2.00, 1.89, 1.84 | 1.82, 1.83, 1.75 |
+| The slice at 0.4 of its rates, with 600,000 rows and periods of 14 s: reads per CPU-second | 24,800, 24,700, 23,800 | 29,000, 27,200, 28,000 |
 
-In a node, a scan every 8 ms finds the processor's caches cold, and the figure includes the node's idle work. A profile of one node had 11 µs per row in the scan itself:
+The slice's gain is more than the first profile promised, and the profiles of these runs, of one node each, do not explain it: flushes fell from 2.9 to 1.8%, merges stayed at 8.7%, and lookups rose.
+A period that short may hold a compaction or not, so I would not count on more than the 3 to 9% of `benchmarks/stores`.
+
+In a node, a scan every 8 ms finds the processor's caches cold, and the figure includes the node's idle work: rows without any history cost 6.9 µs at that rate, and 1.2 at 2,000 scans a second.
+A profile of one node had 11 µs per row in the scan itself:
 30% in reads from the page cache, 18% in the one block of overwritten versions per row that the run around the read's timestamp costs, and the rest in the heap of about a dozen older runs.
 Going further needs a record of which older runs are wholly overwritten in a span. Only a merge or a scan could learn that.
 
@@ -52,4 +58,4 @@ In six alternating runs, the highest peak was 1.37, 1.35, 1.53, 1.42, 1.37 and 1
 ## Samples for hidden rows
 
 The engine samples tables that newer ones overlap, to find overwritten large values. Steady overwrites keep all samples outdated, so it always ran at its limit of 16 tables a second.
-It now does so only below tables that have deletions, or whose mean entry is a fifth smaller. It samples one other table per second.
+It now does so only below tables that have deletions, or whose mean entry is a fifth smaller. It samples one other table per second. I did not measure that gain.

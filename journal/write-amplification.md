@@ -124,6 +124,7 @@ The emulation ran at 8,000 writes a second, or 16,000 for 256 bytes, with a limi
 |---|---|---|---|
 | 36% | 4.3, 5.8, 6.4 | 1.3, 2.5, 2.8 | 1.35, 1.51, 1.53 |
 | **32%** | 4.4, 6.1, 7.0 | 1.4, 2.8, 3.5 | 1.32, 1.51, 1.48 |
+| The same, with the changes for [bulk loads](bulk-loads.md#many-clients) | 4.4, 6.3, 7.0 | 1.4, 3.0, 3.5 | 1.35, 1.51, 1.57 |
 
-I had computed a gain of 0.7. It is 1.2 to 2.2, but I ran no control with 512 MiB and the same limit, so part of it may be the emulation's.
-The peak includes up to 61 sorted runs, where a real node has about 30, which adds about 0.06. Nodes below 32 GiB of memory or 512 GiB of disk have a smaller buffer, and gain less or nothing.
+I had computed a gain of 0.7. It is 1.1 to 1.6, but I ran no control with 512 MiB and the same limit, so part of it may be the emulation's.
+The peak includes up to 61 sorted runs, where a real node has about 30, which I estimate adds 0.03 to 0.06. **As measured, the peak misses its target of 1.5.** Nodes below 32 GiB of memory or 512 GiB of disk have a smaller buffer, and gain less or nothing.
