@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// maxDelegationCount bounds the snapshots that one node has been asked for, and has not offered. The leaders send the others.
-	maxDelegationCount = 8
+	// maxDelegationCount bounds the snapshots that one node has been asked for, and has not offered.
+	// The leaders send the others, except that one of minRegionalSnapshotBytes or more waits for a source in its region.
+	maxDelegationCount       = 8
+	minRegionalSnapshotBytes = 1 << 20
 	// delegationTimeout is the time after which the leader's offer is accepted, if the nearer replica has made none.
 	delegationTimeout = time.Second
 )
@@ -41,8 +43,11 @@ func (sd *snapshotDestination) chooseSender(header *snapshot.Offer) bool {
 	case current != nil && header.LeaderTerm == 0:
 		current.isOffered = true
 		return true
-	case !isNearer, current != nil && !current.isPending(sd.now), current == nil && sd.countDelegations(nearest.NodeID) >= maxDelegationCount:
+	case !isNearer, current != nil && !current.isPending(sd.now):
 		return true
+	case current == nil && sd.countDelegations(nearest.NodeID) >= maxDelegationCount:
+		// A refused leader offers again. Its small snapshots cost less than that wait.
+		return sd.getRegion(nearest.NodeID) != sd.getRegion(sd.config.NodeID) || header.State.SizeBytes < minRegionalSnapshotBytes
 	case current == nil:
 		sd.delegations[descriptor.RangeID] = &delegation{nodeID: nearest.NodeID, deadline: sd.now.Add(delegationTimeout)}
 	}

@@ -45,7 +45,9 @@ func (p *process) Send(to meta.NodeID, channel meta.Channel, payload []byte) {
 	}
 	s.sentBytes[channel] += len(payload)
 	if channel == meta.ChannelSnapshot {
-		source.sentSnapshotBytes += len(payload)
+		if source.sentSnapshotBytes += len(payload); s.getRegion(to) != source.region {
+			s.crossRegionSnapshotBytes += len(payload)
+		}
 	}
 	if channel == meta.ChannelTransaction {
 		s.inquiryMessageCount++

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/placement"
 	"github.com/tidemark-db/tidemark/internal/cluster/settings"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
@@ -172,6 +173,28 @@ func TestStandbySuppliesTheRepairOfItsRegion(t *testing.T) {
 		s.assignRoles(s.holder, s.follower, s.otherFollower)
 		s.requireEvent(availabilityTimeout, "the new replica", func() bool { return added.hasReplica(0) })
 		oracle.Require(standby.sentSnapshotBytes > sentBytes, "the snapshot has come from another region")
+	})
+}
+
+func TestLargeStandbysAreCopiedWithinTheirRegion(t *testing.T) {
+	testkit.SkipIfShort(t)
+	t.Parallel()
+	const rangeCount = 24
+	p := newParameters(4)
+	p.keyCount, p.initialRangeCount = rangeCount, rangeCount
+	runScenarioSeed(t, 0, p, func(s *scenario) {
+		for key := range oracle.KeyIndex(rangeCount) {
+			s.requireWriteOfSize(key, meta.MaxValueBytes)
+		}
+		// All leases are outside the one region that has two nodes.
+		s.findSystemLeader().node.Member.SetLeasePreference(placement.LeasePreference{Region: s.machines[1].region}, func(error) {})
+		s.runFor(5 * time.Second)
+		s.crossRegionSnapshotBytes = 0
+		s.setReplicasPerRegion(2)
+		s.runFor(time.Second)
+		s.requireProgress()
+		oracle.Require(s.hasStandby(s.model.GetRange(0).Descriptor) && s.crossRegionSnapshotBytes < rangeCount/6*meta.MaxValueBytes,
+			"%d bytes of snapshots have crossed regions, expected only the few whose source had yet to hear of the new replica", s.crossRegionSnapshotBytes)
 	})
 }
 

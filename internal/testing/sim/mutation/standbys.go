@@ -11,6 +11,8 @@ var standbyMutations = []Mutation{
 		newEdit("kv/store/replica_order.go", "record.IsLive && ", "")),
 	newMutation("No standby supplies a repair", inPackage("testing/sim", "TestStandbySuppliesTheRepairOfItsRegion"),
 		newEdit("kv/store/snapshot_delegation.go", "p == nil || member.IsLearner()", "p == nil || !member.IsVoter()")),
+	newMutation("Large snapshots cross regions while a local source is busy", inPackage("testing/sim", "TestLargeStandbysAreCopiedWithinTheirRegion"),
+		newEdit("kv/store/snapshot_delegation.go", "header.State.SizeBytes < minRegionalSnapshotBytes", "true")),
 	newMutation("A standby replaces a voter of another region", inPackage("testing/sim", "TestRangesWithStandbysSurviveARegionAndThenANode"),
 		newEdit("cluster/placement/standbys.go", "node.Record.Region == name && node.canBePromoted()", "node.canBePromoted()")),
 	newMutation("A standby replaces a voter before the voter timeout", inPackage("cluster/placement", "TestVoterStaysUntilItsTimeout"),
