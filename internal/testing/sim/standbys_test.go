@@ -55,6 +55,7 @@ func runStandbyScenario(t *testing.T, machineCount int, script func(s *scenario)
 func runManualStandbyScenario(t *testing.T, script func(s *scenario, standbys map[meta.Region]*machine)) {
 	t.Helper()
 	runManualOutage(t, func(s *scenario, spares map[meta.Region]*machine) {
+		s.setReplicasPerRegion(2) // A new system leader plans once, and would remove the standbys.
 		s.assignRoles(s.holder, s.follower, s.otherFollower)
 		s.requireEvent(availabilityTimeout, "three standbys", func() bool { return len(s.model.GetRange(0).Descriptor.ListNonVoters()) == 3 })
 		s.requirePut(s.holder)
