@@ -206,7 +206,7 @@ func TestVoterStaysUntilItsTimeout(t *testing.T) {
 
 func BenchmarkStandbyPromotion(b *testing.B) {
 	for b.Loop() {
-		c := newStandbyCluster(b, 250_000, 150, 150, 150)
+		c := newStandbyCluster(b, 25_000, 150, 150, 150)
 		c.checkStandbys(0.1)
 		c.planDurations = nil
 		for _, node := range c.nodes[:150] {

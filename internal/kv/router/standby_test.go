@@ -61,14 +61,17 @@ func TestHedgesAndFailoversTryTheStandbyFirst(t *testing.T) {
 	}
 }
 
-func TestClientLearnsOfAStandbyWhenItsVoterFails(t *testing.T) {
+func TestClientLearnsOfAStandbyWhileItsVoterIsDown(t *testing.T) {
 	runInVirtualTime(t, standbyConfig, func(t *testing.T, cluster *fakecluster.Cluster) {
 		db := dialNode(t, cluster, 6)
 		testkit.RequireNoError(t, db.WarmCache(newContext(t)))
-		cluster.AddNonVoters("a", 6)
 		cluster.GetNode(3).Kill()
 		countReadsByNode(t, db, 10)
 		time.Sleep(time.Second)
+		// From now on no attempt fails, so nothing else makes the client ask the directory.
+		cluster.AddNonVoters("a", 6)
+		countReadsByNode(t, db, 10)
+		time.Sleep(100 * time.Millisecond)
 		expectEqual(t, "reads of the standby", countReadsByNode(t, db, 10)[6], 10)
 	})
 }

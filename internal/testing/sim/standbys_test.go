@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/cluster/placement"
 	"github.com/tidemark-db/tidemark/internal/cluster/settings"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
@@ -180,22 +179,23 @@ func TestStandbySuppliesTheRepairOfItsRegion(t *testing.T) {
 func TestLargeStandbysAreCopiedWithinTheirRegion(t *testing.T) {
 	testkit.SkipIfShort(t)
 	t.Parallel()
-	const rangeCount = 24
+	const rangeCount = 48
 	p := newParameters(4)
 	p.keyCount, p.initialRangeCount = rangeCount, rangeCount
 	runScenarioSeed(t, 0, p, func(s *scenario) {
 		for key := range oracle.KeyIndex(rangeCount) {
 			s.requireWriteOfSize(key, meta.MaxValueBytes)
 		}
-		// All leases are outside the one region that has two nodes.
-		s.findSystemLeader().node.Member.SetLeasePreference(placement.LeasePreference{Region: s.machines[1].region}, func(error) {})
-		s.runFor(5 * time.Second)
+		// The new replicas hear of each other before any offer arrives, and the offers then come at once.
+		for _, m := range s.machines {
+			s.isolateMachine(m, 1<<meta.ChannelSnapshot, time.Second)
+		}
 		s.crossRegionSnapshotBytes = 0
 		s.setReplicasPerRegion(2)
 		s.runFor(time.Second)
 		s.requireProgress()
-		oracle.Require(s.hasStandby(s.model.GetRange(0).Descriptor) && s.crossRegionSnapshotBytes < rangeCount/6*meta.MaxValueBytes,
-			"%d bytes of snapshots have crossed regions, expected only the few whose source had yet to hear of the new replica", s.crossRegionSnapshotBytes)
+		oracle.Require(s.hasStandby(s.model.GetRange(0).Descriptor) && s.crossRegionSnapshotBytes < meta.MaxValueBytes,
+			"%d bytes of snapshots have crossed regions, expected only offers", s.crossRegionSnapshotBytes)
 	})
 }
 
