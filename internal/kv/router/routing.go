@@ -33,10 +33,8 @@ func (c *call) chooseTarget(now hlc.Instant) *connection.Node {
 		return nil
 	case !c.PrefersLeaseholder() && c.retry.Round.IsEmpty():
 		nearest := c.findNearest(now)
-		if isRemote(nearest) && c.mayLackLocalReplica() {
+		if isRemote(nearest) && c.areAllReplicasRemote() {
 			c.client.directory.SearchLocalReplicas(c.entry.Span.Start, now)
-		} else {
-			c.client.directory.SampleRead(c.entry.Span.Start, now)
 		}
 		return nearest
 	}
@@ -116,14 +114,6 @@ func (c *call) chooseFirstIndex(nodeIDs []NodeID, now hlc.Instant) int {
 	return int(uint32(seed) % uint32(max(len(nodeIDs), 1)))
 }
 
-// mayLackLocalReplica reports whether the entry has no running replica in the client's region. The directory may list a newer one.
-func (c *call) mayLackLocalReplica() bool {
-	return !slices.ContainsFunc(c.entry.GetReplicas(), func(nodeID NodeID) bool {
-		node := c.client.nodes.FindNode(nodeID)
-		return node == nil || !isRemote(node) && node.GetOutage() == nil
-	})
-}
-
 // mayAsk reports whether the route permits a node, and the node has no attempt of the same read.
 func (c *call) mayAsk(candidate *connection.Node) bool {
 	return (c.Route != RouteNearestOnly || !isRemote(candidate)) && (c.hedge == nil || !c.hedge.isPendingOn(candidate.ID))
@@ -174,7 +164,7 @@ func (c *call) needsDirectory(target *connection.Node, now hlc.Instant) bool {
 	if target != nil && (!c.retry.IsEntryRejected || c.PrefersLeaseholder() || !isRemote(target)) || c.Route == RouteLocal && c.client.gateway != nil {
 		return false
 	}
-	isDoubtful := c.retry.IsEntryRejected || c.Route == RouteNearestOnly && c.mayLackLocalReplica()
+	isDoubtful := c.retry.IsEntryRejected || c.Route == RouteNearestOnly && c.areAllReplicasRemote()
 	return isDoubtful && !c.retry.HasFoundReplica() && !c.client.directory.IsUnchanged(c.entry, now)
 }
 

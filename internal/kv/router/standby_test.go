@@ -66,12 +66,8 @@ func TestClientLearnsOfAStandbyWhileItsVoterIsDown(t *testing.T) {
 		db := dialNode(t, cluster, 6)
 		testkit.RequireNoError(t, db.WarmCache(newContext(t)))
 		cluster.GetNode(3).Kill()
-		countReadsByNode(t, db, 10)
-		time.Sleep(time.Second)
-		// From now on no attempt fails, so nothing else makes the client ask the directory.
 		cluster.AddNonVoters("a", 6)
-		countReadsByNode(t, db, 10)
-		time.Sleep(100 * time.Millisecond)
+		countReadsByNode(t, db, 1) // Its reply has the newer descriptor.
 		expectEqual(t, "reads of the standby", countReadsByNode(t, db, 10)[6], 10)
 	})
 }

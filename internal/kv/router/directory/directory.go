@@ -70,7 +70,6 @@ type Directory struct {
 	rangeRefresh    backgroundTask
 	spanRefresh     backgroundTask
 	replicaSearch   backgroundTask
-	sampledRefresh  backgroundTask
 	unchanged       unchangedEntries
 	pages           pageSizer
 
@@ -90,7 +89,6 @@ func New(config Config) *Directory {
 	d := &Directory{config: config}
 	d.topologyRefresh = backgroundTask{minInterval: topologyRefreshInterval, maxInterval: maxTopologyRefreshInterval}
 	d.rangeRefresh = backgroundTask{minInterval: rangeRefreshInterval, maxInterval: maxRangeRefreshInterval}
-	d.sampledRefresh = backgroundTask{minInterval: sampledRefreshInterval, maxInterval: sampledRefreshInterval}
 	d.replicaSearch = backgroundTask{minInterval: rangeRefreshInterval, maxInterval: maxReplicaSearchInterval}
 	d.spanRefresh = backgroundTask{minInterval: spanRefreshInterval, maxInterval: spanRefreshInterval}
 	d.loadTokens = make(chan struct{}, MaxFetchCount)

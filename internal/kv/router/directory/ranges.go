@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -24,9 +23,6 @@ const (
 
 const (
 	maxReplicaSearchInterval = 5 * time.Second
-	// SampleRead asks once per readsPerSample reads, and at most once per sampledRefreshInterval.
-	readsPerSample         = 8192
-	sampledRefreshInterval = time.Second
 	// spanPageTimeout bounds each page of RefreshSpan.
 	spanPageTimeout = 5 * time.Second
 )
@@ -121,25 +117,13 @@ func applyPageTimeout(ctx context.Context) (context.Context, context.CancelFunc)
 }
 
 // SearchLocalReplicas asks the directory in the background about the ranges from startKey on, if the client's region has nodes.
-// A region gains non-voters without a change that makes the cached ones refuse a read.
+// A read-only region gains its replicas without a change that makes the cached ones refuse a read.
 func (d *Directory) SearchLocalReplicas(startKey []byte, now hlc.Instant) {
 	if len(d.config.Nodes.ListRegionNodes()) > 0 && d.replicaSearch.tryStart(now) {
 		go func() {
 			defer d.replicaSearch.markFinished()
 			// On failure the next read that leaves the region asks again.
 			_, _ = d.fetchRanges(d.config.Lifetime, startKey, missPageRanges, acceptOutdated)
-		}()
-	}
-}
-
-// SampleRead takes each follower read, and now and then asks the directory in the background about its range, which starts at startKey.
-// The busiest ranges are thus refreshed first, and no refusal would tell the client of the non-voters that they get.
-func (d *Directory) SampleRead(startKey []byte, now hlc.Instant) {
-	if rand.Uint32()%readsPerSample == 0 && d.sampledRefresh.tryStart(now) {
-		go func() {
-			defer d.sampledRefresh.markFinished()
-			// On failure a later sample asks again.
-			_, _ = d.fetchRanges(d.config.Lifetime, startKey, refreshPageRanges, acceptOutdated)
 		}()
 	}
 }

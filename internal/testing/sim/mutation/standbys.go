@@ -35,6 +35,6 @@ var standbyMutations = []Mutation{
 		newEdit("cluster/placement/extras.go", "b.removeIdleExtra(rangeID, name)", "_ = name")),
 	newMutation("A hot key gets extra non-voters before their cluster version", inPackage("cluster/placement", "TestHotKeyGetsNoExtraBeforeItsClusterVersion"),
 		newEdit("cluster/placement/extras.go", "!b.policy.CanAddExtras", "false")),
-	newMutation("A client keeps an entry whose only local replica is down", inPackage("kv/router", "TestClientLearnsOfAStandbyWhileItsVoterIsDown"),
-		newEdit("kv/router/routing.go", "!isRemote(node) && node.GetOutage() == nil", "!isRemote(node)")),
+	newMutation("A client sends a range's reads to one replica of its region", inPackage("kv/router", "TestReplicasOfARegionShareTheReadsOfOneClient"),
+		newEdit("kv/router/routing.go", "if len(localIndexes) > 0 {", "if false {")),
 }
