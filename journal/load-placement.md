@@ -26,3 +26,16 @@ An independent tester (a model) measured both at commit 9720c0a7, with nine node
 | Report the 16 largest replicas | With standbys, the list filled with ranges that the lightest node already had. A node kept 44% of its region's bytes | A node varies its choice among replicas within a factor of two |
 | Add one extra at a time, if it is a gain | Two equal ranges stayed at 50, 25 and 25%: only two extras together are a gain | Judge them together |
 | Plan only after a change of the directory or a node | The last extra was never removed | Plan once more after each round |
+
+## Measurements
+
+Nine processes with the demo's round trips, and one replica per region. The figures of commit 9720c0a7 are the tester's.
+
+| The busiest of a region's three nodes | Commit 9720c0a7 | Now |
+|---|---|---|
+| 150,000 reads a second of 900 adjacent keys, after 70 s | 100% | 37% (one run) |
+| 80,000 reads a second of 200 adjacent keys, after 60 s | Not recorded | 35, 39, 35, 36% |
+| 30,000 reads a second of one key, from one client | Not recorded | 100% for 30 s, then 34% (one run) |
+| 100 MB of new rows beside 900 empty ranges | 100% | 37, 44, 39, 48% at the first check below 60%, within 30 s |
+
+The extras of the single key were removed 64 s after its reads. No read failed or left its region. A moving hot spot, larger regions and standbys were tried only in the model.

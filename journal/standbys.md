@@ -18,7 +18,9 @@ Five fixed voters fix neither, and end early commit. So a range keeps three vote
   A swap for a voter that is down keeps the order, and any other exchanges the two indexes. If the order is wrong, the cost is a move.
 - **Both replicas of a region serve reads, in turns of 1 ms.** The standby's cache is then warm when it is needed. The price is that both cache the same rows.
   The earlier tie-break, the first local replica from a random index, gave three local replicas 60, 20 and 20%.
-- **A client asks the directory when its only local replica is down**, and once per 8,192 reads. No refusal would tell it of a new non-voter.
+- **A large snapshot waits for a source in its region.** Before, a node took those beyond eight at once from their leaders: 25% of a repair of 138 MB crossed regions, and now none does, in the same time (one run each).
+
+I first made clients ask the directory for new non-voters, now and then and when their local replica was down. A mutation of that survived its test: each reply already carries a newer descriptor. I removed it.
 
 ## Peers
 
@@ -34,6 +36,40 @@ Six replicas give a node five peers per copyset instead of two, and as many agai
 Sixteen would allow three copysets per node, so the limit is 32 with standbys.
 A move of a standby for balance may not exceed the limit at all. When it could pay for an excess, as a voter's move can, the retirement undid it forever.
 So a node that joins alone ended with its share of the voters and only half of that of the standbys. The growth to 135 nodes took 19,900 snapshots, where 12,000 would do.
+
+## Measurements
+
+Nine processes with the demo's round trips, on cores that other work shared. So trust the counts more than the CPU times.
+
+**Cost**, with 900 ranges, 25,000 reads and 2,000 writes of 1,000 bytes a second for 10 s. The setting alternated in one cluster.
+
+| `replicas-per-region` | CPU-seconds of all nodes | MB sent to peers | Idle messages a second |
+|---|---|---|---|
+| 1 | 11.2, 11.8, 12.0 | 45.2, 45.4, 45.4 | 433, 445, 440 |
+| 2 | 16.1, 15.1, 14.9 | 115.7, 115.6, 115.8 | 545, 532, 549 |
+
+The leaseholder feeds all five other replicas, four of them in other regions. That is about 92 MB between regions, by counting, where a feed through each region's voter would keep it near 46 MB.
+That feed is not built. It would also spare the leaseholder two of its five copies, and delay a standby by its voter's apply.
+
+**A node is killed, and restarted 16 s later**, under 10,000 reads and 500 writes a second from its region, for 60 s. One run each; no request failed, and no answer was wrong.
+
+| | Reads from another region | Follower hits | Read p99 |
+|---|---|---|---|
+| One replica per region | 46,015 | 90.05% | 70 ms |
+| Standbys | 0 | 99.98% | 8.7 ms |
+| Standbys, with the client of commit 9720c0a7 | 0 | 99.96% | 8.4 ms |
+
+Afterwards each of the 900 ranges had its former voters and nodes.
+
+**A region fails.** The time is from its failure until a sample of 100 ranges has five voters, and includes the 10 s of the voter timeout. One run each.
+
+| Ranges | Cores | Time | CPU-seconds of the six nodes | Creating the standbys |
+|---|---|---|---|---|
+| 10,000 | 3 | 18 s | 21 | 21 s |
+| 100,000 | 8 | 67 s | 208 | 120 s |
+
+250,000 ranges were not measured. At 2 ms of CPU per range, these six nodes would take about 150 s. Twenty nodes have a third of that work each, unless the system group's directory limits them.
+I did not profile it. Each range takes two changes of its configuration, for which it leaves the direct mode.
 
 ## What the simulation found
 
