@@ -20,7 +20,8 @@ Five fixed voters fix neither, and end early commit. So a range keeps three vote
   The earlier tie-break, the first local replica from a random index, gave three local replicas 60, 20 and 20%.
 - **A large snapshot waits for a source in its region.** Before, a node took those beyond eight at once from their leaders: 25% of a repair of 138 MB crossed regions, and now none does, in the same time (one run each).
 
-I first made clients ask the directory for new non-voters, now and then and when their local replica was down. A mutation of that survived its test: each reply already carries a newer descriptor. I removed it.
+I first made clients ask the directory for new non-voters, now and then and when their local replica was down. A mutation of that survived its test, because the reply to a remote or repeated read carries a newer descriptor.
+I wrongly took that for every reply, and removed it: the extra non-voters of a hot key then served nothing. Now one read in 1,024 asks for the descriptor, which costs the system group nothing. The client of commit 9720c0a7 does not.
 
 ## Peers
 

@@ -2,6 +2,7 @@ package router
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
@@ -12,6 +13,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/router/connection"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 )
+
+// readsPerRangeCheck is the mean number of ordinary reads of which one asks for a newer descriptor.
+const readsPerRangeCheck = 1024
 
 // maxHealthyLag is how far the closed timestamp of a healthy follower is behind at most.
 const maxHealthyLag = time.Second
@@ -86,7 +90,8 @@ func (r *readCall) prepareAttempt() *Error {
 	request.RangeID, request.DefersLargeReply = entry.RangeID, (r.client.gateway != nil || r.isSpeculative) && r.largeReplyBytes == 0
 	request.CanClose = r.PrefersLeaseholder() || r.Route != RouteLocal && !r.ExpectsClosed(&r.retry)
 	// A read that leaves the region, or is repeated, may do so because of an outdated descriptor.
-	request.ChecksRange = r.mayBeOutdated || r.attemptCount > 0 || isRemote(r.target)
+	// Others check at times, because nothing else tells the client of the non-voters that a hot range gets in its region.
+	request.ChecksRange = r.mayBeOutdated || r.attemptCount > 0 || isRemote(r.target) || rand.Uint32()%readsPerRangeCheck == 0
 	request.DescriptorVersion, request.LeaseSequence = entry.DescriptorVersion, entry.LeaseSequence
 	return nil
 }

@@ -71,3 +71,18 @@ func TestClientLearnsOfAStandbyWhileItsVoterIsDown(t *testing.T) {
 		expectEqual(t, "reads of the standby", countReadsByNode(t, db, 10)[6], 10)
 	})
 }
+
+func TestClientLearnsOfANonVoterBesideARunningReplica(t *testing.T) {
+	runInVirtualTime(t, standbyConfig, func(t *testing.T, cluster *fakecluster.Cluster) {
+		db := dialNode(t, cluster, 3)
+		countReadsByNode(t, db, 1)
+		cluster.AddNonVoters("a", 6)
+		const maxRoundCount = 300
+		for range maxRoundCount {
+			if countReadsByNode(t, db, 100)[6] > 0 {
+				return
+			}
+		}
+		t.Errorf("the non-voter has served none of %d reads", 100*maxRoundCount)
+	})
+}

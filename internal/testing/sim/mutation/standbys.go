@@ -35,6 +35,8 @@ var standbyMutations = []Mutation{
 		newEdit("cluster/placement/extras.go", "b.removeIdleExtra(rangeID, name)", "_ = name")),
 	newMutation("A hot key gets extra non-voters before their cluster version", inPackage("cluster/placement", "TestHotKeyGetsNoExtraBeforeItsClusterVersion"),
 		newEdit("cluster/placement/extras.go", "!b.policy.CanAddExtras", "false")),
+	newMutation("A client never learns of a hot range's non-voters", inPackage("kv/router", "TestClientLearnsOfANonVoterBesideARunningReplica"),
+		newEdit("kv/router/read_call.go", "rand.Uint32()%readsPerRangeCheck == 0", "rand.Uint32()%readsPerRangeCheck == readsPerRangeCheck")),
 	newMutation("A client sends a range's reads to one replica of its region", inPackage("kv/router", "TestReplicasOfARegionShareTheReadsOfOneClient"),
 		newEdit("kv/router/routing.go", "if len(localIndexes) > 0 {", "if false {")),
 }
