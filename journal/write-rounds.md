@@ -37,6 +37,36 @@ I rejected one buffer per group that lives until its last answer: one write to a
 
 No format or protocol changed.
 
+## Results
+
+One node, 1,000 ranges, puts of 32 bytes from four generators with 32,768 in flight, on a quiet machine with 32 cores. The first and last rows alternated.
+
+| Build | Thousands a second | µs of CPU time per put |
+|---|---|---|
+| Before | 322, 360, 405 | 8.8, 7.0, 6.1 |
+| Rounds, block files and polling | 527, 519, 507 | 3.2, 3.2, 3.4 |
+| And a backlog proposed during the sync, with fewer copies of structures | 692, 717, 630 | 2.8, 2.7, 3.2 |
+
+So **the target of 700,000 is met in one run of three.** The store's thread took 2.3 µs per put, then 1.55, and now about 1.1, at which it was 77% busy in a run of 724,000 on 8 cores.
+One generator sends at most about 460,000 a second, which hid the second row's gain at first.
+
+Alternating with Valkey, on 8 cores with the driver, in µs per read. **The target of 2 is missed.**
+
+| Shape | Tidemark | Valkey | Reads per CPU-second over Valkey's |
+|---|---|---|---|
+| `batched/mix` | 1.53, 1.57, 1.51 | 1.62, 1.79, 1.70 | 1.06, 1.14, 1.13; 0.79 in one run before |
+| `shared/mix` | 3.09, 2.72, 2.39 | 2.32, 2.27, 2.18 | 0.75, 0.83, 0.91 |
+
+In the second, the driver's five cores are the limit, and the nodes are under half busy. I have not profiled it.
+
+Smaller changes:
+
+- **The cache's retention.** The cache kept 256 MiB of overwritten versions, and each for 8 s more, even if no read could see them. A node's peak memory in the benchmark fell from 1.1 GB to 0.85 GB. This gains nothing at a retention above 8 s.
+- **Announced ranges in sorted arrays.** In `BenchmarkReplicatedPut` with 25,000 ranges, closing took 13.3 to 13.8% of the thread with maps, 14.3 to 14.9% with binary searches, and 9.9 to 10.4% with a scan from the last position. The rest is mostly visits of replicas.
+- **The write buffer's sort** takes two decimal digits per pass, and independent swaps. Its passes took 757 samples instead of 1,531, in one profile each.
+
+At 100 writes a second on three nodes, the median write took 0.80, 0.97 and 0.89 ms before, and 0.88, 0.91 and 0.95 ms after.
+
 ## What did not help
 
 Three runs of `batched/mix`, with four or five clusters at once on separate cores of one quiet machine. They share its last-level cache, so compare within a column. In µs per read.
@@ -57,8 +87,8 @@ A round now never waits for a sync that is older than 20 ms. That scenario fails
 
 ## Why there is still no dense record per range
 
-It could save only the work per entry. The period of 32 ms removes about two thirds of that, and most syncs and messages too, and gains 11 to 16%.
+It could save only the work per entry. The period of 32 ms removes about two thirds of that, by calculation, and most syncs and messages too, and gains 11 to 16%.
 So all of it is about a quarter of a node, and a record that halved it would reach about 1.3 times Valkey, not 2.
-In the thread's profile, no function has more than 1.4% of the node. It would also put a second copy of the Raft state beside the one that elections, catch-ups and placement use.
+In the thread's profile, no function has more than 1.5% of the node. It would also put a second copy of the Raft state beside the one that elections, catch-ups and placement use.
 
 Twice Valkey needs all of these at once: reads at the prototype's 0.5 µs with their sockets, no work per range, and versions that expire without ever being sorted or written a second time.
