@@ -9,7 +9,7 @@ import (
 
 func TestShortIncrementsOfLargeRangesDoNotWaitForEachOther(t *testing.T) {
 	const rangeCount, versionCount, maxStepCount = 128, 128, 128
-	p := newPair(t, versionCount, 1<<30, 128<<20)
+	p := newPair(t, versionCount, 1<<30, 12<<20)
 	p.after = versionCount - 1
 	for rangeID := range meta.RangeID(rangeCount) {
 		p.addRange(rangeID + 1)
@@ -17,6 +17,24 @@ func TestShortIncrementsOfLargeRangesDoNotWaitForEachOther(t *testing.T) {
 	p.runTransfers()
 	if stepCount := p.now.Sub(0) / stepTime; len(p.received) != rangeCount || stepCount > maxStepCount {
 		t.Errorf("%d increments took %d steps, expected %d in at most %d", len(p.received), stepCount, rangeCount, maxStepCount)
+	}
+}
+
+func TestLongIncrementsAreStagedOnceTheyExceedTheMemory(t *testing.T) {
+	const rangeCount, memoryBytes = 10, 8 << 20
+	p := newPair(t, 250, 1<<30, memoryBytes)
+	p.after = 1
+	for rangeID := range meta.RangeID(rangeCount) {
+		p.addRange(rangeID + 1)
+	}
+	p.sender.links[0].extraOfferCount = maxExtraOfferCount
+	peakBytes, send := int64(0), p.receiver.Send
+	p.receiver.Send = func(to meta.NodeID, payload []byte) {
+		peakBytes = max(peakBytes, p.receiver.sumMemoryBytes())
+		send(to, payload)
+	}
+	if p.runTransfers(); len(p.received) != rangeCount || peakBytes > memoryBytes*9/8 {
+		t.Errorf("%d increments took %d bytes of memory, expected %d and about %d", len(p.received), peakBytes, rangeCount, memoryBytes)
 	}
 }
 

@@ -150,26 +150,34 @@ func (r *Receiver) getStagingBytes(t *incoming) int64 {
 	if t.createsReplica {
 		return min(r.MemoryBytes/stagingDivisor, maxLoggedBytes)
 	}
+	if t.after != 0 && r.sumMemoryBytes() > r.MemoryBytes {
+		return min(r.MemoryBytes/stagingDivisor, stageMemoryBytes)
+	}
 	return r.MemoryBytes / stagingDivisor
 }
 
 // hasCapacityFor counts a new transfer twice, so that large ones, which last long, leave memory for small ones.
 func (r *Receiver) hasCapacityFor(added *incoming) bool {
-	getMemoryBytes := func(t *incoming) int64 {
-		expectedBytes := min(t.offer.State.SizeBytes, r.MemoryBytes/stagingDivisor)
-		if t.createsReplica {
-			expectedBytes = min(expectedBytes, stageMemoryBytes)
-		}
-		if t.stager != nil {
-			return max(expectedBytes, int64(len(t.stager.head))) // The windows bound its chunks.
-		}
-		return max(expectedBytes, int64(len(t.encoded)))
-	}
-	sizeBytes := 2 * getMemoryBytes(added)
+	return len(r.transfers) < maxIncomingCount && r.sumMemoryBytes()+2*r.getMemoryBytes(added) <= r.MemoryBytes
+}
+
+func (r *Receiver) sumMemoryBytes() (sizeBytes int64) {
 	for _, t := range r.transfers {
-		sizeBytes += getMemoryBytes(t)
+		sizeBytes += r.getMemoryBytes(t)
 	}
-	return len(r.transfers) < maxIncomingCount && sizeBytes <= r.MemoryBytes
+	return sizeBytes
+}
+
+// getMemoryBytes expects an increment to be short, whatever the size of its range.
+func (r *Receiver) getMemoryBytes(t *incoming) int64 {
+	expectedBytes := min(t.offer.State.SizeBytes, r.MemoryBytes/stagingDivisor)
+	if t.createsReplica || t.after != 0 {
+		expectedBytes = min(expectedBytes, stageMemoryBytes)
+	}
+	if t.stager != nil {
+		return max(expectedBytes, int64(len(t.stager.head))) // The windows bound its chunks.
+	}
+	return max(expectedBytes, int64(len(t.encoded)))
 }
 
 // IsReceiving reports whether a snapshot of the range is arriving.

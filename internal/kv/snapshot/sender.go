@@ -103,7 +103,9 @@ type link struct {
 // recordSize is called once. isShort means that the transfer has no chunk, or only what one read of an increment has returned.
 func (t *outgoing) recordSize(isShort bool) {
 	if t.isSizeKnown = true; isShort {
-		t.unsentBytes, t.link.extraOfferCount = int64(len(t.unsent)), min(t.link.extraOfferCount+1, maxExtraOfferCount)
+		// A wider window takes the smallest chunk of each in one round trip.
+		maxCount := max(int(t.link.limitBytes/(minWindowBytes/maxInflightChunks)), maxExtraOfferCount)
+		t.unsentBytes, t.link.extraOfferCount = int64(len(t.unsent)), min(t.link.extraOfferCount+1, maxCount)
 	} else {
 		t.link.extraOfferCount /= 2
 	}
