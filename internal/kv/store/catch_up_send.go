@@ -17,6 +17,9 @@ const (
 	queueDiskFactor = 1024
 	// minQueueBytes is the size up to which a queue, or a range's part of one, is cheaper than any snapshot.
 	minQueueBytes = 4 << 20
+	// A log of up to maxDuplicatedLogBytes, such as that of a takeover, stays in memory when a checkpoint queues it.
+	// A replica that becomes the leader after its own queue has ended can then still send it.
+	maxDuplicatedLogBytes = 512
 	// maxElectionDelay is how long after a peer's return its stream waits for the election of a range.
 	maxElectionDelay = 5 * time.Second
 )
@@ -74,8 +77,9 @@ func (lc *logCompactor) queueRetainedEntries() {
 			continue
 		}
 		lc.queueEntries(r, r.state.AppliedIndex)
-		if slices.ContainsFunc(members, func(member meta.Replica) bool { return lc.isQueued(r, member) }) {
-			lc.dropEntries(r, r.findReplicatedIndex()) // The follower would otherwise get them twice.
+		isQueued := func(member meta.Replica) bool { return lc.isQueued(r, member) }
+		if r.group.Log.GetSizeBytes() > maxDuplicatedLogBytes && slices.ContainsFunc(members, isQueued) {
+			lc.dropEntries(r, r.findReplicatedIndex())
 		}
 	}
 }

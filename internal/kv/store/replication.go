@@ -55,7 +55,7 @@ func (rp *replicator) superviseFollowers(r *localReplica) {
 		if rp.superviseFullFollower(r, follower) {
 			continue
 		}
-		if follower.IsCatchingUp && (follower.Applied != 0 || rp.compactor.isQueued(r, follower.Replica)) && r.group.LacksCompactedEntries(follower.ID, follower.Applied) {
+		if follower.IsCatchingUp && (follower.Applied != 0 || rp.compactor.isQueued(r, follower.Replica)) && rp.needsCatchUp(r, follower, follower.Applied) {
 			rp.startCatchUp(r, follower)
 			continue
 		}
@@ -133,15 +133,21 @@ func (rp *replicator) divertToCatchUp(r *localReplica, sender meta.Replica, e *e
 	if !reply.Reject {
 		index = max(index, meta.LogIndex(reply.Index))
 	}
-	if r.leader == nil || meta.Term(reply.Term) != r.leader.term || !r.group.LacksCompactedEntries(sender.ID, index) {
+	if r.leader == nil || meta.Term(reply.Term) != r.leader.term || index >= r.state.AppliedIndex {
 		return false
 	}
 	follower := r.findFollower(sender.ID)
-	if follower == nil || !reply.Reject && !r.group.IsPaused(sender.ID) {
+	if follower == nil || !reply.Reject && !r.group.IsPaused(sender.ID) || !rp.needsCatchUp(r, follower, index) {
 		return false
 	}
 	rp.startCatchUp(r, follower)
 	return true
+}
+
+// needsCatchUp reports whether the entries after index must reach follower from its queue or a snapshot, and not from the log in memory.
+func (rp *replicator) needsCatchUp(r *localReplica, follower *raftdriver.Follower, index meta.LogIndex) bool {
+	queued, _ := rp.compactor.queues.FindRange(r.getRangeID(), follower.Replica)
+	return r.group.LacksCompactedEntries(follower.ID, index) || index < queued.LastIndex && rp.sources.reliesOnQueue(r, follower)
 }
 
 // startCatchUp may be repeated, which updates the priority of the catch-up.

@@ -365,7 +365,8 @@ func TestCatchUpSurvivesRestartsOfBothSenders(t *testing.T) {
 	t.Parallel()
 	for name, logBytes := range map[string]struct{ retained, checkpoint int64 }{
 		"from the checkpoints": {1 << 20, 4 * streamedValueBytes},
-		"from the replay":      {streamedValueBytes / 2, 1 << 20},
+		"from the files":       {streamedValueBytes / 2, 1 << 20},
+		"from the replay":      {1 << 20, 1 << 20},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -386,10 +387,30 @@ func TestCatchUpSurvivesRestartsOfBothSenders(t *testing.T) {
 				}
 				initialBytes := s.sentBytes[meta.ChannelSnapshot]
 				s.follower.startProcess()
-				s.requireCatchUpWithoutSnapshots()
+				snapshotCount := s.requireCatchUp()
+				oracle.Require(snapshotCount == 0, "%v has got %d snapshots, expected none", s.follower, snapshotCount)
 				sentBytes := s.sentBytes[meta.ChannelSnapshot] - initialBytes
 				oracle.Require(sentBytes < missedBytes*13/10, "the catch-up has sent %d bytes for %d missed ones", sentBytes, missedBytes)
 			})
 		})
 	}
+}
+
+func TestIdleRangeNeedsNoSnapshotFromALeaderWhoseQueueHasEnded(t *testing.T) {
+	t.Parallel()
+	p := newStreamParameters(2)
+	p.node.Store.RetainedLogBytes, p.node.Store.CheckpointBytes = 1<<20, 4*streamedValueBytes
+	runScenario(t, p, func(s *scenario) {
+		s.requireLease(splitKey, s.holder)
+		s.stopMachine(s.follower)
+		s.requireWriteOfSize(splitKey, 0)
+		for range 10 {
+			s.requireWriteOfSize(0, streamedValueBytes)
+		}
+		s.cutOneWay(s.holder, s.follower, snapshotChannel, 5*time.Second)
+		s.follower.startProcess()
+		s.requireEvent(4*time.Second, "the end of the queue", func() bool { return s.otherFollower.getStore().GetStatus().CatchUpQueueBytes == 0 })
+		s.requireLease(splitKey, s.otherFollower)
+		s.requireCatchUpWithoutSnapshots()
+	})
 }

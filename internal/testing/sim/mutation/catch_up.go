@@ -72,4 +72,8 @@ var catchUpMutations = []Mutation{
 		newEdit("kv/catchup/sender.go", "s.AfterSync(startTask)", "startTask()")),
 	newMutation("An increment reaches the cache from the newest version to the oldest", inPackage("storage/mvcc", "TestIncrementExtendsTheCachedRowsWithoutATask"),
 		newEdit("storage/mvcc/batch.go", "cmp.Compare(a.Timestamp, b.Timestamp)", "cmp.Compare(b.Timestamp, a.Timestamp)")),
+	newMutation("Long increments exceed the receiver's memory", inPackage("kv/snapshot", "TestLongIncrementsAreStagedOnceTheyExceedTheMemory"),
+		newEdit("kv/snapshot/receiver.go", "t.after != 0 && r.sumMemoryBytes()", "false && r.sumMemoryBytes()")),
+	newMutation("Catch-up stream: a checkpoint drops the logs of idle ranges", inPackage("testing/sim", "TestIdleRangeNeedsNoSnapshotFromALeaderWhoseQueueHasEnded"),
+		newEdit("kv/store/catch_up_send.go", "maxDuplicatedLogBytes = 512", "maxDuplicatedLogBytes = 0")),
 }
