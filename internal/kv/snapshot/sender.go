@@ -100,12 +100,15 @@ type link struct {
 	extraOfferCount int
 }
 
-// recordSize is called once. isShort means that the transfer has no chunk, or only what one read of an increment has returned.
+// recordSize is called once. isShort means that the transfer has no chunk, or only what one read of an increment has returned, which can leave at once.
 func (t *outgoing) recordSize(isShort bool) {
-	if t.isSizeKnown = true; isShort {
+	if t.isSizeKnown = true; t.isExported || isShort {
+		t.unsentBytes = int64(len(t.unsent))
+	}
+	if isShort {
 		// A wider window takes the smallest chunk of each in one round trip.
 		maxCount := max(int(t.link.limitBytes/(minWindowBytes/maxInflightChunks)), maxExtraOfferCount)
-		t.unsentBytes, t.link.extraOfferCount = int64(len(t.unsent)), min(t.link.extraOfferCount+1, maxCount)
+		t.link.extraOfferCount = min(t.link.extraOfferCount+1, maxCount)
 	} else {
 		t.link.extraOfferCount /= 2
 	}
@@ -375,9 +378,19 @@ func (s *Sender) readChunk(t *outgoing, chunkBytes int) {
 	}, func() {
 		t.unsent, t.isExported, t.isReading = appendOwned(t.unsent, blocks), isLast, false
 		if s.readCount--; !t.isSizeKnown {
-			t.recordSize(isLast)
+			// While chunks wait for the window or the rate limit, further transfers would only delay each other, up to their timeout.
+			t.recordSize(isLast && s.canSendAllReadBytes(t.link))
 		}
 	})
+}
+
+// canSendAllReadBytes reports whether all that has been read fits one window of l, and one burst of the rate limit.
+func (s *Sender) canSendAllReadBytes(l *link) bool {
+	var sizeBytes int64
+	for _, t := range s.active {
+		sizeBytes += int64(len(t.unsent))
+	}
+	return sizeBytes <= min(l.limitBytes, s.Throttle.getBytesPerSecond()/int64(time.Second/maxBurst))
 }
 
 func (s *Sender) sendChunk(t *outgoing, sizeBytes int) {

@@ -49,9 +49,14 @@ func TestRangesThatWaitForASnapshotSendAlmostNoMessages(t *testing.T) {
 		s.missWriteInEachRange(40 << 10)
 		s.startCatchUp(s.holder)
 		s.runFor(2 * time.Second)
-		initialBytes := s.sentBytes[meta.ChannelRaft]
-		s.runFor(2 * time.Second)
-		sentBytes := s.sentBytes[meta.ChannelRaft] - initialBytes
+		// All lagging replicas exchange one round of messages every 4 s. One of four overlapping windows of 2 s lies between two rounds.
+		totals := []int{s.sentBytes[meta.ChannelRaft]}
+		for range 5 {
+			s.runFor(time.Second)
+			totals = append(totals, s.sentBytes[meta.ChannelRaft])
+		}
+		sentBytes := min(totals[2]-totals[0], totals[3]-totals[1], totals[4]-totals[2], totals[5]-totals[3])
+		oracle.Require(totals[4]-totals[0] <= 3*rangeCount*maxBytesPerRange, "%d waiting ranges sent %d bytes in 4 s", rangeCount, totals[4]-totals[0])
 		oracle.Require(s.countLaggingRanges(s.holder, s.follower) > rangeCount*3/4, "%v has caught up on over a quarter of the ranges", s.holder)
 		oracle.Require(sentBytes <= rangeCount*maxBytesPerRange, "%d waiting ranges sent %d bytes in 2 s, expected at most %d each", rangeCount, sentBytes, maxBytesPerRange)
 	})
