@@ -81,10 +81,53 @@ A node with 250,000 ranges and `--memory 2GiB` is over its memory, and on one co
 
 A follower that had committed entries and not applied them refused an overlapping batch, because Raft ignores an append that starts below its commit index. Such a batch now waits for the apply.
 
+A repeat on quiet cores took 8.0 s and 12.0 CPU-seconds, with no snapshot and no failed write. It sent 1.33 times the missed keys and values, since the stream also has the takeovers of 83,000 ranges.
+Its setup took 27 s, and 93 s on three busy cores. With 71 s of load and the check, that alone can exceed the 165 s above; nothing hung in either run.
+On those busy cores, the catch-up took 16 s and 1,511 snapshots, and writes were refused before it and during it.
+
+## A sender that restarts
+
+| Option | Result |
+|---|---|
+| The other survivor sends its queue | Not built. Two streams would have to be ordered per range, and it fails once both have restarted |
+| Increments beyond the retention, for ranges without deletions | Not built. It needs new replicated state, and excludes every range with a TTL |
+| **The queue's files outlast the process** | Chosen. Each checkpoint queues what absent peers lack, and the replay keeps the rest |
+
+A start reads no block. It assumes that the queue has every shared range up to the checkpoint, and the follower's refusal corrects that.
+An entry reaches a file only after the log has synced its commit index, and a file names its generation. Otherwise a restored cluster could get entries that it has replaced.
+The simulation did not set the generation at first, and then showed exactly that.
+
+With 2,500 ranges, a retention of 10 s and an outage of 40 s, one sender was killed in the middle. One run each: 370 MB and 618 snapshots for 122 MB missed before, and 126 MB without a snapshot after.
+The takeovers of idle ranges stay in memory too, because a lease that moved during the stream cost them a snapshot.
+
+## The snapshots that remain
+
+At full size, a node got about 8 snapshots a second, in messages of 17 KB. So the windows were at their minimum, and there were three causes.
+
+- Each chunk had its own read, which seeks in every sorted run. That took longer than a round trip, so the window never filled, and never grew. A read now takes 256 KiB.
+- An increment counted as its whole range, on both sides, so a link carried one at a time. Short ones now admit further offers.
+- The sender read the whole range, and the receiver read it again for its cache. The sender now skips the layers without a newer version, and the receiver applies writes.
+
+With 1,000 ranges of 2 MB and the queues' files deleted, about 520 increments took 40.3 and 40.0 s before, and 650 to 800 took 7.5 and 7.8 s after. The three changes were measured only together, and before the two that follow.
+With a higher limit on the receiver, 1,000 then took 4.2 s on busy cores, in one run. Under a rate limit of 20 KB/s, sixteen increments took turns for longer than their timeout, so further offers now need a link that keeps up.
+
+## A restart of all nodes
+
+One run at full size, before these changes, had these phases. It was not repeated, so the target of 10 s is not shown.
+
+| Seconds after the start | Phase | Change |
+|---|---|---|
+| 0 to 5 | The stores open, the system leader is elected at 4.1 s, and the epochs begin | None. I suspected split votes, but of 120 simulated restarts, nine in ten had a leader within 0.3 s of the last member's start |
+| 5 to 13 | The ranges elect their leaders. On one node, 40% of the store's thread retried the reads that waited for that | A read is tried only once its replica has the lease |
+| To 37 | About 1,800 snapshots, probably for followers that lacked the last entries | The replay keeps its entries, and snapshots overlap |
+| To 65 | Nodes load arbitrary rows into their caches, and are not ready | [They no longer do](warm-return.md#a-small-cache) |
+
+Three nodes with 25,000 ranges in tmpfs showed none of this: their last request failed after 3 s.
+
 ## What remains
 
 - The receiver is limited by CPU time. In *busy*, its two cores went to the store's thread (31%), loading the read cache (18%) and checkpoints (17%).
-- A sender that restarts loses its queue, and takes its leases back. Its ranges then get snapshots, although the other survivor has their entries.
+- A leader whose queue is gone, as on a scarce disk, sends snapshots although the other survivor has the entries.
 - Ranges catch up in the order of the queue, so most become readable only near its end.
 - Only one run had a real disk, and none had a region of several nodes or an outage of more than a minute.
 

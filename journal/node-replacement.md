@@ -104,6 +104,21 @@ On an overloaded machine, with 60 ranges, one run reached 119 MB/s, and its p99 
 The roofline is the disk: `dd` would take 11.3 of the run's 15.5 s. The steady rate with large ranges equals that of `dd`.
 The rest includes the kill, the deletion and the start of the node. Small ranges moved at about 60 a second, probably because each holds one of 128 assignments for two seconds. A higher bound was not measured.
 
+## Small ranges
+
+With ranges of half a megabyte, 128 assignments moved 150 ranges a second, whatever the disk. A fixed bound of 2,048 would queue a repair behind minutes of rebalancing when ranges are large.
+So a node's bound is now the number of its assignments that have finished in the last four seconds, from 128 to 2,048. A sender may have 256 transfers instead of 64.
+
+Three nodes of 8 cores and 3 GiB ran in tmpfs on a quiet machine, under 20,000 reads and 1,000 writes a second. The builds alternated, and the new one had other changes too. Rates count from the new node's start.
+
+| Data | Before, MB/s | After | Its best second | Bytes written per byte |
+|---|---|---|---|---|
+| 1.6 GB in 3,300 ranges | 65, 64, 60 | 149, 144, 125 | 384, 328, 363 | 1.05 |
+| 3.6 GB in 100 ranges | The runs timed out before it | 326, 292, 334 | 1,158, 817, 846 | 1.01 |
+
+Both miss 800 MB/s. These runs are mostly their ramp: the bound takes about six seconds to grow. With large ranges the rate also fell to about 100 MB/s for three seconds, probably because the throttle saw delayed reads.
+The highest p99 of a second went from 2 or 3 ms to between 4 and 6. The new node spends 15 CPU-seconds per GB of small ranges, a quarter of it to fill its cache.
+
 ## The split size
 
 A terabyte was about 90,000 ranges at 16 MiB, and is a quarter of that at 64 MiB. History counts an eighth: it leaves, and a range does not.

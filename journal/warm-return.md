@@ -41,3 +41,9 @@ The machine was shared with other work. The new build also has hedged reads, so 
 
 Two further runs of 8f6abe5 are void: a node did not come back in my script. The reload cut the misses after a node was ready from 56,000 to 83,000 per node to 6,000 to 12,000.
 In the last row the two remaining nodes are short of CPU for their misses, and the saved keys' own gain was not measured.
+
+## A small cache
+
+At full size a node has five times its cache in data, and had no saved keys. It loaded 1.5 M arbitrary rows, with 41% of its CPU time and 1.5 GB of reads beside a catch-up that the disk limited.
+After a restart of all nodes that took 38 to 62 s. Above twice its cache, a node now loads only saved keys, and waits for them for 3 s at most.
+The price is that a rolling restart goes on while the cache is cold. Neither the gain nor that price has been measured at full size.
