@@ -20,7 +20,8 @@ func TestRefusalKeepsItsReasonAndSuitsClientsOfRelease06(t *testing.T) {
 		// Those clients read these fields, and throttle their writes unless there is a timestamp.
 		decoder := wire.NewDecoder(body)
 		_, _, timestamp, _, _ := decoder.ReadString(), decoder.ReadString(), readTimestamp(decoder), decoder.ReadBytes(), readRanges(decoder)
-		if isLasting := reason == meta.ReasonDiskSpace || reason == meta.ReasonRate; decoder.Finish() != nil || (timestamp != 0) != isLasting {
+		isLasting := reason == meta.ReasonDiskSpace || reason == meta.ReasonRate || reason == meta.ReasonLimit
+		if decoder.Finish() != nil || (timestamp != 0) != isLasting {
 			t.Errorf("%s: the timestamp is %d, and the error %v", reason, timestamp, decoder.Finish())
 		}
 	}
