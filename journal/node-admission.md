@@ -70,6 +70,21 @@ The generator is not kept off the nodes' cores, so a client that spends its time
 A node now admits all its parts of a wide commit or none, since its limit of 2 MiB could never hold its 4 MB of one. **That did not help this benchmark.**
 Nodes still admit different attempts, and each refused one is sent again in full: one node aborted 11,836 parts and committed 1,980. Admitting only what is replicated in 400 ms changed nothing either, and was not kept.
 
+With the client's single window, on ten cores of another machine, whose host withheld CPU time during the last five rows. One run each; no 3 s read failed:
+
+| Operation | Goodput | Lowest share |
+|---|---|---|
+| Put | 71,153; 144,059; 136,801; 147,790 | 95% |
+| Get of 10,000 keys | 253; 453; 97; 43, and 1,984 timeouts | **9%** |
+| Commit of 10,000 keys | 2.5; 4.7; 2.5; 3.2 | **53%** |
+| Scan over HTTP | 1,558; 3,009; 2,510; 1,139, and 3,065 timeouts. The p99 of the reads beside it was 1.7 s | **38%** |
+| Commit of four keys | 3,496; 6,602; 4,124; 1,559, with 18,668 `unavailable` and 1,177 unknown outcomes | **24%** |
+| Scan of 1,000 rows | 4,397; 6,830; 7,270; 7,345 | 100% |
+| Count of 300,000 rows | 94; 152; 174; 155 | **89%** |
+| Get | The generator reached 813,000 a second, and no overload | |
+
+A batch of 10,000 puts was still refused 2 s after its overload. After 16 callers of counts had timed out or disconnected, three nodes used 0.3 to 0.4 s of CPU time in 6 s; the tester had measured 7 to 24 s.
+
 ## Not done
 
 The store's admission, the window, the transactions' window, the heap's limit on writes, the memory pool and the queue of uncached gets are still separate mechanisms. No class has priority over another's CPU time, except by the large reads' half of the processors.
