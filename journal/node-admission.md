@@ -83,7 +83,8 @@ With the client's single window, on ten cores of another machine, whose host wit
 | Count of 300,000 rows | 94; 152; 174; 155 | **89%** |
 | Get | The generator reached 813,000 a second, and no overload | |
 
-A batch of 10,000 puts was still refused 2 s after its overload. After 16 callers of counts had timed out or disconnected, three nodes used 0.3 to 0.4 s of CPU time in 6 s; the tester had measured 7 to 24 s.
+A batch of 10,000 puts was still refused 2 s after its overload. After 16 callers of counts had timed out or disconnected, three nodes used 0.3 to 0.4 s of CPU time in 6 s, against 3.4 to 3.9 s before.
+On three cores that nodes and generator shared, the shares were 74% for puts, 78% for counts, 61% for batches and 37% for large commits.
 
 ## Not done
 
