@@ -129,7 +129,8 @@ Three nodes with 25,000 ranges in tmpfs showed none of this: their last request 
 - The receiver is limited by CPU time. In *busy*, its two cores went to the store's thread (31%), loading the read cache (18%) and checkpoints (17%).
 - A leader whose queue is gone, as on a scarce disk, sends snapshots although the other survivor has the entries.
 - Ranges catch up in the order of the queue, so most become readable only near its end.
-- Only one run had a real disk, and none had a region of several nodes or an outage of more than a minute.
+- Only one run had a real disk, and none an outage of more than a minute. Three of nine small nodes, in one region, missed 163 MB in 40 s: they got 1.05 times that, and read locally after 4 s, in one run.
+- A lease that moves during a stream, as when a sender crashes, still costs a written range a snapshot.
 
 ## Independent test
 
