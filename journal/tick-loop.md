@@ -32,6 +32,8 @@ A watchdog does the same for any other step that takes 20 to 40 ms, such as a sy
 A tick cuts callers that wait for each reply to one batch a millisecond, and the node cannot see whether they wait. So it tries: a connection stays if its rate in the loop reaches 90% of that before.
 A trial that halves the rate ends after 8 ms, and the next follows after 0.1, 0.4, 1.6, 6.4 and then 16 s. A lone caller never has a batch of two, so it gets no trial.
 The rate is measured again every 8 s, which bounds the loss of an open loop that becomes a closed one.
+At first, one passed trial gave those 8 s. On a busy machine, 64 callers then got 57 and 58 thousand reads a second instead of 133 to 154 in two runs of three, which is one batch per tick. The window before the trial had probably been slow.
+So the first membership lasts 0.3 s, and each further trial that passes doubles it.
 
 Sparse connections have too few requests for a trial. Those of writes across regions join because a tick cannot matter to them, and so does the replication from distant peers.
 Left outside, the write connections took 9% of a node's CPU time, of which 2.6 went into submitting the disk reads that the loop was still collecting.

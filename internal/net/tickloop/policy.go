@@ -66,6 +66,8 @@ type policy struct {
 	// baseRate is in requests per second, before the loop.
 	baseRate                    float64
 	endAt, suspension, resumeAt time.Duration
+	// denseDuration bounds the last membership with roleDense. It is zero after a failed trial.
+	denseDuration time.Duration
 }
 
 // addBatch returns the length of the window so far.
@@ -87,17 +89,20 @@ func (p *policy) recordBatch(now time.Duration, batch Batch) bool {
 	if !w.isComplete(rateWindow, now) {
 		return false
 	}
-	p.role, p.baseRate, p.endAt = roleNone, float64(w.RequestCount)/elapsed.Seconds(), now+maxMembership-rand.N(maxMembership/2)
+	p.role, p.baseRate = roleNone, float64(w.RequestCount)/elapsed.Seconds()
+	duration := maxMembership
 	switch {
 	case now < p.resumeAt || p.baseRate >= maxRate:
 	case w.hasBatchEvery(maxDenseInterval, now) && w.hasSeveralCallers():
 		if p.updateLoad(now, 0).cores >= minCores {
-			p.role = roleDense
+			// One slow window lets a closed loop pass its trial. So only a series of passed trials leads to a long membership.
+			p.denseDuration = min(max(2*p.denseDuration, checkWindow), maxMembership)
+			p.role, duration = roleDense, p.denseDuration
 		}
 	case p.canBeSparse(now, 1):
 		p.role = roleSparse
 	}
-	p.window, p.isInTrial = window{startedAt: now}, p.role == roleDense
+	p.window, p.isInTrial, p.endAt = window{startedAt: now}, p.role == roleDense, now+duration-rand.N(duration/2)
 	return p.role != roleNone
 }
 
@@ -158,7 +163,7 @@ func (p *policy) recordTick(now time.Duration, batch Batch) bool {
 func (p *policy) recordExit(now time.Duration, hasStalled bool) {
 	if hasStalled || p.isInTrial {
 		p.suspension = min(max(p.suspension*suspensionFactor, minSuspension), maxSuspension)
-		p.resumeAt = now + p.suspension
+		p.resumeAt, p.denseDuration = now+p.suspension, 0
 	}
 	p.window, p.isInTrial = window{startedAt: now}, false
 }

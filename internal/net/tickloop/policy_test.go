@@ -98,14 +98,27 @@ func TestCallerWithBurstsOfConsecutiveReadsIsNotPolled(t *testing.T) {
 	}
 }
 
+func TestClosedLoopThatStartsSlowlyIsPolledOnlyBriefly(t *testing.T) {
+	percent := measurePolledPercent(func(now time.Duration) client {
+		c := client{400 * time.Microsecond, 64, true, false, processLoad{cores: 1}}
+		if now <= rateWindow {
+			c.interval = tickInterval
+		}
+		return c
+	})
+	if maxPercent := 100 * 2 * checkWindow.Seconds() / 60; percent == 0 || percent > maxPercent {
+		t.Errorf("polled for %.1f%% of the time, expected up to %.1f", percent, maxPercent)
+	}
+}
+
 func TestConnectionThatBecomesAClosedLoopLeavesWithinMaxMembership(t *testing.T) {
 	percent := measurePolledPercent(func(now time.Duration) client {
-		if now < time.Second {
+		if now < 10*time.Second {
 			return client{time.Millisecond, 5, false, false, processLoad{cores: 1}}
 		}
 		return client{100 * time.Microsecond, 5, true, false, processLoad{cores: 1}}
 	})
-	if maxPercent := 100 * (maxMembership + time.Second).Seconds() / 60; percent < 1 || percent > maxPercent {
+	if maxPercent := 100 * (maxMembership + 11*time.Second).Seconds() / 60; percent < 1 || percent > maxPercent {
 		t.Errorf("polled for %.1f%% of the time, expected 1 to %.1f", percent, maxPercent)
 	}
 }
