@@ -33,9 +33,9 @@ Nine processes with the demo's round trips, and one replica per region. The figu
 
 | The busiest of a region's three nodes | Commit 9720c0a7 | Now |
 |---|---|---|
-| 150,000 reads a second of 900 adjacent keys, after 70 s | 100% | 37% (one run) |
-| 80,000 reads a second of 200 adjacent keys, after 60 s | Not recorded | 35, 39, 35, 36% |
-| 30,000 reads a second of one key, from one client | Not recorded | 100% for 30 s, then 34% (one run) |
+| 150,000 reads a second of 900 adjacent keys, after 70 s | 100% | 37, 38, 38, 36% |
+| 80,000 reads a second of 200 adjacent keys, after 60 s | Not recorded | 35, 39, 35, 36, 35% |
+| 30,000 reads a second of one key, from one client | Not recorded | 100% for about 30 s, then 34% (two runs) |
 | 100 MB of new rows beside 900 empty ranges | 100% | 37, 44, 39, 48% at the first check below 60%, within 30 s |
 
 The extras of the single key were removed 64 s after its reads. No read failed or left its region. A moving hot spot, larger regions and standbys were tried only in the model.
