@@ -33,7 +33,8 @@ A tick cuts callers that wait for each reply to one batch a millisecond, and the
 A trial that halves the rate ends after 8 ms, and the next follows after 0.1, 0.4, 1.6, 6.4 and then 16 s. A lone caller never has a batch of two, so it gets no trial.
 The rate is measured again every 8 s, which bounds the loss of an open loop that becomes a closed one.
 At first, one passed trial gave those 8 s. On a busy machine, 64 callers then got 57 and 58 thousand reads a second instead of 133 to 154 in two runs of three, which is one batch per tick. The window before the trial had probably been slow.
-So the first membership lasts 0.3 s, and each further trial that passes doubles it.
+So the first membership lasts 0.3 s, and each further trial that passes doubles it. Afterwards those callers got 94 to 207 thousand in ten periods, and 120 to 192 with release 0.6.
+That was on 3 cores, with `--memory 128MiB` and all files in the page cache. The noise hides any difference below a fifth.
 
 Sparse connections have too few requests for a trial. Those of writes across regions join because a tick cannot matter to them, and so does the replication from distant peers.
 Left outside, the write connections took 9% of a node's CPU time, of which 2.6 went into submitting the disk reads that the loop was still collecting.
@@ -72,6 +73,7 @@ The changes were not timed one by one. The profile's rows tell them apart.
 A trace refuted that: a change takes under a millisecond, and a common exit stalls nothing. The exits are random now anyway.
 The neighbouring benchmark deleted its cluster at about that time, on the same disk, and those runs took 3 s longer, so their periods may have reached that moment.
 If the load of the rows was what took longer, the limit of 256 KiB per tick is the likely cause. A connection that reaches it now leaves.
+Three later runs at 0.4 of the rate, on 3 cores of a busy machine, had a p99 of 26, 19 and 51 ms, but no backlog at their end. They do not settle it.
 
 ## What is left
 
