@@ -51,7 +51,7 @@ type AggregateRequest = router.AggregateRequest
 //
 //	struct {
 //		ReadTimestamp Timestamp
-//		// Groups is in key order. Each has at least one key, so an empty interval has no group.
+//		// Groups is in key order. An empty interval has no group, or without GroupSegments one whose Count is zero.
 //		Groups []Group
 //	}
 type AggregateResult = router.AggregateResult
@@ -175,7 +175,7 @@ type GetResult = router.GetResult
 //		// Key is those segments, without a final separator.
 //		Key   []byte
 //		Count int64
-//		// These are zero without AggregateRequest.Values.
+//		// These are zero without AggregateRequest.Values, or if Count is zero.
 //		Sum, Min, Max int64
 //	}
 type Group = router.Group

@@ -25,10 +25,11 @@ func TestCountAggregateReverseAndKeysOnly(t *testing.T) {
 	for command, expected := range map[string]string{
 		"aggregate query/ --group-segments 1":                         "GROUP  COUNT\nquery  3\n",
 		"aggregate weight/ --group-segments 1 --separator : --values": "GROUP     COUNT  SUM  MIN  MAX\nweight/a  2      7    3    4\n",
-		"count query/":                        "3\n",
-		"count --start query/2 --end query/3": "1\n",
-		"scan query/ --reverse --limit 1":     "query/3\tvalue\n",
-		"scan query/ --reverse --keys-only":   "query/3\nquery/2\nquery/1\n",
+		"aggregate absent/ --values":                                  "GROUP  COUNT  SUM  MIN  MAX\n       0      0    -    -\n",
+		"count query/":                                                "3\n",
+		"count --start query/2 --end query/3":                         "1\n",
+		"scan query/ --reverse --limit 1":                             "query/3\tvalue\n",
+		"scan query/ --reverse --keys-only":                           "query/3\nquery/2\nquery/1\n",
 	} {
 		if actual := cli.requireSuccess(strings.Fields(command)...); actual != expected {
 			t.Errorf("%s printed %q, expected %q", command, actual, expected)

@@ -19,7 +19,8 @@ The user keeps an index `lane/STATUS/LANE/ID = weight`, and the replicas add it 
 - **The topology carries the cluster version.** A node of 0.6 calls the request malformed, so the client checks first, and fetches the topology again before it refuses.
 
 Considered and not built: stopping one long scan from within the row writer needs a new field in the cache's inner loop. Dropping the rows after the limit instead
-would scan up to 40 times too much for 100,000 groups. An empty interval returns no group, also without `group_segments`, because it has no minimum.
+would scan up to 40 times too much for 100,000 groups. At first an empty interval returned no group, also without `group_segments`.
+It now returns one with count 0, as SQL does, so that a caller can always read the first group of an ungrouped total.
 
 ## Figures
 

@@ -156,9 +156,10 @@ export abstract class Operations {
     };
     const firstKey = aggregate.prefix.length > 0 ? aggregate.prefix : aggregate.start;
     const response = (await this.#runRead(firstKey, { aggregate }, plan, options.timeoutMs)).aggregate!;
-    const groups = response.groups.map(({ key, count, sum, min, max }) =>
-      aggregate.values ? { key, count: Number(count), sum, min, max } : { key, count: Number(count) },
-    );
+    const groups = response.groups.map(({ key, count, sum, min, max }) => {
+      if (!aggregate.values) return { key, count: Number(count) };
+      return count > 0n ? { key, count: Number(count), sum, min, max } : { key, count: 0, sum };
+    });
     return { groups, readTimestamp: response.readTimestamp };
   }
 

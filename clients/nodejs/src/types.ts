@@ -84,7 +84,7 @@ export interface Group {
 }
 
 export interface AggregateResult {
-  /** In key order. Each has at least one key, so an empty interval has no group. */
+  /** In key order. An empty interval has no group, or without groupSegments one with count 0 and no min or max. */
   groups: Group[];
   readTimestamp: bigint;
 }

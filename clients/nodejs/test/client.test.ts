@@ -141,8 +141,10 @@ await test("aggregate", async () => {
     readTimestamp: timestamp,
   });
   assert.deepEqual((await client.aggregate({ prefix: "lane/", groupSegments: 1 })).groups, [{ key: Buffer.from("lane"), count: 4 }]);
-  assert.deepEqual((await client.aggregate({ prefix: "no-lane/", stalenessMs: 500 })).groups, []);
-  assert.deepEqual((await client.aggregate({ prefix: "no-lane/", maxStalenessMs: 10_000 })).groups, []);
+  assert.deepEqual((await client.aggregate({ prefix: "no-lane/", values: true, stalenessMs: 500 })).groups, [
+    { key: Buffer.alloc(0), count: 0, sum: 0n },
+  ]);
+  assert.deepEqual((await client.aggregate({ prefix: "no-lane/", groupSegments: 1, maxStalenessMs: 10_000 })).groups, []);
   await assert.rejects(client.aggregate({ prefix: "lane/", values: true }), /lane\/b:2/);
   await assert.rejects(client.aggregate({ separator: "" }), /separator/);
 });

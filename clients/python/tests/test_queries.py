@@ -25,8 +25,8 @@ def test_aggregate() -> None:
         groups = [Group(b"lane/a", 2, 2**62 - 3, -3, 2**62), Group(b"lane/b", 1, 5, 5, 5)]
         assert result == AggregateResult(groups, timestamp)
         assert client.aggregate(prefix="lane/", group_segments=1).groups == [Group(b"lane", 4)]
-        assert client.aggregate(prefix="no-lane/", staleness=0.5).groups == []
-        assert client.aggregate(prefix="no-lane/", max_staleness=10).groups == []
+        assert client.aggregate(prefix="no-lane/", values=True, staleness=0.5).groups == [Group(b"", 0, 0)]
+        assert client.aggregate(prefix="no-lane/", group_segments=1, max_staleness=10).groups == []
         with pytest.raises(TidemarkError, match="lane/b:2"):
             client.aggregate(prefix="lane/", values=True)
         with pytest.raises(TidemarkError, match="separator"):

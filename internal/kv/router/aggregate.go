@@ -28,14 +28,14 @@ type Group struct {
 	// Key is those segments, without a final separator.
 	Key   []byte
 	Count int64
-	// These are zero without AggregateRequest.Values.
+	// These are zero without AggregateRequest.Values, or if Count is zero.
 	Sum, Min, Max int64
 }
 
 // AggregateResult is the answer to Aggregate.
 type AggregateResult struct {
 	ReadTimestamp Timestamp
-	// Groups is in key order. Each has at least one key, so an empty interval has no group.
+	// Groups is in key order. An empty interval has no group, or without GroupSegments one whose Count is zero.
 	Groups []Group
 }
 
@@ -108,6 +108,9 @@ func (m *multiRead) aggregateSpan(span meta.Span, grouping *meta.Grouping) (Aggr
 		return AggregateResult{}, err
 	}
 	totals := table.TakeGroups()
+	if len(totals) == 0 && grouping.SegmentCount == 0 {
+		totals = []aggregation.Group{{}}
+	}
 	result := AggregateResult{ReadTimestamp: counted.ReadTimestamp, Groups: make([]Group, len(totals))}
 	for i, group := range totals {
 		sum, isValid := group.GetSum()

@@ -71,6 +71,8 @@ func appendAggregateResult(buffer []byte, result *router.AggregateResult, encodi
 		}
 		if buffer = strconv.AppendInt(append(buffer, `,"count":`...), group.Count, 10); hasValues {
 			buffer = strconv.AppendInt(append(buffer, `,"sum":`...), group.Sum, 10)
+		}
+		if hasValues && group.Count > 0 {
 			buffer = strconv.AppendInt(append(buffer, `,"min":`...), group.Min, 10)
 			buffer = strconv.AppendInt(append(buffer, `,"max":`...), group.Max, 10)
 		}

@@ -19,8 +19,10 @@ func TestAggregateHasTheDocumentedForm(t *testing.T) {
 	api := startAPIWithLanes(t)
 	timestamp := api.callEndpoint("/v1/count", "", http.StatusOK).ReadTimestamp
 	for query, expected := range map[string]string{
-		"values=false": `{"key":"","count":6}`,
-		"prefix=q":     ``,
+		"values=false":              `{"key":"","count":6}`,
+		"prefix=q":                  `{"key":"","count":0}`,
+		"prefix=q&values=true":      `{"key":"","count":0,"sum":0}`,
+		"prefix=q&group_segments=1": ``,
 		"end=x&group_segments=1&values=true": `{"key":"a","count":3,"sum":8,"min":-5,"max":9},{"key":"a-b","count":1,"sum":7,"min":7,"max":7},` +
 			`{"key":"n:1","count":1,"sum":0,"min":0,"max":0}`,
 		"prefix=n&group_segments=1&separator=:":                       `{"key":"n","count":1}`,

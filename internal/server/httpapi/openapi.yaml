@@ -95,7 +95,7 @@ paths:
         {name: values, in: query, schema: *flag, description: "Also read each value as a decimal int64, for sum, min and max."},
         *staleness, *atTimestamp, *maxStaleness, *minTimestamp, *route, *trustLease, *encodingParameter, *timeout]
       responses:
-        "200": {description: "The groups that have a key, in key order.", content: {application/json: {schema: {$ref: "#/components/schemas/AggregateResult"}}}}
+        "200": {description: "The groups in key order. Without group_segments there is exactly one.", content: {application/json: {schema: {$ref: "#/components/schemas/AggregateResult"}}}}
         default: *failure
   /v1/watch:
     get:
@@ -284,7 +284,7 @@ components:
       properties: {read_timestamp: *timestamp, groups: {type: array, items: {$ref: "#/components/schemas/Group"}}}
     Group:
       type: object
-      description: The key has no final separator. Only a request with values gets sum, min and max.
+      description: The key has no final separator. Only a request with values gets sum, min and max. A group with count 0 has no min or max.
       required: [key, count]
       properties:
         key: *text

@@ -22,6 +22,9 @@ type Group struct {
 // CheckGroups compares an aggregate of the interval that starts at firstKey with its rows at the same timestamp.
 func (r *Recorder) CheckGroups(firstKey []byte, timestamp hlc.Timestamp, grouping *meta.Grouping, groups []Group, rows []Row) {
 	expected := ComputeGroups(grouping, rows)
+	if len(rows) == 0 && grouping.SegmentCount == 0 {
+		expected = []Group{{}}
+	}
 	if slices.Equal(groups, expected) {
 		return
 	}

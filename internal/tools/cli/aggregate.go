@@ -21,7 +21,7 @@ type aggregateOutput struct {
 type groupOutput struct {
 	Key   string `json:"key"`
 	Count int64  `json:"count"`
-	// These are nil without --values.
+	// These are nil without --values. Min and Max are also nil if Count is zero.
 	Sum *int64 `json:"sum,omitempty"`
 	Min *int64 `json:"min,omitempty"`
 	Max *int64 `json:"max,omitempty"`
@@ -88,7 +88,10 @@ func runAggregate(command *cobra.Command, node *rpcclient.Client, flags *readFla
 			return err
 		}
 		if formatted.Count = group.GetCount(); request.GetValues() {
-			formatted.Sum, formatted.Min, formatted.Max = new(group.GetSum()), new(group.GetMin()), new(group.GetMax())
+			formatted.Sum = new(group.GetSum())
+		}
+		if request.GetValues() && group.GetCount() > 0 {
+			formatted.Min, formatted.Max = new(group.GetMin()), new(group.GetMax())
 		}
 	}
 	if flags.isJSON {
@@ -110,6 +113,8 @@ func printGroups(output io.Writer, groups []groupOutput, hasValues bool) error {
 		for _, number := range []*int64{&group.Count, group.Sum, group.Min, group.Max} {
 			if number != nil {
 				cells = append(cells, strconv.FormatInt(*number, 10))
+			} else if hasValues {
+				cells = append(cells, "-")
 			}
 		}
 		rows.addRow(cells...)

@@ -909,7 +909,7 @@ type Group struct {
 	// Those segments, without a final separator.
 	Key   []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Count int64  `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
-	// Zero without AggregateRequest.values.
+	// Zero without AggregateRequest.values, or if count is zero.
 	Sum           int64 `protobuf:"varint,3,opt,name=sum,proto3" json:"sum,omitempty"`
 	Min           int64 `protobuf:"varint,4,opt,name=min,proto3" json:"min,omitempty"`
 	Max           int64 `protobuf:"varint,5,opt,name=max,proto3" json:"max,omitempty"`
@@ -985,7 +985,7 @@ func (x *Group) GetMax() int64 {
 type AggregateResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ReadTimestamp int64                  `protobuf:"varint,1,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
-	// In key order. Each has at least one key, so an empty interval has no group.
+	// In key order. An empty interval has no group, or without group_segments one whose count is zero.
 	Groups        []*Group `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -142,7 +142,10 @@ class AsyncOperations:
         request.options.CopyFrom(plan.options)
         reply = await self._run_read(request.prefix or request.start, kv_pb2.Call(aggregate=request), plan)
         if request.values:
-            groups = [Group(each.key, each.count, each.sum, each.min, each.max) for each in reply.aggregate.groups]
+            groups = [
+                Group(each.key, each.count, each.sum, each.min, each.max) if each.count else Group(each.key, 0, 0)
+                for each in reply.aggregate.groups
+            ]
         else:
             groups = [Group(each.key, each.count) for each in reply.aggregate.groups]
         return AggregateResult(groups, reply.aggregate.read_timestamp)

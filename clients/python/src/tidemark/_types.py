@@ -168,7 +168,7 @@ class Group:
 @dataclass(slots=True)
 class AggregateResult:
     groups: list[Group]
-    """In key order. Each has at least one key, so an empty interval has no group."""
+    """In key order. An empty interval has no group, or without group_segments one with count 0 and no min or max."""
     read_timestamp: int
 
 
