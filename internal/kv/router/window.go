@@ -68,6 +68,9 @@ func (c *call) getFinalRefusal() *Error {
 // newReadTicket orders the parts of a read by the start of that read, so the oldest finishes first.
 func (c *call) newReadTicket(now hlc.Instant) *connection.Ticket {
 	ticket := &connection.Ticket{Waiter: c, Class: connection.ClassPage, Cost: 1, StartedAt: c.startedAt}
+	if c.PrefersLeaseholder() {
+		ticket.Class = connection.ClassStrongPage
+	}
 	var wait time.Duration
 	if operation := c.GetOperation(); operation != nil {
 		if ticket.StartedAt = operation.StartedAt; operation.IsLong {

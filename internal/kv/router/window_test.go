@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -236,5 +237,64 @@ func TestWindowRegainsTheTicketsOfHedgedReads(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		expectEqual(t, "cost of the held tickets", db.SumHeldTickets(), 0)
+	})
+}
+
+// Strong reads can wait on a node that answers follower reads at once, such as a leaseholder without its quorum.
+func TestLimitOnStrongPagesSparesOtherScans(t *testing.T) {
+	const maxPagesInFlight = 1024
+	runInVirtualTime(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster) {
+		cluster.MoveLease("a", 3)
+		db := dialNode(t, cluster, 3)
+		scanRows := func(limit int, options router.ReadOptions) error {
+			return getError(db.ScanPage(t.Context(), router.ScanRequest{Limit: limit}, options))
+		}
+		testkit.RequireNoError(t, scanRows(0, strong))
+		cluster.GetNode(3).SetClosingDelay(2 * time.Second)
+		var scans sync.WaitGroup
+		defer scans.Wait()
+		for range maxPagesInFlight {
+			scans.Go(func() { _ = scanRows(0, strong) })
+		}
+		synctest.Wait()
+		expectEqual(t, "cost of the held tickets", db.SumHeldTickets(), maxPagesInFlight)
+		expectError(t, scanRows(0, strong), router.ErrOverloaded)
+		expectEqual(t, "error of a follower scan", scanRows(0, stale), nil)
+		expectEqual(t, "error of a small scan", scanRows(100, strong), nil)
+	})
+}
+
+func TestWaitingCommitsStartInTheOrderOfTheirCalls(t *testing.T) {
+	const commitCount = 8
+	runInVirtualTime(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster) {
+		db, keys := dialNode(t, cluster, 1), make(chan string, commitCount+1)
+		cluster.GetNode(1).HandleSteps(func(request *meta.StepRequest) (meta.Vote, *meta.Error) {
+			keys <- string(request.Header.Key)
+			time.Sleep(50 * time.Millisecond)
+			return newCommittedVote(), nil
+		})
+		var commits sync.WaitGroup
+		var expected []string
+		canceledCtx, cancel := context.WithCancel(t.Context())
+		for index := range commitCount {
+			expected = append(expected, formatKey(index))
+			commits.Go(func() { expectEqual(t, "error of a commit", commitKey(t.Context(), db, formatKey(index)), nil) })
+			if time.Sleep(time.Millisecond); index == 0 {
+				for len(keys) == 0 {
+					time.Sleep(time.Millisecond)
+				}
+				db.RefuseTicket(1, connection.ClassCommit)
+				commits.Go(func() { _ = commitKey(canceledCtx, db, "canceled") })
+			}
+		}
+		expectEqual(t, "commits that have started", len(keys), 1)
+		cancel()
+		commits.Wait()
+		close(keys)
+		var actual []string
+		for key := range keys {
+			actual = append(actual, key)
+		}
+		expectEqual(t, "order of the commits", strings.Join(actual, " "), strings.Join(expected, " "))
 	})
 }

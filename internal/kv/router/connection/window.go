@@ -17,7 +17,9 @@ type Class uint8
 // The classes that take a Ticket. Small reads take none.
 const (
 	// ClassPage has the pages of scans and the gets of many keys, and ClassLongRead the counts and aggregates of whole ranges.
+	// ClassStrongPage needs the leaseholder, and can wait for seconds on a node that answers follower reads at once.
 	ClassPage Class = iota
+	ClassStrongPage
 	ClassLongRead
 	// A node that refuses ClassLargeWrite still admits ClassWrite. It divides its capacity among connections,
 	// and a gateway's callers with many writes in progress have their own.
@@ -33,6 +35,7 @@ const (
 	classCount
 )
 
+func (c Class) isPage() bool   { return c <= ClassStrongPage }
 func (c Class) isRead() bool   { return c <= ClassLongRead }
 func (c Class) isCommit() bool { return c >= ClassCommit }
 
@@ -83,7 +86,7 @@ type Ticket struct {
 // Acquire takes a ticket, or refuses it. If it does neither, ticket.Waiter is called, possibly before Acquire returns.
 func (n *Node) Acquire(ticket *Ticket, now hlc.Instant) (isHeld bool, refusal *meta.Error) {
 	limiter := &n.window.classes[ticket.Class]
-	if ticket.Class == ClassPage && limiter.inFlightCost.Load() >= maxPagesInFlight && n.pool.gateway == nil {
+	if ticket.Class.isPage() && limiter.inFlightCost.Load() >= maxPagesInFlight && n.pool.gateway == nil {
 		limiter.lowerLimit(n, maxPagesInFlight, ErrQueueFull, now)
 	}
 	if limiter.isLimited.Load() {
