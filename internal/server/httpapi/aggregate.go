@@ -23,25 +23,41 @@ func (h *handler) serveAggregate(w http.ResponseWriter, r *http.Request) error {
 	if err = cmp.Or(err, h.recheckTimeOfDay(q, options, result.ReadTimestamp)); err != nil {
 		return err
 	}
-	// typicalGroupBytes holds the JSON of most groups.
-	const typicalGroupBytes = 96
-	size := typicalGroupBytes * (1 + len(result.Groups))
+	return h.writeAggregateResult(w, r, &result, q.encoding, request.Values)
+}
+
+// writeAggregateResult reserves the memory of the body before it allocates that.
+func (h *handler) writeAggregateResult(w http.ResponseWriter, r *http.Request, result *router.AggregateResult, encoding Encoding, hasValues bool) error {
+	size := countAggregateBytes(result, encoding, hasValues)
+	if !reserveResponse(w, size) {
+		return budget.ErrExhausted
+	}
 	isLarge := size > maxUngatedBytes
 	if isLarge {
 		h.encodingGate.Enter()
 	}
-	body, err := appendAggregateResult(make([]byte, 0, size), &result, q.encoding, request.Values)
+	body, err := appendAggregateResult(make([]byte, 0, size), result, encoding, hasValues)
 	if isLarge {
 		h.encodingGate.Leave()
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		h.sendBody(w, r, body)
 	}
-	if !reserveResponse(w, cap(body)) {
-		return budget.ErrExhausted
+	return err
+}
+
+// countAggregateBytes returns an upper bound on the output of appendAggregateResult.
+func countAggregateBytes(result *router.AggregateResult, encoding Encoding, hasValues bool) int {
+	const maxNumberBytes = len("-9223372036854775808")
+	groupBytes := len(`{"key":"","count":},`) + maxNumberBytes
+	if hasValues {
+		groupBytes += len(`,"sum":,"min":,"max":`) + 3*maxNumberBytes
 	}
-	h.sendBody(w, r, body)
-	return nil
+	size := len(`{"read_timestamp":"","groups":[]}`+"\n") + maxNumberBytes
+	for _, group := range result.Groups {
+		size += groupBytes + encoding.countEncodedBytes(group.Key)
+	}
+	return size
 }
 
 func (q *query) getAggregateRequest() router.AggregateRequest {

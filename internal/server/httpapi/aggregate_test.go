@@ -1,9 +1,17 @@
 package httpapi
 
 import (
+	"errors"
+	"math"
 	"net/http"
+	"net/http/httptest"
+	"runtime"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/base/budget"
+	"github.com/tidemark-db/tidemark/internal/kv/router"
 )
 
 func startAPIWithLanes(t *testing.T) *testAPI {
@@ -53,5 +61,23 @@ func TestAggregateRefusesBadInput(t *testing.T) {
 		if actual := api.callEndpoint("/v1/aggregate?"+query, "", http.StatusBadRequest).Error.Message; !strings.Contains(actual, expected) {
 			t.Errorf("%s returned %q, expected %q", query, actual, expected)
 		}
+	}
+}
+
+func TestAggregateBodyIsAdmittedBeforeItIsAllocated(t *testing.T) {
+	const poolBytes = 32 << 20
+	group := router.Group{Key: make([]byte, 4000), Count: math.MaxInt64, Sum: math.MinInt64, Min: math.MinInt64, Max: math.MinInt64}
+	result := router.AggregateResult{ReadTimestamp: math.MaxInt64, Groups: slices.Repeat([]router.Group{group}, 4000)}
+	writer := &admittedWriter{ResponseWriter: httptest.NewRecorder(), conn: &clientConn{memory: budget.NewPool(poolBytes).NewShare().NewReservation()}}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	err := (&handler{encodingGate: budget.NewGate()}).writeAggregateResult(writer, httptest.NewRequest(http.MethodGet, "/v1/aggregate", nil), &result, EncodingText, true)
+	runtime.ReadMemStats(&after)
+	if allocatedBytes := after.TotalAlloc - before.TotalAlloc; !errors.Is(err, budget.ErrExhausted) || allocatedBytes > poolBytes {
+		t.Errorf("error is %v after %d allocated bytes, expected overloaded within %d", err, allocatedBytes, poolBytes)
+	}
+	result.Groups = result.Groups[:100]
+	if body, _ := appendAggregateResult(nil, &result, EncodingText, true); len(body) > countAggregateBytes(&result, EncodingText, true) {
+		t.Errorf("the body has %d bytes, expected at most %d", len(body), countAggregateBytes(&result, EncodingText, true))
 	}
 }
