@@ -41,7 +41,7 @@ type inboxWrite struct {
 	previousCommit, expiration, expiresAt hlc.Timestamp
 	ttl                                   time.Duration
 	keyLength                             uint16
-	isDelete, isRetry                     bool
+	isDelete, isRetry, isBelowFairShare   bool
 }
 
 func (w *inboxWrite) getKey() []byte {
@@ -59,7 +59,7 @@ func (w *inboxWrite) convertToPending(pending *pendingWrite, buffer *meta.Write)
 	}
 	buffer.Key, buffer.Value, buffer.IsDelete, buffer.IsRetry = w.getKey(), w.content[w.keyLength:], w.isDelete, w.isRetry
 	buffer.Nonce, buffer.PreviousCommit, buffer.Expiration = w.nonce, w.previousCommit, w.expiration
-	buffer.TTL, buffer.ExpiresAt = w.ttl, w.expiresAt
+	buffer.TTL, buffer.ExpiresAt, buffer.IsBelowFairShare = w.ttl, w.expiresAt, w.isBelowFairShare
 	pending.write, pending.isBorrowed, pending.callback = buffer, true, w.callback
 	pending.admittedAt, pending.sizeBytes = w.admittedAt, getAdmissionBytes(buffer)
 }
@@ -81,7 +81,7 @@ func (b *inboxBuffer) addPlainWrite(call *meta.WriteCall, admittedAt hlc.Instant
 	b.writes = append(b.writes, inboxWrite{
 		rangeID: call.RangeID, callback: call.Callback, admittedAt: admittedAt, content: slices.Clip(chunk[start:]), nonce: call.Nonce,
 		previousCommit: call.PreviousCommit, expiration: call.Expiration, expiresAt: call.ExpiresAt, ttl: call.TTL,
-		keyLength: uint16(len(call.Key)), isDelete: call.IsDelete, isRetry: call.IsRetry,
+		keyLength: uint16(len(call.Key)), isDelete: call.IsDelete, isRetry: call.IsRetry, isBelowFairShare: call.IsBelowFairShare,
 	})
 }
 

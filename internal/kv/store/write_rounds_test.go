@@ -136,10 +136,36 @@ func TestAbandonedWriteReportsItsKey(t *testing.T) {
 	}
 }
 
+func TestSlowDiskRefusesNoPlainWriteBelowItsFairShare(t *testing.T) {
+	for _, isBelowFairShare := range []bool{false, true} {
+		rt := newRoundTester(t)
+		s := rt.nodes[0].store
+		s.flow.window.AddEntry(inflightEntry{replica: s.replicas.GetReplica(4)}, s.config.MinWindowBytes, s.now)
+		for range 10 {
+			s.flow.window.RecordSync(time.Second)
+		}
+		if !s.flow.window.IsLimitedByDisk() {
+			t.Fatal("the disk does not limit the window")
+		}
+		call := meta.WriteCall{
+			RangeID: 1, Write: meta.Write{Key: formatVirtualKey(0, 0), IsBelowFairShare: isBelowFairShare},
+			Callback: meta.NewWriteCallback(func(result meta.WriteResult) { rt.results[0] = result }),
+		}
+		s.admission.AdmitRequest(getAdmissionBytes(&call.Write), true)
+		s.writer.submitPlainWrites([]meta.WriteCall{call}, s.now.Add(-maxThrottleDelay))
+		s.writer.requestRound()
+		s.writer.runRound(s.pipeline.processNow)
+		rt.runUntil("the answer", func() bool { return len(rt.results) > 0 })
+		if requestErr := rt.results[0].Err; (requestErr == nil) != isBelowFairShare {
+			t.Errorf("an overdue write with IsBelowFairShare %t has the error %v", isBelowFairShare, requestErr)
+		}
+	}
+}
+
 // A new field of meta.Write must be added to inboxWrite or to isPlainWrite.
 func TestInboxKeepsEveryFieldOfAPlainWrite(t *testing.T) {
-	// The first has done its work at admission. The others have a meaning only with a flag that makes the write not plain.
-	ignoredFields := map[string]bool{"IsBelowFairShare": true, "Delta": true, "EndKey": true}
+	// These have a meaning only with a flag that makes the write not plain.
+	ignoredFields := map[string]bool{"Delta": true, "EndKey": true}
 	for _, field := range reflect.VisibleFields(reflect.TypeFor[meta.Write]()) {
 		call := meta.WriteCall{Write: meta.Write{Key: []byte{}, Value: []byte{}}}
 		switch value := reflect.ValueOf(&call.Write).Elem().FieldByIndex(field.Index); {

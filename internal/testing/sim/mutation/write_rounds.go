@@ -12,6 +12,8 @@ var writeRoundMutations = []Mutation{
 		newEdit("kv/store/proposal.go", "\tp.releaseBorrowed(data)\n", "")),
 	newMutation("The inbox drops the sender's previous commit", inPackage("kv/store", "TestInboxKeepsEveryFieldOfAPlainWrite"),
 		newEdit("kv/store/write_inbox.go", "previousCommit: call.PreviousCommit, ", "")),
+	newMutation("The inbox drops the fair share", inPackage("kv/store", "TestSlowDiskRefusesNoPlainWriteBelowItsFairShare"),
+		newEdit("kv/store/write_inbox.go", " isBelowFairShare: call.IsBelowFairShare,", "")),
 	newMutation("A stalled sync keeps writes in the inbox", inPackage("kv/store", "TestWaitingWritesOutliveTheirRound"),
 		newEdit("kv/store/write_rounds.go", "case wt.now >= wt.getRoundDeadline():", "case false:")),
 	newMutation("Writes get timestamps behind a stalled sync", inPackage("kv/store", "TestWaitingWritesOutliveTheirRound"),
