@@ -106,12 +106,11 @@ func hashKey(key []byte) keyHash { return keyHash(xxhash.Sum64(key)) }
 type Write struct {
 	Key []byte
 	history.Version
-	// hash is set by ApplyCommit, which may run on another thread than its caller's.
-	hash keyHash
 }
 
 // ApplyCommit makes the cache agree with a batch that storage has committed. A fill may have loaded the batch's result
 // already. Each of replacedSpans, which the cache keeps and which are not empty, gets a fence: see LiftOldestFence.
+// It does not modify writes, so another thread may read them meanwhile.
 func (c *Cache) ApplyCommit(writes []Write, replacedSpans []meta.Span) {
 	c.mutex.Lock()
 	defer c.publishAndUnlock()
@@ -122,31 +121,32 @@ func (c *Cache) ApplyCommit(writes []Write, replacedSpans []meta.Span) {
 		c.vacancies.subtractSpan(span)
 		c.removeRunsLocked(span)
 	}
+	var hashes [prefetch.GroupSize]keyHash
 	for group := range slices.Chunk(writes, prefetch.GroupSize) {
-		c.prefetchForWritesLocked(group)
+		c.prefetchForWritesLocked(group, &hashes)
 		for index := range group {
-			c.lastChanges[group[index].hash%changeStripeCount] = commit
-			c.applyWriteLocked(&group[index])
+			c.lastChanges[hashes[index]%changeStripeCount] = commit
+			c.applyWriteLocked(&group[index], hashes[index])
 			c.maintainSegmentsLocked()
 		}
 	}
 }
 
-// prefetchForWritesLocked hashes the keys. It prefetches the buckets, the newest versions, their directories, and then all that the writes store to.
+// prefetchForWritesLocked fills hashes. It prefetches the buckets, the newest versions, their directories, and then all that the writes store to.
 // Each atomic store waits for the plain ones before it.
-func (c *Cache) prefetchForWritesLocked(writes []Write) {
+func (c *Cache) prefetchForWritesLocked(writes []Write, hashes *[prefetch.GroupSize]keyHash) {
 	var batch prefetch.Batch
 	addedBytes := 0
 	for index := range writes {
-		writes[index].hash = hashKey(writes[index].Key)
-		prefetch.AddObject(&batch, c.table.getBuckets(writes[index].hash)[0])
-		prefetch.AddObject(&batch, c.admission.findGroup(writes[index].hash))
+		hashes[index] = hashKey(writes[index].Key)
+		prefetch.AddObject(&batch, c.table.getBuckets(hashes[index])[0])
+		prefetch.AddObject(&batch, c.admission.findGroup(hashes[index]))
 		addedBytes += min(recordHeaderBytes+linkBytes+len(writes[index].Key)+len(writes[index].Value), maxPrefetchedRowBytes)
 	}
 	batch.Load()
 	var newest [prefetch.GroupSize]*record
 	for index := range writes {
-		newest[index] = c.table.guessRow(writes[index].hash, &batch)
+		newest[index] = c.table.guessRow(hashes[index], &batch)
 	}
 	batch.Load()
 	directories := make([]*directory, 0, prefetch.GroupSize)
@@ -168,16 +168,16 @@ func (c *Cache) prefetchForWritesLocked(writes []Write) {
 
 // applyWriteLocked extends the key's row, if it has one. A key without a row gets one only while there is capacity, or if a read
 // has just missed it: unread data should not evict data that is read.
-func (c *Cache) applyWriteLocked(w *Write) {
+func (c *Cache) applyWriteLocked(w *Write, hash keyHash) {
 	c.newestWrite = max(c.newestWrite, w.Timestamp)
 	isFenced := c.fences.containsKey(w.Key)
-	if slot, address := c.table.findRow(w.hash, w.Key); slot != nil {
+	if slot, address := c.table.findRow(hash, w.Key); slot != nil {
 		if newest := getRecord(c.memory, address); w.Timestamp > newest.timestamp && !isFenced {
 			if added := c.appendVersionLocked(headWrites, w.Key, w.Version, c.linkVersionLocked(headWrites, address, w.Timestamp)); added != 0 {
 				if newest.getKind() != kindValue { // A run may omit a key that is deleted, or that expires.
 					c.recordNewKeyLocked(w)
 				}
-				c.setRowLocked(slot, w.hash, added)
+				c.setRowLocked(slot, hash, added)
 				return
 			}
 		}
@@ -185,9 +185,9 @@ func (c *Cache) applyWriteLocked(w *Write) {
 	}
 	c.recordNewKeyLocked(w)
 	c.vacancies.removeSpanOf(w.Key)
-	if !isFenced && (c.hasCapacity.Load() || c.admission.hasMissed(w.hash)) {
+	if !isFenced && (c.hasCapacity.Load() || c.admission.hasMissed(hash)) {
 		if added := c.appendVersionLocked(headWrites, w.Key, w.Version, linkUnknown); added != 0 {
-			c.setRowLocked(c.table.findFreeSlot(w.hash), w.hash, added)
+			c.setRowLocked(c.table.findFreeSlot(hash), hash, added)
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
+	"reflect"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -205,5 +207,15 @@ func TestCacheKeepsOverwrittenVersionsOnlyForAShortRetention(t *testing.T) {
 	const writtenBytes = int64(duration/interval) * int64(keyBytes+valueBytes)
 	if residentBytes := c.GetStats().ResidentBytes; residentBytes > writtenBytes/2 {
 		t.Errorf("the cache takes %d bytes after %d were written, expected at most half", residentBytes, writtenBytes)
+	}
+}
+
+// The caller may copy the writes meanwhile on another thread, when it appends to their slice.
+func TestApplyCommitDoesNotModifyItsWrites(t *testing.T) {
+	cache := newTestCache(t, 1<<20)
+	writes := []Write{{Key: []byte("key"), Version: history.Version{Timestamp: 1, Value: []byte("value")}}}
+	expected := slices.Clone(writes)
+	if cache.ApplyCommit(writes, nil); !reflect.DeepEqual(writes, expected) {
+		t.Errorf("the writes are %+v after ApplyCommit, expected %+v", writes, expected)
 	}
 }
