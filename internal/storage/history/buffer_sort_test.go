@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -78,4 +79,33 @@ func BenchmarkSortBuffer(b *testing.B) {
 		filled.sortPositions(filled.listPositions(0, filled.pending.end))
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*recordCount), "ns/record")
+}
+
+func TestSortAgreesWithComparisonsForArbitraryKeys(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for round := range 300 {
+		alphabet := []string{"\x00", "\x00\x01", "\x00\xff", "0123456789", "\x00\x7f\x80\xfe\xffaz"}[round%5]
+		drawBytes := func(maxLength int) (drawn []byte) {
+			for range random.IntN(maxLength + 1) {
+				drawn = append(drawn, alphabet[random.IntN(len(alphabet))])
+			}
+			return drawn
+		}
+		prefixes := [][]byte{drawBytes(300), drawBytes(2 * sortKeyBytes), nil}[:1+random.IntN(3)]
+		b, maxSuffixLength := newBuffer(&chunkPool{chunkBytes: 1 << 16}, 1), random.IntN(3*sortKeyBytes)
+		for range random.IntN(1500) {
+			key := slices.Concat(prefixes[random.IntN(len(prefixes))], drawBytes(maxSuffixLength))
+			b.addVersion(key, &Version{Timestamp: hlc.Timestamp(1 + random.IntN(4))})
+		}
+		compareRecords := func(x, y position) int {
+			first, second := b.getRecord(x), b.getRecord(y)
+			return cmp.Or(bytes.Compare(first.getKey(), second.getKey()), cmp.Compare(second.getTimestamp(), first.getTimestamp()))
+		}
+		unsorted := b.listPositions(0, b.pending.end)
+		actual := slices.Clone(unsorted)
+		b.sortPositions(actual)
+		if !slices.IsSortedFunc(actual, compareRecords) || !slices.Equal(slices.Sorted(slices.Values(actual)), unsorted) {
+			t.Fatalf("round %d: the result is not a sorted permutation of the %d records", round, len(unsorted))
+		}
+	}
 }
