@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
@@ -205,6 +206,34 @@ func TestStoppingNodeSavesALongLogInACheckpoint(t *testing.T) {
 		t.Errorf("the node has %d block files after its stop, expected more than %d", countFiles(), countBefore)
 	}
 	n.startNode().waitForLocalValue("key", value)
+}
+
+func TestCheckpointOnASlowDiskEndsAtTheShutdownTimeout(t *testing.T) {
+	const valueCount = 40
+	t.Parallel()
+	n := startNodes(t, 1, func(config *Config) { config.ShutdownTimeout, config.MemoryBytes = 2*time.Second, 2<<30 })[0]
+	requireValue(n.getAdmin().Init(newContext(t), &tidemarkv1.InitRequest{ExpectedNodeCount: 1}))
+	waitUntilReady(n)
+	var value strings.Builder
+	for value.Len() < meta.MaxValueBytes*9/10 {
+		value.WriteString(rand.Text())
+	}
+	for range valueCount {
+		n.putValue("key", value.String())
+	}
+	n.expectHTTP("/v1/faults", `{"disk_bytes_per_second": 5000000}`, http.StatusOK, "")
+	measureBlockFiles := func() (sizeBytes int64) {
+		for _, path := range requireValue(filepath.Glob(filepath.Join(n.config.DataDirectory, "store", "engine", "*.run"))) {
+			sizeBytes += requireValue(os.Stat(path)).Size()
+		}
+		return sizeBytes
+	}
+	// The fault ends with the shutdown timeout, so a checkpoint that continues beyond it stores all values.
+	maxBytes := measureBlockFiles() + int64(valueCount*value.Len()/2)
+	if stopNodes(n); measureBlockFiles() > maxBytes {
+		t.Errorf("the node has %d bytes of block files after its stop, expected at most %d", measureBlockFiles(), maxBytes)
+	}
+	n.startNode().waitForLocalValue("key", value.String())
 }
 
 func TestLostManifestDeletesNoTable(t *testing.T) {

@@ -110,6 +110,8 @@ func (p *process) runNode(ctx context.Context, front *frontend, view *system.Vie
 	case <-front.recovery.suspensionRequests:
 		err = errSuspended
 	case <-ctx.Done():
+		// The store's loop waits for a running checkpoint, which takes minutes on a slow disk. The log still has its writes.
+		defer time.AfterFunc(p.config.ShutdownTimeout, disks.engine.CancelCheckpoints).Stop()
 		p.shutDown(nodeCtx, front, r)
 	}
 	stopNode(nil)

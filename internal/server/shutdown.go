@@ -108,7 +108,7 @@ func (r *runningNode) tryDisableLeading(ctx context.Context) bool {
 	return isDisabled && err == nil
 }
 
-// shortenReplay waits for a checkpoint. If ctx ends first, the next start replays the log as after a crash.
+// shortenReplay waits for a checkpoint. One that has started continues after the end of ctx, up to the shutdown timeout.
 func (r *runningNode) shortenReplay(ctx context.Context) {
 	_, _ = eventloop.Await(ctx, func(done func(struct{}, error)) {
 		r.storeLoop.Post(func() { r.node.Store.ShortenReplay(func() { done(struct{}{}, nil) }) })

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -68,8 +69,11 @@ func (i *ingestion) NewTableWriter() engine.TableWriter {
 	return i.writers[len(i.writers)-1]
 }
 
-// Err fails the engine, unless an optional ingestion lacks space.
+// Err fails the engine, unless the ingestion is cancelled, or is optional and lacks space.
 func (i *ingestion) Err() error {
+	if errors.Is(i.err, errCheckpointCancelled) {
+		return i.err
+	}
 	if i.category == diskspace.CategoryOptional && diskspace.IsNoSpace(i.err) {
 		return engine.ErrNoSpace
 	}
@@ -236,6 +240,9 @@ func (i *ingestion) createOutput(path string) vfs.File {
 		return nil
 	}
 	file = countedFile{file, &e.writtenBytes[i.purpose]}
+	if i.purpose == engine.PurposeCheckpoint {
+		file = cancellableFile{file, &e.areCheckpointsCancelled}
+	}
 	if i.getPriority != nil {
 		file = e.pacer.paceTable(file, i.getPriority)
 	}

@@ -44,6 +44,9 @@ type Engine struct {
 	visibility        visibility
 	writtenBytes      [engine.PurposeCount]atomic.Uint64
 
+	// areCheckpointsCancelled is set by CancelCheckpoints.
+	areCheckpointsCancelled atomic.Bool
+
 	// commitMutex keeps ingestions and excises out of the slice that is being rewritten.
 	commitMutex  sync.RWMutex
 	tableChanges chan struct{}
