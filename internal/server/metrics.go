@@ -58,7 +58,7 @@ func (c *nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 	output.addGauge("tidemark_disk_available_bytes", "Free space of the data directory's file system.", int64(space.AvailableBytes))
 	output.addGauge("tidemark_disk_total_bytes", "Size of the data directory's file system.", int64(space.TotalBytes))
 	output.addGauge("tidemark_engine_bytes", "Size of the storage engine's files.", int64(c.engine.GetDiskBytes()))
-	output.addGauge("tidemark_engine_index_bytes", "Indexes and filters of tables in memory. At a sixth of --memory, further tables cost more to read.", c.engine.GetIndexBytes())
+	output.addGauge("tidemark_engine_index_bytes", "Indexes and filters of tables in memory. From a seventh of --memory, further tables cost more to read.", c.engine.GetIndexBytes())
 	output.addCounter("tidemark_engine_indirect_seeks_total", "Seeks through the block cache: long scans, and tables whose index is not in memory.", c.engine.GetIndirectSeekCount())
 	output.addCounter("tidemark_engine_rewrites_total", "Slices of the base that were rewritten to free space.", c.engine.GetRewriteCount())
 	c.collectWrittenBytes(output)

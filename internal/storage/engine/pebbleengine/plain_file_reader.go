@@ -87,7 +87,7 @@ func (r *plainFileReader) ReadIndex(extent engine.Extent, verify func(engine.Ext
 	if err := verify(extent, stored); err != nil {
 		return nil, r.ReportCorruption(extent.File, err)
 	}
-	if f.owner.hasFreeMemory() {
+	if s := f.owner; s.hasFreeMemory() || s.usedBytes.Load() < s.maxBytes.Load() {
 		f.keepIndex(bytes.Clone(stored))
 	}
 	return stored, nil

@@ -108,6 +108,24 @@ func TestRemovedFileStaysUntilItsLastViewIsClosed(t *testing.T) {
 	}
 }
 
+func TestIndexOfANewFileStaysLoadedWhenTablesHaveFilledTheirLimit(t *testing.T) {
+	const limitBytes, tableIndexBytes = 1 << 20, 1 << 10
+	e, _ := openEngine(t, vfs.NewMem())
+	e.LimitIndexes(limitBytes)
+	for e.files.hasFreeMemory() {
+		e.files.usedBytes.Add(tableIndexBytes)
+	}
+	ingestion := e.NewIngestion()
+	extent := writePlainFile(ingestion)
+	testkit.RequireNoError(t, ingestion.Commit())
+	view, tableBytes := openView(t, e), e.GetIndexBytes()
+	testkit.RequireNoError(t, readPlainFile(view, extent))
+	if indexBytes := e.GetIndexBytes(); indexBytes <= tableBytes || indexBytes > limitBytes {
+		t.Errorf("the indexes have %d bytes, expected more than the tables' %d and at most %d", indexBytes, tableBytes, limitBytes)
+	}
+	testkit.RequireNoError(t, errors.Join(view.Close(), e.Close()))
+}
+
 func TestTruncatedOrDamagedFileFailsTheEngineWithItsName(t *testing.T) {
 	for _, content := range [][]byte{makeValue(0)[:10], makeValue(1)} {
 		fs := vfs.NewMem()

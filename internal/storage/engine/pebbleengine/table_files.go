@@ -18,6 +18,10 @@ import (
 // Loading one costs as much as a hundred lookups, so those that do not fit are left to Pebble instead.
 const evictionInterval = 30 * time.Second
 
+// plainShareDivisor reserves a share of the memory for the indexes of plain files. Each read of such a file would otherwise
+// load its whole index, and the tables, which live longer, would keep every new one out.
+const plainShareDivisor = 8
+
 // tableFiles keeps the indexes, filters and descriptors of the files that are being read. It is safe for concurrent use.
 type tableFiles struct {
 	fs                             vfs.FS
@@ -120,9 +124,15 @@ func (s *tableFiles) closeObsoleteFiles() {
 	}
 }
 
-// hasFreeMemory first evicts the files that were not used for evictionInterval, if there is none.
+// isBelowTableLimit reports whether the index or filter of another table may be loaded.
+func (s *tableFiles) isBelowTableLimit() bool {
+	maxBytes := s.maxBytes.Load()
+	return s.usedBytes.Load() < maxBytes-maxBytes/plainShareDivisor
+}
+
+// hasFreeMemory is isBelowTableLimit, and first evicts the files that were not used for evictionInterval if that is false.
 func (s *tableFiles) hasFreeMemory() bool {
-	if s.usedBytes.Load() >= s.maxBytes.Load() && s.mutex.TryLock() {
+	if !s.isBelowTableLimit() && s.mutex.TryLock() {
 		if time.Since(s.evictedAt) >= evictionInterval {
 			s.evictedAt = time.Now()
 			for _, f := range s.files {
@@ -134,7 +144,7 @@ func (s *tableFiles) hasFreeMemory() bool {
 		}
 		s.mutex.Unlock()
 	}
-	return s.usedBytes.Load() < s.maxBytes.Load()
+	return s.isBelowTableLimit()
 }
 
 func (s *tableFiles) setPlainFiles(files map[engine.FileID]*plainFile) {
@@ -211,7 +221,7 @@ func (f *tableFile) loadIndex() error {
 
 // needsFilterLoad reports whether the filter is absent although there is memory for it.
 func (f *tableFile) needsFilterLoad(index *tableIndex) bool {
-	return f.filter.Load() == nil && index.filterHandle.Length > 0 && f.owner.usedBytes.Load() < f.owner.maxBytes.Load()
+	return f.filter.Load() == nil && index.filterHandle.Length > 0 && f.owner.isBelowTableLimit()
 }
 
 // mayContain returns false only if no key of the file has prefix.
