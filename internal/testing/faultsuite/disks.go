@@ -142,16 +142,21 @@ func isLogSegment(content []byte) bool {
 }
 
 // corruptFile inverts a byte in the middle of a table, or of the blocks of a log segment.
+// In a block file it inverts one after each eighth, because a scan does not read the blocks of overwritten versions.
 func corruptFile(path string) error {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	offset := measureUsedBytes(content) / 2
+	partCount, usedBytes, startOffset := 2, measureUsedBytes(content), 0
 	if isLogSegment(content) {
-		offset += firstBlockOffset / 2
+		startOffset = firstBlockOffset
+	} else if filepath.Ext(path) == ".run" {
+		partCount = 8
 	}
-	content[offset] ^= 0xff
+	for index := 1; index < partCount; index++ {
+		content[startOffset+(usedBytes-startOffset)*index/partCount] ^= 0xff
+	}
 	return os.WriteFile(path, content, 0o600)
 }
 
