@@ -15,6 +15,8 @@ const (
 	ReasonReads        Reason = "reads"
 	ReasonWrites       Reason = "writes"
 	ReasonTransactions Reason = "transactions"
+	// ReasonRange means that one range is behind, while the node admits the requests of others.
+	ReasonRange Reason = "range"
 	// ReasonMemory is that of a node, of a connection's share of it, or of the client.
 	ReasonMemory Reason = "memory"
 	// ReasonStorage means that checkpoints, merges or compactions are behind.
@@ -34,6 +36,7 @@ var retryDelays = map[Reason]time.Duration{
 	ReasonReads:        100 * time.Millisecond,
 	ReasonWrites:       500 * time.Millisecond,
 	ReasonTransactions: 500 * time.Millisecond,
+	ReasonRange:        500 * time.Millisecond,
 	ReasonMemory:       500 * time.Millisecond,
 	ReasonStorage:      time.Second,
 	ReasonDiskSpace:    10 * time.Second,

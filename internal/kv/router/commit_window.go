@@ -95,7 +95,9 @@ func (c *commitCall) acquireTickets(parts []transaction.Part) ([]commitTicket, *
 	}
 	var lastRefusal *Error
 	if last := c.retry.LastError; last != nil && last.IsCapacityError() {
-		lastRefusal = last
+		if lastRefusal = last; last.Reason == meta.ReasonRange {
+			c.class = connection.ClassRefusedRangeCommit
+		}
 	}
 	for i := range tickets {
 		ticket := &tickets[i]

@@ -23,7 +23,7 @@ const (
 	slowFollowerDelay = 400 * time.Millisecond
 )
 
-var errFollowersSlow = meta.NewOverloadedError(meta.ReasonWrites, "the followers of the range are too slow for its requests")
+var errFollowersSlow = meta.NewOverloadedError(meta.ReasonRange, "the followers of the range are too slow for its requests")
 
 // flowControl keeps a node from proposing writes faster than its followers apply them.
 //

@@ -141,7 +141,7 @@ func (lm *lockManager) checkStep(r *localReplica, step *pendingStep) *meta.Error
 	case step.Kind == meta.StepPrepare && !lm.windowVerdicts.JudgePart(&step.Step, !lm.window.IsFull(), lm.now):
 		return meta.NewOverloadedError(meta.ReasonTransactions, "node %d has reached its limit of %d undecided parts of transactions", lm.config.NodeID, lm.window.GetSize())
 	case step.Kind == meta.StepPrepare && r.leader.locks.preparedBytes >= maxPreparedBytes:
-		return meta.NewOverloadedError(meta.ReasonTransactions, "range %d has %d bytes of undecided transactions", r.getRangeID(), r.leader.locks.preparedBytes)
+		return meta.NewOverloadedError(meta.ReasonRange, "range %d has %d bytes of undecided transactions", r.getRangeID(), r.leader.locks.preparedBytes)
 	}
 	for i := range step.Participants {
 		if participant := &step.Participants[i]; i != step.ID.Index && lm.isUnavailable(participant) {

@@ -343,5 +343,5 @@ components:
         closed_timestamp: {<<: *timestamp, description: "For not_closed, the newest timestamp that the route serves."}
         oldest_timestamp: {<<: *timestamp, description: "For history_collected, the oldest readable timestamp."}
         expiration_timestamp: {<<: *timestamp, description: "For outcome_unknown, the write commits at or below it, or never."}
-        reason: {type: string, description: "For overloaded, the resource that is short: reads, writes, transactions, memory, storage, disk_space, connections, rate, limit or unknown."}
+        reason: {type: string, description: "For overloaded, the resource that is short: reads, writes, transactions, range, memory, storage, disk_space, connections, rate, limit or unknown."}
         retry_after: {type: string, description: "For overloaded, the time to wait before a retry, such as 500ms."}

@@ -92,7 +92,7 @@ type Error struct {
 	Timestamp int64 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// The conflicting key, for the condition_failed of a commit.
 	Key []byte `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
-	// For overloaded, the resource that is short: reads, writes, transactions, memory, storage, disk_space,
+	// For overloaded, the resource that is short: reads, writes, transactions, range, memory, storage, disk_space,
 	// connections, rate, limit or unknown. Later releases may add others.
 	Reason string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	// For overloaded, the time to wait before a retry.

@@ -27,11 +27,14 @@ const (
 	ClassLargeWrite
 	ClassBulkWrite
 	ClassBulkLargeWrite
+	// A write or commit changes to its ClassRefusedRange after meta.ReasonRange, so that it delays none for the node's other ranges.
+	ClassRefusedRangeWrite
 	// A commit takes a ticket from each of its leaseholders. ClassBulkCommit also has the large ones.
 	// One of ClassHotCommit writes a key that others wait for.
 	ClassCommit
 	ClassBulkCommit
 	ClassHotCommit
+	ClassRefusedRangeCommit
 	classCount
 )
 
@@ -128,8 +131,10 @@ func (t *Ticket) Release(isAnswered bool) {
 // ReleaseRefused returns a held ticket whose request the node has refused, and lowers the limit of its class.
 // A node has one limit for all commits, and those of a hot key stay for long. If they outnumber the class, their limit is halved instead.
 func (n *Node) ReleaseRefused(ticket *Ticket, refusal *meta.Error, now hlc.Instant) {
+	n.reclassifyTicket(ticket, refusal)
 	limiter, hot := ticket.limiter, &n.window.classes[ClassHotCommit]
-	if hotCost := hot.inFlightCost.Load(); ticket.Class.isCommit() && limiter != hot && hotCost > limiter.inFlightCost.Load() {
+	isOrdinaryCommit := ticket.Class == ClassCommit || ticket.Class == ClassBulkCommit
+	if hotCost := hot.inFlightCost.Load(); isOrdinaryCommit && hotCost > limiter.inFlightCost.Load() {
 		hot.lowerLimit(n, float64(hotCost)/2, refusal, now)
 		ticket.Release(false)
 		return
@@ -141,9 +146,23 @@ func (n *Node) ReleaseRefused(ticket *Ticket, refusal *meta.Error, now hlc.Insta
 
 // RequeueRefused is ReleaseRefused for a request that has had no effect. If it returns true, the ticket waits again.
 func (n *Node) RequeueRefused(ticket *Ticket, refusal *meta.Error, now hlc.Instant) bool {
+	n.reclassifyTicket(ticket, refusal)
 	limiter := ticket.limiter
 	limiter.mutex.Lock()
 	defer limiter.mutex.Unlock()
 	limiter.recordRefusalLocked(n, ticket, refusal, now)
 	return !limiter.isFlooded(now) && limiter.tryQueueLocked(ticket, now)
+}
+
+// reclassifyTicket moves the held ticket of a write or commit to another class if refusal concerns only its range.
+func (n *Node) reclassifyTicket(ticket *Ticket, refusal *meta.Error) {
+	class := ClassRefusedRangeWrite
+	if ticket.Class.isCommit() {
+		class = ClassRefusedRangeCommit
+	}
+	if refusal.Reason == meta.ReasonRange && !ticket.Class.isRead() && ticket.Class != class {
+		ticket.Release(false)
+		ticket.Class = class
+		n.AcquireBeyondLimit(ticket)
+	}
 }

@@ -48,6 +48,8 @@ type classLimiter struct {
 	// The limit is raised to admit probeCost more at probeAt.
 	limit, probeCost float64
 	probeAt          hlc.Instant
+	// probeCost is not lowered before probeCostUntil, because each of a series of refusals finds less in flight.
+	probeCostUntil hlc.Instant
 	// No trial is sent before trialAt.
 	trialAt      hlc.Instant
 	queue        *btree.BTreeG[*Ticket]
@@ -117,9 +119,14 @@ func (l *classLimiter) updateLimitLocked(now hlc.Instant) {
 // recordRefusalLocked releases ticket.
 func (l *classLimiter) recordRefusalLocked(node *Node, ticket *Ticket, refusal *meta.Error, now hlc.Instant) {
 	remainingCost := float64(l.inFlightCost.Add(-int64(ticket.Cost)))
-	if ticket.refusalCount == l.refusalCount.Load() {
-		l.probeCost = (remainingCost + float64(ticket.Cost)) / probeDivisor
+	refusedCost := remainingCost + float64(ticket.Cost)
+	if ticket.Class == ClassRefusedRangeWrite {
+		refusedCost += float64(l.waitingCost) // These were in flight in another class.
 	}
+	if now >= l.probeCostUntil {
+		l.probeCost, l.probeCostUntil = 0, now.Add(refusal.RetryAfter)
+	}
+	l.probeCost = max(l.probeCost, refusedCost/probeDivisor)
 	if ticket.isTrial {
 		l.trialAt = now.Add(refusal.RetryAfter)
 	}
