@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/tidemark-db/tidemark/internal/base/bufferpool"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/net/socket"
 	"github.com/tidemark-db/tidemark/internal/net/tickloop"
@@ -40,8 +41,12 @@ func TestPolledLinkDeliversFramesThatSpanTicks(t *testing.T) {
 	sender, recipient, loops := startPolledPair(t, inlineExecutor{})
 	var payloads [][]byte
 	for index := range 200 {
-		payloads = append(payloads, bytes.Repeat([]byte{byte(index)}, rand.N(1<<rand.N(21))))
-		sender.Send(2, meta.ChannelRaft, payloads[index])
+		sizeBytes := rand.N(1 << rand.N(21))
+		if index%2 == 0 { // Both ends recycle a buffer of this size.
+			sizeBytes = bufferpool.RoundSize(2 << 10)
+		}
+		payloads = append(payloads, bytes.Repeat([]byte{byte(index)}, sizeBytes))
+		sender.Send(2, meta.ChannelRaft, bytes.Clone(payloads[index])) // Send takes ownership.
 	}
 	for _, payload := range payloads {
 		recipient.expectMessage(t, payload)
