@@ -236,6 +236,7 @@ func (k *Keeper) followWallClocks(now hlc.Instant, elapsed time.Duration, nodeCo
 	switch isLarge := lead.Abs() > k.config.StepDelay/slewDivisor; {
 	case k.wallLead == 0:
 	case isLarge && !completesStep && now.Sub(k.wallLeadSince) < k.config.StepDelay:
+		k.updatePendingStep(lead)
 		return
 	case isLarge && (lead > 0 || hasKnownLead):
 		k.followLead(now, k.wallLead)

@@ -179,6 +179,17 @@ func (k *Keeper) followLead(now hlc.Instant, change time.Duration) {
 	}
 }
 
+// updatePendingStep is the part of followLead that need not wait for Config.StepDelay, because it changes no row.
+// During that delay, nodes would serve rows that have expired, and accept TTLs that the step then shortens.
+func (k *Keeper) updatePendingStep(change time.Duration) {
+	former, present := k.limit.State, k.reading.Time
+	step, next := k.planStep(present, former.Step.Lead+change, k.hasReportedExpiryAfter(present))
+	if former.Decision == Undecided && !k.isCorrection(step) && next != former {
+		k.wallLead = 0
+		k.setStepState(next)
+	}
+}
+
 // limitStep returns where the stopped time continues, from counted through target. Monotonic clocks vouch for counted.
 // isKnown is false while further reports could allow the whole step.
 func (k *Keeper) limitStep(now hlc.Instant, counted, target hlc.Timestamp) (_ hlc.Timestamp, _ StepState, isKnown bool) {

@@ -3,6 +3,7 @@ package watch
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -79,5 +80,34 @@ func BenchmarkIdleRanges(b *testing.B) {
 	_, advance := watchIdleRanges(b, 250_000)
 	for advance(); b.Loop(); {
 		advance()
+	}
+}
+
+func TestSubscriptionIsRefusedForARowFromBetweenTwoPendingSteps(t *testing.T) {
+	n, lead := newTestNode(t, 1<<18, 1<<20), time.Hour
+	n.feed.config.GetUndecidedThrough = func(at hlc.Timestamp) hlc.Timestamp {
+		if lead == 0 {
+			return 0
+		}
+		return at.Add(lead)
+	}
+	s := n.feed.Subscribe([]Piece{{Span: meta.NewPrefixSpan([]byte("a")), After: n.now}})
+	pollAfterPut := func(expiresAt hlc.Timestamp) *meta.Error {
+		n.applyChange(meta.Change{Kind: meta.ChangePut, Key: []byte("a"), ExpiresAt: expiresAt})
+		n.closePresent()
+		_, requestErr := s.Poll()
+		return requestErr
+	}
+	expiresAt := n.now.Add(time.Minute)
+	if requestErr := pollAfterPut(0); requestErr != nil {
+		t.Fatalf("Poll fails without an expiring row: %v", requestErr)
+	}
+	lead = 0
+	if requestErr := pollAfterPut(expiresAt); requestErr != nil {
+		t.Fatalf("Poll fails without a pending step: %v", requestErr)
+	}
+	lead = 30 * time.Minute
+	if requestErr := pollAfterPut(expiresAt); requestErr == nil || !requestErr.AwaitsClockDecision() {
+		t.Errorf("Poll returns the error %v during the second step, expected a refusal", requestErr)
 	}
 }

@@ -16,6 +16,9 @@ func (s *Subscription) checkExpiries(closed hlc.Timestamp) *meta.Error {
 		return nil
 	}
 	through := config.GetUndecidedThrough(closed)
+	if through == 0 {
+		s.decidedThrough = 0 // Rows can get a TTL before the next pending step.
+	}
 	if through <= s.decidedThrough {
 		return nil
 	}

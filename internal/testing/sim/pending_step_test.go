@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/clustertime"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 const largeStep = 24 * time.Hour
@@ -160,4 +163,59 @@ func TestFollowerThatMissesAPendingStepServesNoExpiringRow(t *testing.T) {
 		_, requestErr := s.readFirstRow(follower)
 		oracle.Require(requestErr != nil && requestErr.Code == meta.CodeUnavailable, "the follower answers with the error %v, expected a refusal", requestErr)
 	})
+}
+
+// suspendAllMachines stops the monotonic clocks for duration, as the sleep of a laptop does. The wall clocks stay right.
+func (s *scenario) suspendAllMachines(duration time.Duration) {
+	for _, m := range s.machines {
+		s.suspendMachine(m, time.Second)
+	}
+	s.stepAllClocks(duration - time.Second)
+	s.runFor(time.Second)
+}
+
+// Only a step waits for ClockStepDelay. A refusal changes no row, so it begins and ends with the lead of the wall clocks.
+func TestPendingStepDoesNotWaitForTheStepDelay(t *testing.T) {
+	t.Parallel()
+	p := newPendingStepParameters()
+	p.node.System.ClockStepDelay = time.Minute
+	runScenario(t, p, func(s *scenario) {
+		s.requireExpiringPut(time.Hour)
+		s.suspendAllMachines(largeStep)
+		s.requireEvent(7*time.Second, "a pending step", func() bool { return s.holder.process.node.Clock.GetPendingStep().Lead != 0 })
+		s.requireRefusedFirstRow()
+		s.stepAllClocks(-largeStep)
+		s.requireFirstRow(true)
+	})
+}
+
+// The leases outlast the suspension, because they end by the monotonic clocks.
+func TestKnownIssueRowsExpireLateJustAfterASuspensionOfAllMachines(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runScenario(t, newPendingStepParameters(), func(s *scenario) {
+		s.requireExpiringPut(time.Hour)
+		s.runFor(3 * time.Second)
+		s.suspendAllMachines(largeStep)
+		if row, requestErr := s.readFirstRow(s.holder); requestErr == nil && row.Timestamp != 0 {
+			violation = fmt.Errorf("a row with a TTL of 1h is served after a suspension of %v", largeStep)
+		}
+	})
+	testkit.RequireKnownIssue(t, violation)
+}
+
+func TestKnownIssueStepShortensATTLFromAfterTheSuspension(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runScenario(t, newPendingStepParameters(), func(s *scenario) {
+		s.suspendAllMachines(largeStep)
+		s.requireExpiringPut(time.Hour)
+		s.requireRefusedFirstRow()
+		s.decideClockStep(clustertime.Confirmed)
+		s.runFor(10 * time.Second)
+		if row, requestErr := s.readFirstRow(s.holder); requestErr == nil && row.Timestamp == 0 {
+			violation = errors.New("a row with a TTL of 1h is absent within a minute of its put, although all wall clocks are right")
+		}
+	})
+	testkit.RequireKnownIssue(t, violation)
 }
