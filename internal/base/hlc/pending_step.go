@@ -24,15 +24,23 @@ func (t Timestamp) ConvertTimeOfDay(offset time.Duration) Timestamp {
 func (c *ClusterClock) GetPendingStep() PendingStep { return c.state.Load().pendingStep }
 
 // GetUndecidedThrough returns the highest expiry that may have passed when the cluster time was at, or zero if that is at itself.
-// It is MaxTimestamp if the node can have missed a pending step, because it has had no heartbeat near at.
+// It is MaxTimestamp if the node can have missed a pending step, because neither a heartbeat nor RecordClosed excludes one near at.
 func (c *ClusterClock) GetUndecidedThrough(at Timestamp) Timestamp {
 	switch s := c.state.Load(); {
-	case at.Sub(max(s.sampled.Expiration, c.savedTime)) > MaxUnannouncedLead:
+	case at.Sub(max(s.sampled.Expiration, c.savedTime, Timestamp(c.lastCurrentClosed.Load()))) > MaxUnannouncedLead:
 		return MaxTimestamp
 	case s.pendingStep.Lead != 0 && at > s.pendingStep.From:
 		return at.Add(s.pendingStep.Lead)
 	}
 	return 0
+}
+
+// RecordClosed takes a peer's closed timestamp on its arrival, on one goroutine. A pending step would leave that behind the wall clock.
+// So a node whose heartbeats are lost, as in a one-way partition or a disk stall, keeps serving rows with a TTL.
+func (c *ClusterClock) RecordClosed(closed Timestamp) {
+	if closed > max(c.state.Load().sampled.Expiration, Timestamp(c.lastCurrentClosed.Load())) && c.source.ReadWall().Sub(closed).Abs() <= MaxUnannouncedLead {
+		c.lastCurrentClosed.Store(int64(closed))
+	}
 }
 
 // GetTimeOfDayOffset returns what to subtract from a time of day to get its timestamp. That is the lead of a pending step,

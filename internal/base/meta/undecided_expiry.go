@@ -29,9 +29,10 @@ func (c *ExpiryCheck) WriteRow(key, value []byte, timestamp, expiresAt hlc.Times
 // NewUndecidedExpiryError refuses a request that depends on an undecided expiry. through is ExpiryCheck.Through.
 func NewUndecidedExpiryError(through hlc.Timestamp) *Error {
 	if through == hlc.MaxTimestamp {
-		return NewError(CodeUnavailable, "the node cannot tell whether a row with a TTL has expired, because its heartbeats are not answered")
+		return NewError(CodeUnavailable, "the node cannot tell whether a row with a TTL has expired, because its heartbeats are not answered; "+
+			"read from another node, or restart this one if no other is left")
 	}
-	return NewError(CodeUnavailable, "the request depends on a TTL, and most wall clocks are far ahead of the cluster time; %s", ClockStepAdvice)
+	return NewError(CodeUnavailable, "the request depends on a TTL, and most wall clocks are far ahead of the cluster time, as after a long outage; %s", ClockStepAdvice)
 }
 
 // AwaitsClockDecision reports whether every node would repeat e until an operator has decided on a pending step.

@@ -112,6 +112,7 @@ func (cl *closer) receiveUpdate(p *peers.Peer, update *closedts.Update) {
 	if update.IsFull() && p != cl.peers.Self {
 		cl.counts.FullUpdateCount++
 	}
+	cl.deps.Time.RecordClosed(update.Closed)
 	p.Stream.Receive(update, cl.handleAnnouncements)
 }
 

@@ -165,6 +165,21 @@ func TestFollowerThatMissesAPendingStepServesNoExpiringRow(t *testing.T) {
 	})
 }
 
+// The closed timestamps that the follower receives meanwhile agree with its wall clock.
+func TestFollowerWithoutHeartbeatsServesExpiringRowsIfNoStepIsPending(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newPendingStepParameters(), func(s *scenario) {
+		s.requireExpiringPut(time.Hour)
+		follower := s.findSystemFollower()
+		s.isolateMachine(follower, systemChannels, time.Minute)
+		s.runFor(10 * time.Second)
+		s.isolateMachine(follower, allChannels, time.Minute)
+		s.runFor(10 * time.Second)
+		row, requestErr := s.readFirstRow(follower)
+		oracle.Require(requestErr == nil && row.Timestamp != 0, "the follower reads %+v with error %v, expected the row", row, requestErr)
+	})
+}
+
 // suspendAllMachines stops the monotonic clocks for duration, as the sleep of a laptop does. The wall clocks stay right.
 func (s *scenario) suspendAllMachines(duration time.Duration) {
 	for _, m := range s.machines {

@@ -17,6 +17,8 @@ var deletionMutations = []Mutation{
 		newEdit("cluster/system/clock_step.go", "r.state.clockStep,", "clustertime.StepState{},")),
 	newMutation("Deletions: a node without heartbeats assumes that no clock step is pending", inPackage("testing/sim", "TestFollowerThatMissesAPendingStepServesNoExpiringRow"),
 		newEdit("base/hlc/pending_step.go", "return MaxTimestamp", "return 0")),
+	newMutation("Deletions: any closed timestamp excludes a pending clock step", inPackage("testing/sim", "TestFollowerThatMissesAPendingStepServesNoExpiringRow"),
+		newEdit("base/hlc/pending_step.go", ".Abs() <= MaxUnannouncedLead", ".Abs() >= 0")),
 	newMutation("Deletions: a cached read serves an undecided row", inPackage("testing/sim", "TestLargeClockStepWaitsForItsDecision"),
 		newEdit("kv/reader/undecided_expiry.go", "expiresAt == 0 || ", "true || ")),
 	newMutation("Deletions: a scan serves an undecided row", randomSeeds,
