@@ -36,10 +36,36 @@ and must replay stored logs. Only the 70 lines that propose could go, which woul
 ## What remains
 
 - Within the budget, rows still expire early. `TestKnownIssueClocksSlightlyAheadExpireRowsEarly`.
-- After a pause of all machines, or while most nodes are down, the leader sees the lead only a minute later, or once they are back. Rows expire late until then, as before.
+- After a pause of all machines, or while most nodes are down, the step is pending only about 5 s later, or once they are back. Until then rows expire late, and the step shortens the TTLs that are set.
 - A node that reboots while a step is pending serves its saved closed timestamps without the refusal, until its first heartbeat.
-- The Python and Node.js clients repeat a refused call until its timeout, and a refused watch until the decision.
+- The Python and Node.js clients repeat a refused call until its timeout.
 
 ## Two weaker promises that this does not restore
 
 A transaction [starves while its rows expire](bugs/expiring-rows-keep-reservation.md) under a correct clock too. A new client's [fast clock](../docs/known-issues.md) looks like a hidden pause of its node, whatever the cluster knows of steps or histories.
+
+An independent tester (a model) built one prototype for each, and discarded both:
+
+| Prototype | Gain | Failure |
+|---|---|---|
+| The validation of an interval ignores expirations | `TestKnownIssueTransactionStarvesWhileItsRowsExpire` commits | 5 of 300 seeds violate serializability: a row that was read is absent at the commit timestamp |
+| A new client trusts a node whose wall clock agrees with its cluster time | `TestKnownIssueClientWithAFastClockGetsNoBoundedReadWithoutAMajority` reads | `TestNewClientNeedsAConfirmedTimeFromANodeThatIsBehindIt` fails. Both tests give the client the same inputs, so no rule passes both |
+
+Only argued: a run could choose its commit timestamp in advance, and omit the rows that expire by then. Its reservation would have to hold the closed timestamps of its ranges below that, which stops their recent reads during a long run.
+
+## Independent test
+
+An independent tester (a model) used real processes with simulated clock offsets.
+
+**Found and fixed**, each with a test that failed before:
+
+- After a jump of all wall clocks, as after a laptop's sleep, the step became pending only after 62 s. Meanwhile expired rows were served, and the confirmation expired rows that had been put with a TTL of 30 minutes half a minute before. Release 0.6 has the same delay. A refusal changes no row, so it no longer waits, and the interval is about 5 s. The rest was missing from the known issues.
+- After a one-way partition or a disk stall of 10 s, a node refused bounded reads of rows with a TTL, and its rescue export did not end within 40 s. Release 0.6 answered both. A closed timestamp that agrees with the wall clock on its arrival now excludes a step. That trusts one wall clock, which errs only if it lacks the same outage as the cluster time.
+- A watch missed the rows from between two pending steps, if the second was smaller.
+
+**Still refused, unlike in release 0.6:** a node that returns to a cluster without a majority refuses recent rows with a TTL, because old closed timestamps look like a pending step. Other replicas answer, and so did the export.
+
+**Held:** gets, scans, counts and aggregates in five read modes through four nodes; conditions, increments, batches, commits in one range and in two, watches, exports, imports and full backups; RFC 3339 times in `watch`, `revert` and `delete-range`; Node.js;
+a split, new standbys and four retentions during a step; restarts, reboots and lost leaders around both decisions; `recover`; upgrades from 0.6 with and without `finalize`; and the demo after 60 hours, which needs no confirmation without a TTL.
+
+**Not tried:** a real suspension of a machine, a completed merge of ranges, `restore`, and scheduled backups during a step.
