@@ -10,7 +10,8 @@ type SavedClock struct {
 	SampleAge time.Duration
 	// Uncertainty is that at the last sample.
 	Uncertainty Uncertainty
-	PendingStep PendingStep
+	// PendingStep is zero before cluster version 9, so the time anchor keeps its format until then.
+	PendingStep PendingStep `json:",omitzero"`
 }
 
 // SaveState returns the clock's present state.
