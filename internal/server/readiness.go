@@ -133,8 +133,8 @@ func (c *nodeCondition) explainUnreadiness(hasStarted bool) string {
 	case c.status.Degradation.IsOngoing() && c.status.Degradation.Cause == peerhealth.CauseNetwork:
 		// Its gateway can route around any other cause.
 		return "has a degraded network: " + c.status.Degradation.String()
-	case c.status.Degradation != nil && c.areMostReplicasBehind():
-		// Only an outlier is degraded, so a lag that all nodes share leaves them ready.
+	case c.status.Degradation.IsOngoing() && c.areMostReplicasBehind():
+		// Only an outlier is impaired, so a lag that all nodes share leaves them ready. All of them can be on probation at once.
 		return fmt.Sprintf("is degraded, and most of its replicas lag by over %v: %s", maxLagFactor*c.maxLag, c.status.Degradation)
 	}
 	return ""

@@ -58,6 +58,10 @@ func TestUnreadinessIsExplained(t *testing.T) {
 			name: "degraded and behind", status: store.Status{FollowerLags: behind, Degradation: slowDisk}, liveDuration: startupTimeout + 1,
 			expected: "is degraded, and most of its replicas lag by over 3s: its log syncs take 1s, against 0s on its peers",
 		},
+		{
+			name: "on probation and behind", liveDuration: startupTimeout + 1,
+			status: store.Status{FollowerLags: behind, Degradation: &peerhealth.Degradation{Cause: peerhealth.CauseSync, HasEnded: true}},
+		},
 		{name: "cold", isCacheCold: true, liveDuration: startupTimeout + 1, expected: "is starting: it is loading its read cache"},
 		{name: "cold snapshot", status: store.Status{Cache: mvcc.CacheStats{HasColdSpans: true}}, expected: "is starting: it is loading its read cache"},
 		{name: "cold for long", isCacheCold: true, liveDuration: cacheLoadTimeout + 1},
