@@ -21,6 +21,9 @@ const (
 	followerReadAge = 3 * time.Second
 	// idleWindow is how long no range may send a message. A longer retry interval shows as an active replica.
 	idleWindow = time.Second
+	// With less than minIntakeBytesPerRange, one write per range and pollInterval exceeds what the followers' credit can carry.
+	// requireWritable then adds no write to one that is pending, because its own backlog would outlast its timeout.
+	minIntakeBytesPerRange = 10
 )
 
 var errNoSystemLeader = errors.New("the system group has no leader")
@@ -196,6 +199,9 @@ func (s *simulation) checkIdleness() error {
 func (s *simulation) requireWritable(timeout time.Duration, ranges []rangeState) {
 	writers := make([][]*writer, len(ranges))
 	hasRead := make([]bool, len(ranges))
+	// pendingTargets holds, for each range, the process that has yet to answer its last write.
+	pendingTargets := make([]*process, len(ranges))
+	isCreditScarce := int64(len(ranges))*minIntakeBytesPerRange > s.parameters.node.IntakeBytes
 	s.requireWithin(timeout, func() (err error) {
 		for i, r := range ranges {
 			p := s.getLeaseholder(r.key).getRunningProcess()
@@ -203,8 +209,10 @@ func (s *simulation) requireWritable(timeout time.Duration, ranges []rangeState)
 			if !isWritten || !hasRead[i] {
 				err = fmt.Errorf("%s: write acknowledged: %t, strong read served: %t", describeRange(r.Descriptor), isWritten, hasRead[i])
 			}
-			if p != nil && !isWritten {
-				writers[i] = append(writers[i], s.startPut(p.machine, r.key))
+			if p != nil && !isWritten && (!isCreditScarce || p != pendingTargets[i]) {
+				w := s.newWriter(r.key, s.makePut(r.key))
+				writers[i], pendingTargets[i] = append(writers[i], w), p
+				w.sendAttempt(p.machine, 0, func() { pendingTargets[i] = nil })
 			}
 			if p != nil && !hasRead[i] {
 				p.startLeaseholderRead(meta.Read{Keys: [][]byte{r.key.GetKey()}}, func(requestErr *meta.Error) { hasRead[i] = hasRead[i] || requestErr == nil })
