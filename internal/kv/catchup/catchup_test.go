@@ -37,6 +37,8 @@ type testPair struct {
 	messages [][]byte
 	limits   Limits
 	disk     *memengine.Engine
+	// historyID is that of the next sender.
+	historyID []byte
 
 	isLive, hasCapacity          bool
 	corruptsReads, isSyncStalled bool
@@ -75,7 +77,7 @@ func newTestPair(t rapid.TB) *testPair {
 // startSender replaces the sender's process.
 func (p *testPair) startSender(generation meta.ClusterGeneration) {
 	p.tasks, p.sender = nil, Sender{
-		Environment: p.receiver.Environment, Source: p, Disk: p, Logger: p.receiver.Logger, Generation: generation,
+		Environment: p.receiver.Environment, Source: p, Disk: p, Logger: p.receiver.Logger, Generation: generation, HistoryID: p.historyID,
 		GetLimits: func() Limits { return p.limits },
 		AfterSync: func(done func()) {
 			if !p.isSyncStalled {
@@ -362,6 +364,19 @@ func TestRestartSendsNoEntryThatTheLogMayReplace(t *testing.T) {
 		if p.runFor(time.Second); p.sentBytes > 0 || p.countFiles() > 0 {
 			t.Errorf("%s: %d bytes were sent and %d files are left, expected none", name, p.sentBytes, p.countFiles())
 		}
+	}
+}
+
+func TestFileOfAnotherStoreIsNotSent(t *testing.T) {
+	p := newTestPair(t)
+	p.isLive = false
+	p.addEntries(1, 10, 100)
+	p.runFor(time.Second)
+	p.historyID = []byte("another store")
+	p.startSender(1)
+	p.isLive = true
+	if p.requireEnd(false); p.sentBytes > 0 {
+		t.Errorf("%d bytes were sent, expected none", p.sentBytes)
 	}
 }
 

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"maps"
 	"slices"
@@ -75,6 +76,9 @@ type Sender struct {
 	// if all nodes were restored to earlier states, the range could otherwise commit other entries at their indexes.
 	AfterSync  func(done func())
 	Generation meta.ClusterGeneration
+	// HistoryID differs between any two stores whose logs may have other entries at the same indexes. It seeds the checksums,
+	// so no block of another store is sent: a follower commits each batch that follows its log, whatever the entries.
+	HistoryID []byte
 
 	// lastFileNumber is shared with the background tasks.
 	lastFileNumber atomic.Uint64
@@ -132,6 +136,7 @@ func (s *Sender) getOrCreateQueue(target meta.NodeID) *queue {
 	q := s.findQueue(target)
 	if q == nil {
 		q = &queue{target: target, ranges: map[meta.RangeID]queuedRange{}}
+		q.spool.checksumSeed = crc32.Checksum(s.HistoryID, checksumTable)
 		q.spool.createFile = func() (engine.ScratchFile, error) { return s.createFile(target) }
 		s.queues = append(s.queues, q)
 	}

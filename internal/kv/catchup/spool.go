@@ -44,6 +44,8 @@ type plainBatch struct {
 type spool struct {
 	createFile func() (engine.ScratchFile, error)
 	files      fifo.Queue[engine.ScratchFile]
+	// checksumSeed is the initial value of each checksum.
+	checksumSeed uint32
 	// The first recoveredCount files are those of earlier processes.
 	recoveredCount int
 	// readOffset is that of the next block in the first file, and sizeBytes covers all that follows it.
@@ -87,7 +89,7 @@ func (s *spool) appendBlock(block []byte) error {
 	}
 	data := block[blockHeaderBytes:]
 	binary.LittleEndian.PutUint32(block, uint32(len(data)))
-	binary.LittleEndian.PutUint32(block[4:], crc32.Checksum(data, checksumTable))
+	binary.LittleEndian.PutUint32(block[4:], crc32.Update(s.checksumSeed, checksumTable, data))
 	s.sizeBytes += int64(len(block))
 	return files[len(files)-1].Append(block)
 }
@@ -96,7 +98,7 @@ func (s *spool) appendBlock(block []byte) error {
 func (s *spool) takeBatches(minBytes int) (batches []encodedBatch, _ error) {
 	for minBytes > 0 && s.files.GetLength() > 0 {
 		file := s.files.GetAll()[0]
-		data, err := readBlock(file, s.readOffset)
+		data, err := readBlock(file, s.readOffset, s.checksumSeed)
 		takenBytes := int64(blockHeaderBytes + len(data))
 		if errors.Is(err, errDamagedBlock) && s.recoveredCount > 0 {
 			takenBytes = file.GetSizeBytes() - s.readOffset
@@ -117,7 +119,7 @@ func (s *spool) takeBatches(minBytes int) (batches []encodedBatch, _ error) {
 }
 
 // readBlock returns the encoded batches of the block at offset.
-func readBlock(file engine.ScratchFile, offset int64) ([]byte, error) {
+func readBlock(file engine.ScratchFile, offset int64, checksumSeed uint32) ([]byte, error) {
 	var header [blockHeaderBytes]byte
 	maxBytes := min(file.GetSizeBytes()-offset-blockHeaderBytes, maxBlockBytes)
 	if maxBytes <= 0 {
@@ -134,7 +136,7 @@ func readBlock(file engine.ScratchFile, offset int64) ([]byte, error) {
 	if _, err := file.ReadAt(data, offset+blockHeaderBytes); err != nil {
 		return nil, err
 	}
-	if crc32.Checksum(data, checksumTable) != binary.LittleEndian.Uint32(header[4:]) {
+	if crc32.Update(checksumSeed, checksumTable, data) != binary.LittleEndian.Uint32(header[4:]) {
 		return nil, errDamagedBlock
 	}
 	return data, nil

@@ -10,6 +10,8 @@ import (
 // Config holds a store's settings. Start from NewConfig.
 type Config struct {
 	NodeID meta.NodeID
+	// StoreID is the random identifier of the data directory.
+	StoreID [16]byte
 	// Generation is reported with every read.
 	Generation meta.ClusterGeneration
 	// GenerationStart is the write lower bound of the recovery that has started Generation, or zero.

@@ -1,8 +1,11 @@
 package store
 
 import (
+	"slices"
+
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/kv/catchup"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
 )
@@ -74,6 +77,7 @@ func (s *Store) initializeTransfers() {
 	s.queues = catchup.Sender{
 		Environment: environment, Source: &s.queueSource, Disk: s.deps.Engine, Logger: s.deps.Logger,
 		GetLimits: s.getCatchUpLimits, AfterSync: s.log.AfterSync, Generation: s.config.Generation,
+		HistoryID: wire.AppendInt(slices.Clone(s.config.StoreID[:]), s.config.GenerationStart),
 	}
 	s.streams = catchup.Receiver{
 		Environment: environment, Destination: &s.streamDestination, Logger: s.deps.Logger, MemoryBytes: s.config.IncomingSnapshotBytes,

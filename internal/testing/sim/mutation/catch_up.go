@@ -68,6 +68,8 @@ var catchUpMutations = []Mutation{
 		newEdit("kv/store/recovery.go", "rv.compactor.compactLog(r)", "r.group.Log.Compact(r.state.AppliedIndex)")),
 	newMutation("Catch-up stream: it has the entries of an earlier generation", inPackage("kv/catchup", "TestRestartSendsNoEntryThatTheLogMayReplace"),
 		newEdit("kv/catchup/recovery.go", " || generation != s.Generation", "")),
+	newMutation("Catch-up stream: it has the entries of another store", inPackage("kv/catchup", "TestFileOfAnotherStoreIsNotSent"),
+		newEdit("kv/catchup/sender.go", "crc32.Checksum(s.HistoryID, checksumTable)", "crc32.Checksum(nil, checksumTable)")),
 	newMutation("Catch-up stream: its file is ahead of the log", inPackage("kv/catchup", "TestRestartSendsNoEntryThatTheLogMayReplace"),
 		newEdit("kv/catchup/sender.go", "s.AfterSync(startTask)", "startTask()")),
 	newMutation("An increment reaches the cache from the newest version to the oldest", inPackage("storage/mvcc", "TestIncrementExtendsTheCachedRowsWithoutATask"),
