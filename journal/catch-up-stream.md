@@ -94,7 +94,7 @@ On those busy cores, the catch-up took 16 s and 1,511 snapshots, and writes were
 | **The queue's files outlast the process** | Chosen. Each checkpoint queues what absent peers lack, and the replay keeps the rest |
 
 A start reads no block. It assumes that the queue has every shared range up to the checkpoint, and the follower's refusal corrects that.
-An entry reaches a file only after the log has synced its commit index, and a file names its generation. Otherwise a restored cluster could get entries that it has replaced.
+An entry reaches a file only after the log has synced its commit index, a file names its generation, and its checksums depend on its store. Otherwise a restored cluster could get entries that it has replaced.
 The simulation did not set the generation at first, and then showed exactly that.
 
 With 2,500 ranges, a retention of 10 s and an outage of 40 s, one sender was killed in the middle. One run each: 370 MB and 618 snapshots for 122 MB missed before, and 126 MB without a snapshot after.
@@ -155,4 +155,23 @@ No node exceeded its memory. 2,500 seeds passed with log budgets of 1 to 2,000 b
 Still open:
 
 - With entries that each take over a second on the link (200 KiB at 125 KB/s), a stream repeats some, and sent up to 1.55 times the missed bytes.
-- Not tried: real disks, five voters on real processes, `recover` on real processes, and over 100 ranges.
+- Not tried: five voters on real processes.
+
+### Queues that outlast a restart
+
+Another independent tester (a model) used real processes on a real disk, on a busy machine.
+
+| Finding | Cause | Change |
+|---|---|---|
+| With a queue file from another cluster in a sender's directory, the returning node committed foreign entries, and stopped on their timestamps. Later timestamps would have passed that check | A follower commits each batch that follows its log, and nothing tied a file to its store. All clusters start in generation 0 | The store ID and the start of the generation seed the checksums. The same test then ended with a snapshot and the right rows |
+| Seed 7200011 made no progress within 5 s | The check of availability started up to 240 writes a second on 60 ranges, and a credit of 200 bytes carried about 70. It timed out behind its own backlog | With so little credit, the check has one pending write per range. Its timeouts are unchanged |
+
+These runs had no wrong answer:
+
+- senders that restart during an outage with truncated, overwritten, repeated, stale or deleted queue files, under deletions, range deletions, TTLs, commits, watches and pauses
+- `recover` with queues on disk and a copied data directory, which removed the files
+- the replacement of a dead node while three nodes join, with 4,000 ranges, kills and a pause. The queues' files were removed. With `--memory 256MiB`, the peak was 244 to 253 MiB, against 246 before these changes; one of the three runs logged the warning about `--memory`
+- about 55 increments over a shared link of 100 Mbit/s: ready after 14 to 22 s, against 10 to 17 s before (three and four outages, both builds at once). With reads and watches that filled the link, one return took 60 s; the earlier build did not run that
+- a rolling restart with 330 MB per node and `--memory 256MiB`: no failed request, and the same read p99 as before. The files were in the page cache, so this does not show the price of a cold cache
+
+Not tried: a real power loss, a start on a nearly full disk, merges on real processes, and the read p99 beside a large repair.
