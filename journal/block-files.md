@@ -59,3 +59,25 @@ In six alternating runs, the highest peak was 1.37, 1.35, 1.53, 1.42, 1.37 and 1
 
 The engine samples tables that newer ones overlap, to find overwritten large values. Steady overwrites keep all samples outdated, so it always ran at its limit of 16 tables a second.
 It now does so only below tables that have deletions, or whose mean entry is a fifth smaller. It samples one other table per second. I did not measure that gain.
+
+## Independent test
+
+An independent tester (a model) found no loss and no wrong answer.
+
+- **Fixed:** a stop waited for its whole checkpoint. With 55 MB in the write buffer and each write to a block file delayed by a second, it took 64 s, past `--shutdown-timeout` and the 45 s of the deployment files. The checkpoint is now cancelled at that timeout, and the stop took 30.3 s.
+  The injected slow disk hides this, because a stop clears it. The 40 s in the fix's commit message came from a cruder delay, of every `sync_file_range`.
+- **Fixed:** once the base's tables had filled the memory for indexes, no new block file could keep its own. Over nine sorted runs, a get then took 51 µs and a scan of ten rows 413 µs, against 5 and 33 µs with loaded indexes, and 13 and 104 µs in tables without them. Tables now leave an eighth of that memory free.
+- **Fixed:** the scenario `corruption` damaged one byte, which could lie among overwritten versions that its scan never reads.
+- **Open:** `bench load` of 2.4 million rows into 6,000 ranges leaves about 150 sorted runs on one node of 128 MiB, where there were 30. A `delete-range` of all then reaches the memory limit, and took 6.7 s instead of 2.5, past its default timeout. At 256 MiB it took 0.4 s.
+  The summaries take about 9 MB, and each range's queued cursor lists every sorted run. Shortening those lists alone did not help.
+
+| Tried | Result |
+|---|---|
+| Three nodes against a model, four runs of about four minutes: keys of 3.5 KB, empty values and those of 1 MiB, deletions, deleted intervals, TTLs, splits, kills and stops; gets and scans in both directions at past timestamps | 345,000 writes and 18,000 pages, all equal. No block file was left once all rows were deleted and the retention had passed |
+| Among those: 9720c0a7, the upgrade, the way back and `finalize`; data of 7eef41f6 with 256 descriptors, 128 MiB and evicted pages; disks of 300 MiB; erased disks | After `finalize`, 9720c0a7 refuses the directory and changes no file |
+| Flipped bits, a zeroed page, and truncated, empty, missing and exchanged files | Each stops the node with the file's name. The restored file serves all rows |
+| A kill during a bulk load, a backup, and `recover` from a copy of the directory; a watch of old versions | The export equals that of 9720c0a7, and the watch its model |
+| 1,000 MiB of log in a buffer of 1 GiB, with 16,000 ranges, on 8 cores and tmpfs, for values of 1,000 and of 100 bytes | The first read after a SIGKILL took 3.8 to 4.0 and 10.6 to 10.7 s. A stop took 2.1 and 3.0 s, and the first read after it 1.5 and 1.6 s |
+| A stop with a long log on a full disk | It exits with 0 at once, and keeps its ballast |
+
+Not tried: a real power loss, a large buffer on a real disk, and more than 1 GB of data.

@@ -88,7 +88,6 @@ Its 170 s still include the growth of the first level, so I expect about 7.5 in 
 - Merges stay small, and compactions frequent, on a node that gets a range tombstone or a fence in every retention period.
 - Each checkpoint adds a sublevel above the request records. So every 16 checkpoints rewrite those in the first level, or all of them on a node without one. I did not measure writes with a `request_id`.
 - No unscaled node above 2.75 GB was measured, and none with steady deletions or TTLs.
-- A node could checkpoint when it stops, so that a planned restart replays nothing.
 
 ## Independent test
 
@@ -128,3 +127,14 @@ The emulation ran at 8,000 writes a second, or 16,000 for 256 bytes, with a limi
 
 I had computed a gain of 0.7. It is 1.1 to 1.6, but I ran no control with 512 MiB and the same limit, so part of it may be the emulation's.
 The peak includes up to 61 sorted runs, where a real node has about 30, which I estimate adds 0.03 to 0.06. **As measured, the peak misses its target of 1.5.** Nodes below 32 GiB of memory or 512 GiB of disk have a smaller buffer, and gain less or nothing.
+
+An independent tester (a model) ran the controls, once each, on busy cores. The gain is not the emulation's:
+
+| Build | Emulation | Total: uniform, 256 bytes | Peak space |
+|---|---|---|---|
+| Before these changes, 512 MiB | The former: 5,000 writes a second, 40 sorted runs | 7.5, 8.6 (above) | 1.36, 1.38 |
+| The same | The new one | 7.8, 9.4 | 1.50, 1.36 |
+| Now, 1 GiB | The former | 6.2, not run | 1.57 |
+| The same | The new one | 6.3, 7.0 (above) | 1.51, 1.57 |
+
+Skewed writes had no control. The new emulation is harder on the smaller buffer, which joined 0.6 bytes per byte of uniform writes in it, so the first row remains the fair baseline.

@@ -50,7 +50,7 @@ const minBacklogBytes = 8 << 20
 // minBaseFlushBufferBytes is the write buffer from which store.Config.FlushesToBase is set. A smaller one fills no table.
 const minBaseFlushBufferBytes = 16 << 20
 
-// maxBufferBytes bounds the log that a restart replays, to about 5 s after a crash. A smaller buffer needs smaller merges,
+// maxBufferBytes bounds the log that a restart replays, to 4 to 11 s after a crash. A smaller buffer needs smaller merges,
 // and so more compactions (journal/write-amplification.md).
 const maxBufferBytes = 1 << 30
 
