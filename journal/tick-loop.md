@@ -74,6 +74,7 @@ A trace refuted that: a change takes under a millisecond, and a common exit stal
 The neighbouring benchmark deleted its cluster at about that time, on the same disk, and those runs took 3 s longer, so their periods may have reached that moment.
 If the load of the rows was what took longer, the limit of 256 KiB per tick is the likely cause. A connection that reaches it now leaves.
 Three later runs at 0.4 of the rate, on 3 cores of a busy machine, had a p99 of 26, 19 and 51 ms, but no backlog at their end. They do not settle it.
+On a quiet machine it did not recur: c3c47f3c had a p99 of 6.1, 6.9 and 10.7 ms, and 33.6, 32.2 and 32.4 thousand reads per CPU-second, against 14.6, 14.7 and 15.4 with 9720c0a7 in alternating runs.
 
 ## What is left
 
@@ -81,3 +82,18 @@ Three later runs at 0.4 of the rate, on 3 cores of a busy machine, had a p99 of 
 - **A scan** spends half of its time in storage on opening its sources, mostly by searching each sorted run's intervals, again in each attempt. Reverse scans still wait on a thread.
 - **A miss** is mostly misses of the processor's caches, in the indexes of files and of the row cache's runs.
 - The store's thread does not share the loop.
+
+## Independent test
+
+An independent tester (a model) found no wrong answer and no lost reply.
+
+- **`TestPolledLinkDeliversFramesThatSpanTicks` failed** once in 600 runs, with another frame's bytes. The test compared with buffers that it had given to `Send`, which recycles those of exactly 3,072 bytes. So the *expected* value was overwritten.
+  With half of the payloads at that size, it failed 50 times in 50, and with copies never in 300. The only sender of that channel, `Outboxes.sendMessage`, keeps no reference.
+- **Checked loads** ran on a build whose connections joined a loop after every fourth batch and left after about 20 ticks. They had cold files, gets, scans, deletions and commits, under kills, SIGTERM, pauses, partitions and delays:
+  with TLS, the race detector, `GOMAXPROCS` 1 and 2, and a seccomp filter without AIO. About 800,000 reads had no violation, and no descriptor or charge was left. The one race was that of 381b54f2, in the write path.
+  That build also passed 17 reproductions and five scenarios of the fault suite. `stuck-clients` failed once, when a sync on the shared disk took 1.6 s.
+- **Closed loops** of 1, 8 and 64 callers were never polled, and kept the rates of 7eef41f6 within the noise: 9.5 to 11.4, 60 to 63 and 208 to 318 thousand reads a second, against 9.1 to 10.5, 55 to 59 and 279 to 317.
+  Loops had ended 1.5 s after their load.
+- **A client with bursts** is a sparse member, and delays the others. Beside 4,000 gets every 40 ms, an open loop's p99 was 3.6 ms, against 2.5 alone and 2.2 with 7eef41f6. Beside 2,000 scans every 80 ms it was 10.0 and 10.4, against 9.4 and 8.0.
+  Ending a membership after two ticks of 2 ms changed neither figure, so that rule was dropped. These nodes polled from a tenth of a core, and the generators shared four cores.
+- **Not tried:** a hung device, a process at its descriptor limit, and a run on macOS. At that limit, a polled connection whose write must wait is closed, because it needs a duplicate.
