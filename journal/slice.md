@@ -39,3 +39,32 @@ The second load runs a minute later on the same cluster, with a warmer cache and
 - **The disk writes ten bytes per replicated byte**, because this period still has the merges and compactions of the load. Cheaper bulk loads and sorted runs in plain files are the next steps for that half.
 - **The median read is 0.5 ms slower**, which is what loading the misses together costs.
 - **The second run's tail was not traced.** Its writes were late too, its disk moved fewer bytes, and workers took twice their usual share, which fits a stall of the shared disk.
+
+## With ten generators, after the second redesigns
+
+This table follows [the loop for sockets and disk](tick-loop.md), [block files](block-files.md) and [rounds of writes](write-rounds.md). The load now comes from ten processes, like a node's at full size.
+That costs release 0.6 two thirds more CPU time than one process did, so the figures above are not comparable with these. The gain with one generator was not measured again.
+
+**Method.** `benchmarks/slice --warm-up 35s --duration 20s`, with commits 9720c0a7 and c3c47f3c alternately, three runs each, on an otherwise idle 32-core AMD EPYC virtual machine. Each build ran its own generators.
+The first run of 0.6 had up to 14% CPU steal, and the others at most 1%. No answer was wrong, in 48 M checked reads.
+
+| Measure | Release 0.6 | Now | Target or limit |
+|---|---|---|---|
+| Reads per CPU-second | 14,600, 14,700, 15,400 | 33,600, 32,200, 32,400 | Twice 0.6: met, at 2.1 to 2.3 times |
+| Follower hits, % | 92.4, 95.8, 99.96 | 100, 100, 100 | 99.5 |
+| Failed reads; failed writes | 53,739, 3,448, 0; 76,298, 37,739, 0 | None | None |
+| Read p50, ms | 1.4, 1.2, 1.2 | 1.8, 1.9, 1.7 | |
+| Read p99, ms | 5,001, 363, 11.3 | 6.1, 6.9, 10.7 | 10; **missed once** |
+| Cores of the three nodes | 10.1, 10.2, 9.8 | 4.5, 4.7, 4.6 | |
+| Cache misses a second | 27,200, 29,700, 29,200 | 29,500, 29,500, 29,700 | |
+| Disk MB/s read; written | 672, 585, 804; 278, 171, 381 | 366, 361, 444; 272, 261, 345 | 37 are replicated |
+
+| Share of the first node's CPU profile, % | Release 0.6 | Now |
+|---|---|---|
+| The loop, with its reads, misses and sockets | | 57 to 69 |
+| Scheduler | 14 to 21 | 4 to 7 |
+| Long background tasks, such as merges | 3 to 7 | 11 to 17 |
+| The store's thread | 2 to 4 | 4 to 6 |
+| System calls, in all of these | 34 to 43 | 36 to 40 |
+
+The period still contains the merge of the load. Of the loop's share, submitting disk reads is only 4 to 7 points; the rest was not broken down.
