@@ -83,6 +83,7 @@ func (s *Store) Process() (hlc.Instant, error) {
 		s.updatePacing()
 		s.admission.UpdateLimit(s.now, s.config.PendingBytes)
 		s.flow.window.UpdateCapacity(s.now)
+		s.writer.releaseIdleBuffers()
 		s.flow.surveyPeers()
 		s.retention.runMaintenance()
 		s.storage.data.GetCache().SetRetention(s.getRetention())

@@ -129,6 +129,13 @@ func (b *writeInbox) takeWrites() (writes []inboxWrite, hasMore bool) {
 	return writes, b.isPosted
 }
 
+// shrinkBuffers drops the spare capacity. No result of takeWrites may be in use.
+func (b *writeInbox) shrinkBuffers() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.open.writes, b.taken.writes = append([]inboxWrite(nil), b.open.writes...), append([]inboxWrite(nil), b.taken.writes...)
+}
+
 // releaseWrites follows the last use of a result of takeWrites.
 func (b *writeInbox) releaseWrites() {
 	if taken := &b.taken; b.takenCount == len(taken.writes) {

@@ -7,16 +7,23 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/prefetch"
+	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
 
 // maxRoundDelay bounds the wait of a round, and the age of the sync that it waits for, so that a slow disk refuses writes as promptly as ever.
 const maxRoundDelay = 20 * time.Millisecond
+
+// minBusyWriteCount is the number of writes per closing interval from which their buffers can take megabytes.
+const minBusyWriteCount = 1024
 
 // writeRounds takes the inbox's writes to their ranges. A round sorts them by range, and then stamps and logs those of a range
 // in one visit, straight from the inbox. Only a write that must wait is copied (journal/write-rounds.md).
 type writeRounds struct {
 	// dueAt is when the inbox's notification arrived, or zero if it needs no round.
 	dueAt hlc.Instant
+	// writeCount is the number of writes taken in this closing interval. wasBusy is true if it reached minBusyWriteCount in the previous one.
+	writeCount int
+	wasBusy    bool
 
 	// order has the low half of each write's range ID above its index in the round.
 	order, spareOrder []uint64
@@ -70,6 +77,7 @@ func (wt *writer) runRound(process func(*localReplica)) {
 	if rounds.dueAt = 0; hasMore {
 		wt.postTask(wt.requestRound)
 	}
+	rounds.writeCount += len(writes)
 	wt.sortByRange(writes)
 	prefetchedCount := 0
 	getReplica := func(run *writeRun) *localReplica { return wt.replicas.GetReplica(run.rangeID) }
@@ -85,6 +93,21 @@ func (wt *writer) runRound(process func(*localReplica)) {
 		clear(rounds.pending)
 	}
 	wt.inbox.releaseWrites()
+}
+
+// releaseIdleBuffers runs once per closing interval, and drops the buffers of a burst that has ended. No budget counts them,
+// so at a small --memory they would prolong the shortage for which the server holds or refuses writes.
+func (wt *writer) releaseIdleBuffers() {
+	rounds := &wt.rounds
+	isBusy := rounds.writeCount >= minBusyWriteCount
+	if isBusy || !rounds.wasBusy {
+		rounds.writeCount, rounds.wasBusy = 0, isBusy
+		return
+	}
+	*rounds, wt.command = writeRounds{dueAt: rounds.dueAt}, replica.Command{}
+	wt.inbox.shrinkBuffers()
+	wt.results.pending = append([]meta.WriteResult(nil), wt.results.pending...)
+	wt.proposer.freeWrites, wt.waiting.free = freeList[pendingWrite]{}, freeList[waitingRequests]{}
 }
 
 // prefetchWrites continues from position start of order until well after end, and returns where it has stopped.

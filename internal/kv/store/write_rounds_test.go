@@ -136,6 +136,32 @@ func TestAbandonedWriteReportsItsKey(t *testing.T) {
 	}
 }
 
+func TestBuffersAreReleasedAfterABurst(t *testing.T) {
+	const writeCount = 2 * minBusyWriteCount
+	rt := newRoundTester(t)
+	wt := &rt.nodes[0].store.writer
+	countBufferedElements := func() int {
+		return cap(wt.inbox.open.writes) + cap(wt.inbox.taken.writes) + cap(wt.rounds.borrowed) + cap(wt.command.Writes) + cap(wt.results.pending)
+	}
+	for value := range writeCount {
+		rt.startWrite(0, value%8, value, 0)
+	}
+	if count := countBufferedElements(); count < writeCount {
+		t.Fatalf("the buffers have %d elements during the burst, expected at least %d", count, writeCount)
+	}
+	rt.expectCommitted(0, (writeCount-1)%8, writeCount-1)
+	rt.runFor(time.Second)
+	if count := countBufferedElements(); count != 0 {
+		t.Errorf("the buffers have %d elements after the burst, expected 0", count)
+	}
+
+	// A release keeps the writes that wait in the inbox.
+	rt.startWrite(0, 1, -1, 0)
+	wt.rounds.wasBusy = true
+	wt.releaseIdleBuffers()
+	rt.expectCommitted(0, 1, -1)
+}
+
 func TestSlowDiskRefusesNoPlainWriteBelowItsFairShare(t *testing.T) {
 	for _, isBelowFairShare := range []bool{false, true} {
 		rt := newRoundTester(t)
