@@ -54,3 +54,20 @@ func TestLeaseLeavesANodeWithSlowDiskReads(t *testing.T) {
 	})
 	testkit.RequireNoError(t, violation)
 }
+
+func TestKnownIssueVerySlowDiskOfALeaseholderDelaysWrites(t *testing.T) {
+	testkit.SkipIfShort(t)
+	t.Parallel()
+	var violation error
+	for syncLatency := 1275 * time.Millisecond; violation == nil && syncLatency < 1400*time.Millisecond; syncLatency += 10 * time.Millisecond {
+		p := newManyRangeParameters(3)
+		p.regionLatency = 73 * time.Millisecond
+		for seed := Seed(0); violation == nil && seed < scenarioSeedCount; seed++ {
+			runScenarioSeed(t, seed, p, func(s *scenario) {
+				s.holder.slowDisk = slowDisk{until: s.now + degradationDuration, syncLatency: syncLatency}
+				violation = s.checkWritesResume()
+			})
+		}
+	}
+	testkit.RequireKnownIssue(t, violation)
+}
