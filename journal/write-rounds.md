@@ -57,7 +57,7 @@ Alternating with Valkey, on 8 cores with the driver, in µs per read. **The targ
 | `batched/mix` | 1.53, 1.57, 1.51 | 1.62, 1.79, 1.70 | 1.06, 1.14, 1.13; 0.79 in one run before |
 | `shared/mix` | 3.09, 2.72, 2.39 | 2.32, 2.27, 2.18 | 0.75, 0.83, 0.91 |
 
-In the second, the driver's five cores are the limit, and the nodes are under half busy. I have not profiled it.
+In the second, the driver's five cores are the limit, and the nodes are under half busy. [Its profile](#the-budget-of-sharedmix) is below.
 
 Smaller changes:
 
@@ -92,3 +92,55 @@ So all of it is about a quarter of a node, and a record that halved it would rea
 In the thread's profile, no function has more than 1.5% of the node. It would also put a second copy of the Raft state beside the one that elections, catch-ups and placement use.
 
 Twice Valkey needs all of these at once: reads at the prototype's 0.5 µs with their sockets, no work per range, and versions that expire without ever being sorted or written a second time.
+
+## The budget of `shared/mix`
+
+One `perf` profile of each shape, with 200,000 rows and three nodes on one quiet core each, in µs per read. Valkey took 2.76 in the same run of `shared/mix`, so the ratio was 1.03.
+That is one run, beside a busy machine, and does not replace the three above.
+
+| Stage | `shared/mix` | `batched/mix` |
+|---|---|---|
+| Reads, without sockets | 0.43 | 0.36 |
+| The clients' sockets | 0.37 | 0.17 |
+| Decoding and answering writes | 0.05 | 0.03 |
+| The store's thread, without sockets | 0.90 | 0.65 |
+| The peers' sockets | 0.15 | 0.06 |
+| Writing the log | 0.13 | 0.05 |
+| Sleeping and waking, mostly in `epoll_pwait` | 0.28 | 0.07 |
+| Flushes and merges | 0.22 | 0.37 |
+| Page faults and returning memory | 0.09 | 0.17 |
+| The rest | 0.06 | 0.04 |
+| **Total** | **2.67** | **1.97** |
+| Thousands of reads a second | 485 | 1,205 |
+
+The nodes are 43% busy, so each system call, sync and message carries fewer requests. Sockets, the log and wake-ups take 0.93 µs instead of 0.35, and the thread 0.25 more.
+The profile shows no small gain: the largest item outside the kernel, the cache's lookup, is under 5%.
+
+Twice Valkey would be 1.1 to 1.4 µs, for its runs of 2.2 to 2.8. Reads, the clients' sockets and wake-ups alone take 1.08, and writes 1.5. By calculation, all of these together would reach about 1.25:
+
+| Change | Saves |
+|---|---|
+| Batches at the sockets, the log and the scheduler as large as those of `batched/mix`. That costs latency, or needs fewer and busier nodes | 0.58 |
+| No work per range and entry: the thread at about 0.3 | 0.60 |
+| Versions that expire in the write buffer, at this retention of 5 s only | 0.25 |
+
+## Independent test
+
+An independent tester (a model) read the changes, and found no loss and no wrong answer. It found and fixed:
+
+- **The inbox dropped `IsBelowFairShare`**, which the window for slow disks reads after admission. Beside a flood on a disk of 2 MB/s, 88 of a light client's 113 puts failed, and none of 44 after the fix. The test of the inbox's fields had exempted that one.
+- **A data race.** The cache's worker stored each key's hash in a slice that the store's thread copied to extend it. Nothing read the copied hashes, but one run of five of `TestLargeBatchOverlapsTheCacheUpdate` failed under the race detector.
+- **The buffers of rounds prolonged a shortage of memory.** They kept about 8 MB. At `--memory 128MiB`, beside a flood of 32-byte puts, a light client had 32 to 128 of about 350 puts refused, and none before rounds.
+  The store now drops them in the first quiet closing interval: 4, 0 and 0 were refused. Its longest put still takes 1.5 to 2.5 s instead of 0.8, and the flood gets more refusals, at the same goodput.
+
+What it tried:
+
+- Five runs of three nodes with 12,000 writes in flight on 4,200 keys, under kills, pauses, partitions, slow disks, splits, `unsplit` and lease transfers. Two mixed this build with 9720c0a7, one had the race detector, and one 128 MiB.
+  The 17 million calls were puts (also of about 16 and 64 KiB), deletes, conditions, increments, request IDs, TTLs, interval deletions, commits, and canceled writes with a successor.
+  Each was compared with a watch's history, as were 376,000 reads, a third of them at any age under a hold beyond the retention of 5 s. None differed.
+- `tidemark bench` through HTTP, gRPC and the pipeline, with a kill and a pause: no violation.
+- 2,100 seeds in which every round ran during the sync, and recycled buffers were overwritten. 40,000 sorts of buffers with long prefixes, empty and binary keys and equal timestamps.
+- Peak memory at `--memory 128MiB` was 125 to 133 MiB, within the limit of 1.5 times.
+- The scenario of the very slow leaseholder fails at 7 of 40 sync latencies, and at 6 of 40 before this work. It is now a known issue.
+
+It did not try a raised retention, or a power loss on real processes. Only the simulation covers an acknowledgement before the sync. It did not count the merges in its runs, or measure the write ceiling after the fixes.
