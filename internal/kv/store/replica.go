@@ -76,9 +76,9 @@ type localReplica struct {
 	loggedWatermark loggedWatermark
 	machine         replica.Machine
 	search          election.Search
-	// failedHandover is a lease whose holder did not take over the leadership when offered.
-	failedHandover meta.LeaseSequence
-	group          raftdriver.Group
+	// offeredLease is a lease whose holder has been offered the leadership. This replica makes no second offer.
+	offeredLease meta.LeaseSequence
+	group        raftdriver.Group
 
 	// A write touches none of the remaining fields.
 

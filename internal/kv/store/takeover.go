@@ -68,6 +68,8 @@ type maxClosedReport struct {
 func (ls *leaseManager) acquireLease(r *localReplica) {
 	current := r.state.Lease
 	if holder := ls.peers.findEligibleFollower(r, current.Holder.NodeID); holder != nil && ls.canResumeLease(r, ls.peers.GetPeer(holder.NodeID)) {
+		// A holder that reaches no quorum ends this term before the deadline, and then loses its election.
+		r.offeredLease = current.Sequence
 		r.leader.handover = &handover{target: holder.Replica, deadline: ls.now.Add(handoverTimeout)}
 		ls.continueHandover(r)
 		return
@@ -97,7 +99,7 @@ func (ls *leaseManager) canAcquireEarly(r *localReplica) bool {
 // first reads all the messages that it has missed, and nothing would be closed meanwhile.
 func (ls *leaseManager) canResumeLease(r *localReplica, holder *peers.Peer) bool {
 	current := r.state.Lease
-	return !holder.Status.IsSuspect && holder.Stream.GetEpoch() == current.Holder.Epoch && r.failedHandover != current.Sequence && !holder.HasFailedRecently(ls.now)
+	return !holder.Status.IsSuspect && holder.Stream.GetEpoch() == current.Holder.Epoch && r.offeredLease != current.Sequence && !holder.HasFailedRecently(ls.now)
 }
 
 func (ls *leaseManager) proposeLease(r *localReplica, next lease.Lease, done func(*meta.Error)) {

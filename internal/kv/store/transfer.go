@@ -110,7 +110,7 @@ func (p proposal) isUnrepeatable() bool {
 func (ls *leaseManager) continueHandover(r *localReplica) {
 	handover := r.leader.handover
 	if ls.now >= handover.deadline {
-		r.failedHandover = r.state.Lease.Sequence
+		r.offeredLease = r.state.Lease.Sequence
 		ls.roles.stepDown(r)
 		// The campaign of a degraded node would arrive late, and depose the target or delay the election among the others.
 		if !ls.health.detector.IsDegraded() {

@@ -242,3 +242,25 @@ func TestStandbysNeedTheirClusterVersion(t *testing.T) {
 		oracle.Require(settingErr != nil, "replicas-per-region is accepted on the previous cluster version")
 	}))
 }
+
+// With more than three voters, a leader can reach a leaseholder that reaches no quorum, and so loses every election.
+func TestExpandedRangeReplacesALeaseholderThatReachesOneVoter(t *testing.T) {
+	for index := range 3 {
+		t.Run(fmt.Sprint("voter ", index), func(t *testing.T) {
+			runManualStandbyScenario(t, func(s *scenario, standbys map[meta.Region]*machine) {
+				others := []*machine{s.follower, standbys[s.holder.region], standbys[s.follower.region]}
+				s.assignRoles(append([]*machine{s.holder, s.otherFollower}, others...)...)
+				s.requireEvent(availabilityTimeout, "five voters", func() bool { return s.model.GetRange(0).Descriptor.CountVoters() == expandedVoterCount })
+				s.runFor(time.Second)
+				// The connected voter gets the last entry, so no other can win an election that needs its vote.
+				s.isolateMachine(s.otherFollower, storeChannels, lastingFaultDuration)
+				for _, m := range slices.Delete(others, index, index+1) {
+					s.cutBothWays(s.holder, m, storeChannels, lastingFaultDuration)
+				}
+				s.startPut(s.holder, 0)
+				s.runFor(s.parameters.node.System.LivenessTTL)
+				s.requireWritable(5*time.Second, s.listRanges())
+			})
+		})
+	}
+}
