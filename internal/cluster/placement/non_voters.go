@@ -155,7 +155,7 @@ func (p *planner) dropSurplusNonVoters(group *groupState) (kept []*nodeState) {
 	for _, node := range ranked {
 		name := node.Record.Region
 		isLeaving := node.Record.Membership >= meta.MembershipDecommissioning ||
-			node.IsDead && slices.ContainsFunc(selectRegion(group.copyset.nodes, name), (*nodeState).isStable)
+			node.IsDead && slices.ContainsFunc(selectRegion(replicas, name), (*nodeState).isRunningStably)
 		isIrreplaceable := isLeaving && len(subtractNodes(p.listRegionNodes(name), replicas)) == 0
 		if !isIrreplaceable && len(selectRegion(kept, name)) < p.countRequiredNonVoters(group, group.copyset.nodes, name) {
 			kept = append(kept, node)

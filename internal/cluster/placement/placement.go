@@ -50,7 +50,10 @@ func (n *Node) isStaying() bool {
 }
 
 // isStable reports whether the node is a member that runs, and can be expected to go on.
-func (n *Node) isStable() bool { return n.isMember() && n.Record.IsLive && !n.IsReturning }
+func (n *Node) isStable() bool { return n.isRunningStably() && !n.Record.IsReadOnly }
+
+// isRunningStably is isStable for the nodes of any region, read-only ones included.
+func (n *Node) isRunningStably() bool { return n.isStaying() && n.Record.IsLive && !n.IsReturning }
 
 // isDown reports whether the node has not been live for the voter timeout, or for the dead node timeout.
 func (n *Node) isDown() bool { return !n.Record.IsLive && (n.HasFailed || n.IsDead) }

@@ -32,6 +32,9 @@ func (p *planner) planPromotion(group *groupState) []*nodeState {
 	}
 	for i, voter := range voters {
 		if standby := findStandby(group, voter.Record.Region); voter.isDown() && standby != nil {
+			if len(voters) == expandedVoterCount && standby.IsReturning {
+				continue // The voter of a returning region may start a moment later, and a swap then changes the home voters.
+			}
 			target := slices.Clone(voters)
 			if target[i] = standby; !voter.isMember() || countZones(target) >= countZones(voters) {
 				return target

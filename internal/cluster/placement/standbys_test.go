@@ -216,3 +216,39 @@ func BenchmarkStandbyPromotion(b *testing.B) {
 		reportConvergence(b, c)
 	}
 }
+
+// The nodes of a region never start at the same moment, and the first has standbys of the others.
+func TestRegionThatReturnsNodeByNodeKeepsItsVoters(t *testing.T) {
+	c := newStandbyCluster(t, 90, 3, 3, 3)
+	c.checkStandbys(0.1)
+	homeVoters, absent := c.listVoterSets(), c.nodes[:3]
+	for _, node := range absent {
+		c.failNode(node.Record.ID)
+	}
+	c.runUntilStable()
+	for i := range absent {
+		absent[i].Record.IsLive = true
+		if assignments := Plan(c.policy, c.index, c.nodes, nil); slices.ContainsFunc(assignments, func(a meta.Assignment) bool { return a.Replicas != nil }) {
+			t.Fatalf("node %d changes replicas within its stable period", absent[i].Record.ID)
+		}
+	}
+	for i := range absent {
+		absent[i].HasFailed = false
+	}
+	c.runUntilStable()
+	if c.checkLiveVoters(3, 3); !slices.Equal(c.listVoterSets(), homeVoters) {
+		t.Error("some range has other voters than before the outage")
+	}
+}
+
+func TestDeadStandbyOfAReadOnlyRegionIsDropped(t *testing.T) {
+	c := newTestCluster(t, 30, 2, 2, 2)
+	c.addNodes(0, 0, 0, 2)
+	c.getNode(7).Record.IsReadOnly, c.getNode(8).Record.IsReadOnly, c.policy.HasStandbys = true, true, true
+	c.runUntilStable()
+	c.killNode(7)
+	c.runUntilStable()
+	if replicaCounts, _ := countByNode(c.ranges); replicaCounts[7] != 0 || replicaCounts[8] != len(c.ranges) {
+		t.Errorf("the dead node has %d replicas and the live one %d, expected 0 and %d", replicaCounts[7], replicaCounts[8], len(c.ranges))
+	}
+}
