@@ -287,6 +287,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A follower panicked if its log was compacted during a Ready](compaction-during-ready-panics.md)
 - [A node in a crash loop kept its leases](crash-loop-keeps-leases.md)
 - [A dead voter kept a read-only node empty](dead-voter-blocks-non-voters.md)
+- [A leaseholder that reached only one voter stopped its range](leaseholder-without-quorum-blocks-range.md)
 - [A delayed first answer made a correct wall clock look slow](delayed-first-answer.md)
 - [`drain` approved a stop that ended every majority](drain-approves-last-majority.md)
 - [Ranges of expired rows kept a false size, and did not merge](expired-ranges-never-merge.md)
