@@ -39,3 +39,11 @@ Nine processes with the demo's round trips, and one replica per region. The figu
 | 100 MB of new rows beside 900 empty ranges | 100% | 37, 44, 39, 48% at the first check below 60%, within 30 s |
 
 The extras of the single key were removed 64 s after its reads. No read failed or left its region. A moving hot spot, larger regions and standbys were tried only in the model.
+
+## Independent test
+
+An independent tester (a model) ran each once, on nine processes.
+
+- A bulk load of 200 MB into one range took 62 snapshots for 94 ranges, and none afterwards. Then 60,000 Zipf reads a second moved one replica in 100 s.
+- One hot key got two extras, and kept them under writes. While they were removed, 554 writes reached a watch and an exact read on each node of the region.
+- Hot keys (Zipf 2.0) that moved every 5 s caused 6 copies in 60 s, and every 25 s, 13 in 100 s. So unlike in the model, a quick hot spot causes some. They ended with the load.

@@ -77,3 +77,20 @@ I did not profile it. Each range takes two changes of its configuration, for whi
 A node lost its disk in a region of one machine. Its standby stayed forever, because no node could replace it. A dead standby is now dropped if its region runs and has no other node.
 
 In a cluster of two regions with zones, the move of a whole range and the move of one standby undid each other forever, because they used different shares. Both now descend one sum.
+
+## Independent test
+
+An independent tester (a model) found no lost write and no wrong answer, and three bugs, which are fixed.
+
+- [A leaseholder that reached only one voter stopped its range](bugs/leaseholder-without-quorum-blocks-range.md).
+- The first node of a returning region got the votes of those that started a moment later. That changed the home voters of 38 of 90 ranges, and cost 23 copies. An expanded range now waits for the stable period, and the same run changes none.
+- A dead standby of a read-only region stayed forever if no other node could take it.
+
+It ran 3,500 seeds with standbys. With lowered thresholds, a sample of random seeds still had no extra non-voter. On real processes it tried:
+
+- Under checked load with watches: a region and then a node down, a flapping node, a rolling restart, changes of the setting, and a decommission. None of 700,000 requests failed.
+- `recover` from one region, also of expanded ranges. One and two regions, a region of one node, a read-only region, and an upgrade from commit 9720c0a7.
+- The fault suite's `lost-disks`, `transactions`, `merges` and `random`, with the setting applied by a temporary patch.
+- Disks of 700 MiB without space for a second copy. The copying stopped at the placement reserve. While a disk is just above it, ranges add and remove learners whose snapshots it refuses.
+
+It did not try a restore from copies on real processes, zones, or more than nine nodes.
