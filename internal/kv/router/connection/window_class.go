@@ -18,6 +18,8 @@ const (
 	maxWaitingCount = 16 << 10
 	minFloodDelay   = time.Second
 	floodDuration   = 2 * time.Second
+	// In a flood, 1/floodQueueDivisor of the limit may wait. That keeps the window full, and more would only delay each answer.
+	floodQueueDivisor = 8
 	// After RetryAfter, a probe sends 1/probeDivisor of what was in flight when the node began to refuse.
 	probeDivisor = 4
 	// commitGrowth is about that of a node's transaction.Window. A refused commit wastes its other parts, so it does not double.
@@ -31,7 +33,7 @@ const (
 //
 // A refusal lowers the limit to what is still in flight, so each further request is sent in exchange for an answered one.
 // The limit then doubles in each round trip without a refusal. Without an answer, no request is repeated before the refusal's RetryAfter.
-// Requests beyond the limit wait. In a flood, no read waits, and only as many other requests as are in flight.
+// Requests beyond the limit wait. In a flood, no read waits, and few other requests.
 // The rest are refused at once.
 type classLimiter struct {
 	// Until isLimited, a request only adds to inFlightCost, and takes no lock.
@@ -51,8 +53,10 @@ type classLimiter struct {
 	// probeCost is not lowered before probeCostUntil, because each of a series of refusals finds less in flight.
 	probeCostUntil hlc.Instant
 	// No trial is sent before trialAt.
-	trialAt      hlc.Instant
-	queue        *btree.BTreeG[*Ticket]
+	trialAt hlc.Instant
+	queue   *btree.BTreeG[*Ticket]
+	// class is that of the tickets in queue.
+	class        Class
 	waitingCost  int
 	lastSequence uint64
 	// sweepAt is at or before the WaitDeadline of every waiting ticket.
@@ -66,6 +70,14 @@ func isGrantedBefore(a, b *Ticket) bool {
 }
 
 func (l *classLimiter) isFlooded(now hlc.Instant) bool { return int64(now) < l.floodEndsAt.Load() }
+
+// getFloodQueueLimitLocked leaves commits more, because their limit grows slowly.
+func (l *classLimiter) getFloodQueueLimitLocked() float64 {
+	if l.class.isCommit() {
+		return l.limit
+	}
+	return l.limit / floodQueueDivisor
+}
 
 func (l *classLimiter) extendFloodLocked(now hlc.Instant) {
 	l.floodEndsAt.Store(int64(now.Add(floodDuration)))
@@ -94,7 +106,7 @@ func (l *classLimiter) acquireTicket(ticket *Ticket, now hlc.Instant) (isHeld bo
 		ticket.isTrial = true
 		return true, nil
 	}
-	if l.isFlooded(now) && (ticket.Class.isRead() || float64(l.waitingCost) >= l.limit) {
+	if l.isFlooded(now) && (ticket.Class.isRead() || float64(l.waitingCost) >= l.getFloodQueueLimitLocked()) {
 		l.extendFloodLocked(now)
 		return false, l.refusal
 	}
@@ -177,7 +189,7 @@ func (l *classLimiter) tryQueueLocked(ticket *Ticket, now hlc.Instant) bool {
 	if now >= ticket.WaitDeadline {
 		return false
 	}
-	l.lastSequence++
+	l.class, l.lastSequence = ticket.Class, l.lastSequence+1
 	ticket.sequence, ticket.LastRefusal = l.lastSequence, l.refusal
 	l.queue.ReplaceOrInsert(ticket)
 	l.waitingCost, l.sweepAt = l.waitingCost+ticket.Cost, min(l.sweepAt, ticket.WaitDeadline)
@@ -238,7 +250,7 @@ func (l *classLimiter) runChecks() {
 // sweepQueueLocked removes the tickets that no longer need the node, those at their WaitDeadline, and in a flood those beyond the limit.
 func (l *classLimiter) sweepQueueLocked(now hlc.Instant) (stopped, refused []*Ticket) {
 	isClosed := l.node.pool.config.Lifetime.Err() != nil
-	if now < l.sweepAt && !isClosed && (!l.isFlooded(now) || float64(l.waitingCost) <= l.limit) {
+	if now < l.sweepAt && !isClosed && (!l.isFlooded(now) || float64(l.waitingCost) <= l.getFloodQueueLimitLocked()) {
 		return nil, nil
 	}
 	l.sweepAt = now.Add(sweepInterval)
@@ -251,7 +263,7 @@ func (l *classLimiter) sweepQueueLocked(now hlc.Instant) (stopped, refused []*Ti
 			if refused = append(refused, ticket); !ticket.IsInBatch && (ticket.Class.isRead() || now.Sub(ticket.StartedAt) >= minFloodDelay) {
 				l.extendFloodLocked(now)
 			}
-		case l.isFlooded(now) && float64(keptCost) >= l.limit:
+		case l.isFlooded(now) && float64(keptCost) >= l.getFloodQueueLimitLocked():
 			refused = append(refused, ticket)
 		default:
 			keptCost, l.sweepAt = keptCost+ticket.Cost, min(l.sweepAt, ticket.WaitDeadline)
