@@ -90,3 +90,28 @@ On three cores that nodes and generator shared, the shares were 74% for puts, 78
 
 The store's admission, the window, the transactions' window, the heap's limit on writes, the memory pool and the queue of uncached gets are still separate mechanisms. No class has priority over another's CPU time, except by the large reads' half of the processors.
 A degraded node still passes on all its leases, also if its cause has ended meanwhile. The queue of peer messages turned out to be bounded already, by 64 MiB or more per channel.
+
+## Independent test
+
+An independent tester (a model) found no loss or wrong answer, and fixed one bug: `/readyz` failed on a lagging node that was only on probation, as all nodes can be at once.
+
+**The client's window did not cause the collapse of small commits.** These are alternating runs of `benchmarks/overload --operations commit`, with `--max-procs 1`:
+
+| Machine | Client, nodes | Lowest share of the peak | Goodput a second at four times the capacity |
+|---|---|---|---|
+| 32 cores | Both just before the window | 14%, 10%, 94% | 908; 829; 6,225 |
+| 32 cores | Both with the window | 10%, 52%, 13% | 769; 4,907; 1,076 |
+| 3 shared cores | Before the window, nodes of 7eef41f6 | 67%, 97%, 43% | 2,742; 3,543; 1,939 |
+| 3 shared cores | Before the window, current nodes | 100%, 76%, 60% | 3,926; 3,443; 2,868 |
+| 3 shared cores | With the window, current nodes | 81%, 96%, 60% | 2,410; 3,205; 3,125 |
+
+In the runs with 94% and 52%, the host withheld CPU time. A low measured capacity lowers the offered load, as in the earlier run with 89%.
+The cause was not traced, and nodes of 7eef41f6 were not run on 32 cores.
+
+For 25 s, 36 HTTP callers counted and scanned 200,000 rows with timeouts from 1 ms to 5 s, beside 2,000 disconnections and killed commands. Every success was complete or had a cursor.
+Exports, backups and counts of this build and of release 0.6 succeeded meanwhile, and so did commits and that release's checked reads, puts and watches. Afterwards no bytes were pending, and a count took 38 ms.
+
+With one of three disks at 300 KB/s, 10,000 puts a second all succeeded. Only that node failed `/readyz`, until 3 s after the repair.
+With all disks at six, four and three operations a second under 1,000 puts a second, most or many puts failed in both builds, but 0, 5 and 0 reads failed, against 113, 1,217 and 1,837 in release 0.6. One run each.
+
+Not tried: `Transact` beside a flood, two slow followers, wide commits, uncached floods, and nodes of release 0.6 in the cluster.
