@@ -70,6 +70,8 @@ An independent tester (a model) found no loss and no wrong answer.
 - **Fixed:** the scenario `corruption` damaged one byte, which could lie among overwritten versions that its scan never reads.
 - **Open:** `bench load` of 2.4 million rows into 6,000 ranges leaves about 150 sorted runs on one node of 128 MiB, where there were 30. A `delete-range` of all then reaches the memory limit, and took 6.7 s instead of 2.5, past its default timeout. At 256 MiB it took 0.4 s.
   The summaries take about 9 MB, and each range's queued cursor lists every sorted run. Shortening those lists alone did not help.
+- **Open:** on three cores, the scenario `ascending-load` failed twice with a node of 270 MiB, against its limit of 256, while the machine was busy. Once that was quiet, it passed twice with 249 and 250 MiB, and 9720c0a7 with 249 and 248.
+  It then wrote 30,000 and 32,500 rows a second, and 9720c0a7 35,800 and 37,200; the runs did not alternate. The cause of neither is known.
 
 | Tried | Result |
 |---|---|
