@@ -86,9 +86,11 @@ func (c *call) newReadTicket(now hlc.Instant) *connection.Ticket {
 
 // isExemptRead reports whether a large read needs no ticket. Like a node, the window refuses no part of a read that has results.
 // And a read must be sent to be hedged, so it does not wait for a node that has stopped answering.
+// That does not apply in a flood, where no read waits, and all of them would be sent to a node that is only overloaded.
 func (c *call) isExemptRead() bool {
 	operation := c.GetOperation()
-	return operation != nil && operation.HasResults.Load() || c.read != nil && c.target.IsOverdue()
+	return operation != nil && operation.HasResults.Load() ||
+		c.read != nil && c.target.IsOverdue() && !c.target.IsFlooded(c.ticket.Class, c.client.time.ReadMonotonic())
 }
 
 // admission keeps the first ticket with which a part of a multiRead has succeeded, until that read ends.

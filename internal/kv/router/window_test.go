@@ -298,3 +298,25 @@ func TestWaitingCommitsStartInTheOrderOfTheirCalls(t *testing.T) {
 		expectEqual(t, "order of the commits", strings.Join(actual, " "), strings.Join(expected, " "))
 	})
 }
+
+func TestFloodOfScansStaysLimitedWhileItsNodeIsOverdue(t *testing.T) {
+	const callerCount = 200
+	runInVirtualTime(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster) {
+		db, node := dialNode(t, cluster, 3), cluster.GetNode(3)
+		node.RefuseLargeReads(func() *meta.Error { return meta.NewOverloadedError(meta.ReasonReads, "too many large reads") })
+		var activeCount atomic.Int64
+		repeatCalls(t, callerCount, func(ctx context.Context) error {
+			activeCount.Add(1)
+			defer activeCount.Add(-1)
+			return getError(db.ScanPage(ctx, router.ScanRequest{}, router.ReadOptions{Staleness: stale.Staleness, Route: router.RouteNearestOnly}))
+		})
+		time.Sleep(time.Second)
+		node.SetPaused(true)
+		defer node.SetPaused(false)
+		for range 40 {
+			time.Sleep(10 * time.Millisecond)
+			synctest.Wait()
+			expectAtMost(t, "scans in progress", activeCount.Load(), callerCount/4)
+		}
+	})
+}

@@ -13,7 +13,7 @@ var clientWindowMutations = []Mutation{
 	newMutation("The client's window holds back the rest of an admitted read", inPackage("kv/router", "TestWindowRefusesNoPartOfAReadThatHasResults"),
 		newEdit("kv/router/window.go", "operation != nil && operation.HasResults.Load()", "operation != nil && false")),
 	newMutation("The client's window keeps a page from being hedged", inPackage("kv/router", "TestFrozenNodeDelaysNoPageInItsWindowUntilItIsDown"),
-		newEdit("kv/router/window.go", " || c.read != nil && c.target.IsOverdue()", "")),
+		newEdit("kv/router/window.go", "c.read != nil && c.target.IsOverdue()", "false && c.target.IsOverdue()")),
 	newMutation("The client's window loses the ticket of a hedged read", inPackage("kv/router", "TestWindowRegainsTheTicketsOfHedgedReads"),
 		newEdit("kv/router/hedge.go", "\ta.race.lateTicket.Release(frame.Kind != dataprotocol.KindError)\n", "")),
 }
