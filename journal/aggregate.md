@@ -58,3 +58,14 @@ Six were compared with a scan of the shipments at their timestamp: 0 of 5,600 to
 
 The first tests of the Python and Node.js clients used only strong and exact reads. The timing runs used a staleness, and found that their check of a reply's age
 did not know the new kind of reply: Python refused it, and Node.js crashed. The tests now cover all four modes.
+
+## Independent test
+
+An independent tester (a model) found no wrong answer. On three real nodes, about 3,400 aggregates equaled a scan at their timestamp, with binary keys, eight choices of separator and five read modes.
+Meanwhile ranges split and merged, leases moved, nodes were killed and paused, rows expired, intervals were deleted, and one client hedged every read.
+Another 2,600 saw only whole commits of opposite 63-bit values. Roles, prefixes, rates, an upgrade from 0.6, a pending clock step and the limits on groups behaved as documented.
+So did `expires_at` and the holds in Python and Node.js, and a hold from Python outlasted the retention.
+
+- The JSON was allocated before it was charged. One request with 16 MiB of escaped group keys raised a 1 GiB node's peak by 340 MB. That is fixed.
+- The group of an empty interval was added, as described above.
+- Against a node of 0.6, the command line reports "unknown method Aggregate", and Python and Node.js "no request that this node knows".

@@ -53,3 +53,23 @@ Both still miss 90% of their peak. The generator shares the cores, and did not r
 
 The scenario's bound on that p99 is 1 s. The first refusals of a flood still come late, because writes wait for half of their timeout before the client knows that it is one.
 With nine nodes that stall at random, reads are as before: 99.42% follower hits, and a p99 of 76 ms against 69 ms with `nearest_only`.
+
+## Independent test
+
+An independent tester (a model) ran floods of scans, counts, writes and commits with cancellations, kills and pauses on real nodes. No ticket was lost.
+Imports over round trips of 146 ms took 12 to 14 s, against 11 to 13 s with earlier clients, also into nodes of 0.6.
+It found five regressions. The first four are measured in virtual time, and have a test that failed before its fix.
+
+| Case | Before the window | With it | After the fix |
+|---|---|---|---|
+| One range refuses one caller: failed puts of 200 callers to another range in 10 s | 183 | about 1,000 | 0, with the reason `range` and a class of its own |
+| A node refuses everything for 300 ms: failed commits of 200 callers | 0 | 3,084 | 0. The probe had been sized by the last refusal of the series |
+| 1,024 strong pages wait on a node: follower pages | served | refused | served |
+| A node is overdue during a flood of scans | a limit applied | all were sent | the limit applies |
+| `overload-pause` on three busy cores: p99 of the time until `overloaded` | 1.25 s | 0.98 to 1.12 s | 0.33 to 0.42 s, with an eighth of the queue |
+
+The fourth probably explains why 3 of 9 runs of `overload` on three busy cores had a p99 of 2.5 to 3.6 s for scans. None of five did after its fix.
+Growing the limit of pages by a sixteenth in a flood did not prevent those runs.
+
+Two costs remain. At five times the capacity, scans keep 46 to 93% of it (five runs), against 70 to 91% before the window (three runs).
+And if a node refuses every 50th write regardless of the load, 200 callers reach a quarter of their former rate, because the limit grows only in a round trip without a refusal.
