@@ -36,3 +36,11 @@ The machines lost 1.1 to 1.5 of their 8 cores to steal on average, and single on
 4. **A dozen slow nodes stopped the healthy ones.** One healthy leaseholder fell from 12,500 to under 1,000 writes a second. Its pending bytes rose from 2 to 51 MB, and it refused up to 250,000 requests a second, mostly reads that had fallen back to it.
    The likely cause is that ranges with two slow followers fill the budget that all ranges share.
 5. **The stream works, and its fallback does not.** One returning node got 193,000 entries in about 15 s. But 360 of its replicas, with a third of its reads, took snapshots at 8 a second. The last node had one of the slow disks.
+
+## Second run: after the loop, block files and the admission by followers
+
+**Questions**, written before the run. No local model reproduced the collapse of the burst, the slow snapshots or the long restart, so their fixes are unmeasured.
+
+1. Does the burst still collapse? How long do a node's return, a region's return and a restart of all take now?
+2. What do the load and the mix cost now, with new requests in each run?
+3. Does placement by reads and bytes, which is on by default, move replicas without need?
