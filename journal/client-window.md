@@ -68,8 +68,8 @@ It found five regressions. The first four are measured in virtual time, and have
 | A node is overdue during a flood of scans | a limit applied | all were sent | the limit applies |
 | `overload-pause` on three busy cores: p99 of the time until `overloaded` | 1.25 s | 0.98 to 1.12 s | 0.33 to 0.42 s, with an eighth of the queue |
 
-The fourth probably explains why 3 of 9 runs of `overload` on three busy cores had a p99 of 2.5 to 3.6 s for scans. None of five did after its fix.
+The fourth probably explains why 3 of 8 runs of `overload` on three busy cores had a p99 of 2.5 to 3.6 s for scans. None of seven did after its fix.
 Growing the limit of pages by a sixteenth in a flood did not prevent those runs.
 
-Two costs remain. At five times the capacity, scans keep 46 to 93% of it (five runs), against 70 to 91% before the window (three runs).
+Two costs remain. At five times the capacity, scans keep 46 to 93% of it (seven runs), against 70 to 91% before the window (three runs).
 And if a node refuses every 50th write regardless of the load, 200 callers reach a quarter of their former rate, because the limit grows only in a round trip without a refusal.
