@@ -56,9 +56,11 @@ type Pool struct {
 
 	// waitingCounts counts the tickets that wait in the windows of all nodes.
 	waitingCounts [classCount]atomic.Int64
-	monitor       monitor
-	gatherer      gatherer
-	congestion    routepolicy.Congestion
+	// overflowEndsAt is floodDuration after each of those counts has last exceeded maxWaitingCount, as an hlc.Instant.
+	overflowEndsAt [classCount]atomic.Int64
+	monitor        monitor
+	gatherer       gatherer
+	congestion     routepolicy.Congestion
 	// shortestDial is the duration of a Go client's fastest dial in nanoseconds, or zero.
 	shortestDial atomic.Int64
 	// isHedgingForced is false except in tests.

@@ -195,6 +195,7 @@ func (l *classLimiter) tryQueueLocked(ticket *Ticket, now hlc.Instant) bool {
 	l.waitingCost, l.sweepAt = l.waitingCost+ticket.Cost, min(l.sweepAt, ticket.WaitDeadline)
 	if l.node.pool.waitingCounts[ticket.Class].Add(1) > maxWaitingCount {
 		l.extendFloodLocked(now)
+		l.node.pool.overflowEndsAt[ticket.Class].Store(int64(now.Add(floodDuration)))
 	}
 	if !l.isChecked {
 		l.isChecked = true
@@ -249,6 +250,8 @@ func (l *classLimiter) runChecks() {
 
 // sweepQueueLocked removes the tickets that no longer need the node, those at their WaitDeadline, and in a flood those beyond the limit.
 func (l *classLimiter) sweepQueueLocked(now hlc.Instant) (stopped, refused []*Ticket) {
+	// The ticket that has exceeded maxWaitingCount may have been that of another node.
+	l.floodEndsAt.Store(max(l.floodEndsAt.Load(), l.node.pool.overflowEndsAt[l.class].Load()))
 	isClosed := l.node.pool.config.Lifetime.Err() != nil
 	if now < l.sweepAt && !isClosed && (!l.isFlooded(now) || float64(l.waitingCost) <= l.getFloodQueueLimitLocked()) {
 		return nil, nil
