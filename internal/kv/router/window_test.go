@@ -265,12 +265,14 @@ func TestLimitOnStrongPagesSparesOtherScans(t *testing.T) {
 }
 
 func TestWaitingCommitsStartInTheOrderOfTheirCalls(t *testing.T) {
-	const commitCount = 8
+	const commitCount, commitDuration = 8, 50 * time.Millisecond
 	runInVirtualTime(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster) {
 		db, keys := dialNode(t, cluster, 1), make(chan string, commitCount+1)
+		var startTimes sync.Map
 		cluster.GetNode(1).HandleSteps(func(request *meta.StepRequest) (meta.Vote, *meta.Error) {
+			startTimes.Store(string(request.Header.Key), time.Now())
 			keys <- string(request.Header.Key)
-			time.Sleep(50 * time.Millisecond)
+			time.Sleep(commitDuration)
 			return newCommittedVote(), nil
 		})
 		var commits sync.WaitGroup
@@ -295,7 +297,14 @@ func TestWaitingCommitsStartInTheOrderOfTheirCalls(t *testing.T) {
 		for key := range keys {
 			actual = append(actual, key)
 		}
-		expectEqual(t, "order of the commits", strings.Join(actual, " "), strings.Join(expected, " "))
+		slices.Sort(actual)
+		expectEqual(t, "keys of the commits", strings.Join(actual, " "), strings.Join(expected, " "))
+		// Commits that get their tickets together reach the node in any order.
+		for index := 1; index < commitCount; index++ {
+			previous, _ := startTimes.Load(expected[index-1])
+			current, _ := startTimes.Load(expected[index])
+			expectAtMost(t, "lead of "+expected[index], previous.(time.Time).Sub(current.(time.Time)), commitDuration/2)
+		}
 	})
 }
 
