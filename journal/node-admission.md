@@ -114,4 +114,7 @@ Exports, backups and counts of this build and of release 0.6 succeeded meanwhile
 With one of three disks at 300 KB/s, 10,000 puts a second all succeeded. Only that node failed `/readyz`, until 3 s after the repair.
 With all disks at six, four and three operations a second under 1,000 puts a second, most or many puts failed in both builds, but 0, 5 and 0 reads failed, against 113, 1,217 and 1,837 in release 0.6. One run each.
 
+With the client's window, `large-replies` passed once, and `overload` in two of three runs on three shared cores. In the other, the p99 of the time until a scan's `overloaded` was 1.7 s.
+That matches a page's wait for a third of its timeout, which exceeds the scenario's limit. Neither was changed.
+
 Not tried: `Transact` beside a flood, two slow followers, wide commits, uncached floods, and nodes of release 0.6 in the cluster.
