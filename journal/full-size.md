@@ -44,3 +44,4 @@ The machines lost 1.1 to 1.5 of their 8 cores to steal on average, and single on
 1. Does the burst still collapse? How long do a node's return, a region's return and a restart of all take now?
 2. What do the load and the mix cost now, with new requests in each run?
 3. Does placement by reads and bytes, which is on by default, move replicas without need?
+4. Added during the run: what does release 0.6 take for the same mix on the same machines? They have other processors than the baseline's, so the figures cannot be compared otherwise.
