@@ -48,7 +48,7 @@ func runRandomSeeds(t *testing.T, hidesPauses bool) {
 		expected = append(expected, getErrorCounter(code))
 	}
 	// Any change of the protocol changes which seeds reach a rare path, so a few more run if one is missing.
-	const extraSeedCount, maxExtraBatchCount = 10, 9
+	const extraSeedCount, maxExtraBatchCount = 10, 49
 	for extraCount := 0; len(expected) > 0 && extraCount <= maxExtraBatchCount; extraCount++ {
 		summary := RunBatch(batch)
 		for _, failure := range summary.ExpectedFailures {
