@@ -45,3 +45,33 @@ The machines lost 1.1 to 1.5 of their 8 cores to steal on average, and single on
 2. What do the load and the mix cost now, with new requests in each run?
 3. Does placement by reads and bytes, which is on by default, move replicas without need?
 4. Added during the run: what does release 0.6 take for the same mix on the same machines? They have other processors than the baseline's, so the figures cannot be compared otherwise.
+
+**Method.** Commit 82b8e3e0, and then release 0.6 on the same machines, with a load of its own. One run each, not alternating, because a disk holds only one copy of the data. Together they took 178 core-hours.
+Both had the new build's generators, whose loader and routing help 0.6. The machines lost 0.3 to 0.7 cores to steal, and their disks wrote 207 to 350 MB/s. **No answer was wrong, and every key was read back.**
+The samples of one server were too large to fetch, so the last four columns may omit it.
+
+| Phase | Result | Limit | Half; 90%; last | Runnable; only disk; asleep | Cores; disk MB/s written, read | Why the last was last |
+|---|---|---|---|---|---|---|
+| Load 120 M rows | 149 s, and 2.1 bytes per byte before its merge | 45 s | 136; 137; 137 s | 71; 2; 28% | 1.1; 188, 0 | No tail among the nodes. One region's loaders ended 25 s earlier |
+| The mix, just after it | **24,300 reads per CPU-second**; 99.2% hits. None fails | 85,000; 100% | Read p50 7.1 ms, p99 79 ms | 97; 1; 1% | 2.1; 128, 125 | The load's merge |
+| The mix again, for 45 s | **30,300**; 98.0% hits. None fails | | 6.7 ms, 76 ms | 94; 0; 5% | 1.7; 49, 49 | That merge had not ended on all nodes |
+| Three times the mix | 47,000. **971,000 of 270 M reads and 473,000 writes fail**; 89% hits | None fails | 25 ms, 920 ms | 100; 0; 0% | 3.2; 85, 117 | Half of the nodes were degraded, mostly by CPU |
+| A node is down for 48 s | None fails. Ready and local after **13 s**; 1.2 times the missed bytes | 6 s | One node | 83; 2; 15% | 1.6; 125, 49 | |
+| A region is cut off for 40 s | No read fails. 8.6 GB of catch-up for 4.9 GB missed, **1.75 times** | 5 s | **10; 13; 13 s** | 96; 0; 4% | 2.0; 103, 41 | It lost 3.4 cores to steal |
+| All nodes restart | Most requests fail for 10 s after the start, and **the last after 31 s** | 2 s | 13; 32; 34 s until ready | 98; 0; 1% | 3.3; 44, 136 | Not traced |
+
+Two minutes after the region's return, 5,853 writes failed, while two nodes were degraded for lack of disk space. The 30 disks had about 24 GB each.
+
+| On the same machines | Release 0.6 | Now | Ratio; target |
+|---|---|---|---|
+| Load: time; bytes per byte until its end | 145 s; 3.0 | 149 s; 2.1 | **Missed:** 100 s |
+| First mix: reads per CPU-second | 16,900 | 24,300 | **1.44; 2** |
+| Second mix | 16,100 | 30,300 | **1.88; 2** |
+| Its failed reads and writes; hits; read p99 | 344,957 and 377,334; 92.9%; 159 ms | None; 98.0%; 76 ms | **Missed:** 99.5% |
+| Three times the mix: failed reads and writes | 22.1 M and 12.8 M | 0.97 M and 0.47 M | **Missed:** none |
+
+1. **The burst no longer collapses**, and 0.6 collapses on these machines. So the first run's collapse was probably no regression. Half of the nodes still report a lack of CPU time while they use about 3 of 8 cores, beside the tunnel; one loop and one store thread are the suspects.
+2. **Misses are now the largest cost.** In the second mix, three nodes' profiles give the loop 50%, of which lookups of misses are 26 points and sockets 11. Merges take 18%, the store's thread 10%, and the scheduler 6% instead of 18%.
+   A miss that the page cache answers is read inline, with one system call per block: `fillBuffer` takes 12%.
+3. **Placement by load is quiet.** In the second mix, nine nodes took one snapshot each.
+4. **The load is not limited by the nodes**, which sleep for 28% of the time and use half of their disks' rate. It was not traced.
