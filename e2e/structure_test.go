@@ -35,6 +35,16 @@ var layers = [][]string{
 	{"base", "proto"},
 }
 
+// systemLayers lists the packages of the system group from top to bottom. Each imports only from lower layers.
+var systemLayers = [][]string{
+	{"member"},
+	{"agent", "leader", "olddisk"},
+	{"protocol"},
+	{"state"},
+	{"."},
+	{"internal/codec", "internal/keyedqueue"},
+}
+
 // protocolComponents take time, randomness, disks and networks as dependencies, so that the simulation can replay them.
 var protocolComponents = []string{"cluster/recovery", "server/node", "kv/store", "kv/nodelog", "kv/peers", "kv/reader", "cluster/system", "kv/replica", "kv/raftdriver", "kv/closedts", "kv/election", "kv/routepolicy", "kv/retrypolicy", "kv/lease", "cluster/liveness", "cluster/clustertime", "cluster/directory", "cluster/placement", "kv/restartcheck", "kv/flowcontrol", "kv/peerhealth", "kv/snapshot", "kv/catchup", "storage/mvcc", "storage/history"}
 
@@ -107,6 +117,32 @@ func TestImportsPointDown(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestSystemGroupImportsPointDown(t *testing.T) {
+	const root = "internal/cluster/system"
+	findSystemLayer := func(directory string) int {
+		return slices.IndexFunc(systemLayers, func(layer []string) bool {
+			return slices.ContainsFunc(layer, func(name string) bool { return path.Join(root, name) == directory })
+		})
+	}
+	checkedCount := 0
+	for name, file := range parseSources(t) {
+		if !strings.HasPrefix(name, root+"/") {
+			continue
+		}
+		checkedCount++
+		layer := findSystemLayer(path.Dir(name))
+		if layer < 0 {
+			t.Errorf("%s: add its package to systemLayers", name)
+		}
+		for _, importPath := range listImports(file) {
+			if importedLayer := findSystemLayer(strings.TrimPrefix(importPath, modulePrefix)); importedLayer >= 0 && importedLayer <= layer {
+				t.Errorf("%s imports %s, which is not in a lower one of systemLayers", name, importPath)
+			}
+		}
+	}
+	requireMatches(t, "system group code", checkedCount)
 }
 
 func TestProtocolCodeIsDeterministic(t *testing.T) {

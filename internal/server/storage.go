@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/discovery"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
+	"github.com/tidemark-db/tidemark/internal/cluster/system/member"
 	"github.com/tidemark-db/tidemark/internal/kv/store"
 	"github.com/tidemark-db/tidemark/internal/storage/diskspace"
 	"github.com/tidemark-db/tidemark/internal/storage/engine/pebbleengine"
@@ -113,7 +114,7 @@ func (p *process) createSystemGroup(request system.InitRequest) (system.JoinResu
 	if err != nil {
 		return system.JoinResult{}, err
 	}
-	result, err := eventloop.Await(context.Background(), func(done func(system.JoinResult, error)) { system.Initialize(log, request, done) })
+	result, err := eventloop.Await(context.Background(), func(done func(system.JoinResult, error)) { member.Initialize(log, request, done) })
 	return result, errors.Join(err, log.Close())
 }
 

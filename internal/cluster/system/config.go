@@ -1,10 +1,13 @@
 package system
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/clustertime"
 	"github.com/tidemark-db/tidemark/internal/cluster/settings"
 )
 
@@ -91,3 +94,23 @@ func NewConfig(nodeID meta.NodeID) Config {
 		ChunkBytes:               768 << 10,
 	}
 }
+
+// GetAwaitedPeriod returns how long one report makes an epoch awaited. It covers the loss of the next one.
+func (c *Config) GetAwaitedPeriod() time.Duration { return 3 * c.HeartbeatInterval }
+
+// GetTimeConfig returns the settings that package clustertime needs.
+func (c *Config) GetTimeConfig() clustertime.Config {
+	return clustertime.Config{LivenessTTL: c.LivenessTTL, MaxClockOffset: c.MaxClockOffset, StepDelay: c.ClockStepDelay}
+}
+
+// NewRandom mixes in the wall clock, so that two processes differ even if their seeds do not.
+func (c *Config) NewRandom(source hlc.Source) *rand.Rand {
+	return rand.New(rand.NewPCG(c.RandomSeed, uint64(source.ReadWall())))
+}
+
+// RequestTTL exceeds the time between two requests of a node that looks for the leader.
+const RequestTTL = 30 * time.Second
+
+// GetMaxRoundTrip returns the longest round trip to a majority with which the group keeps a leader.
+// With a longer one, a heartbeat and its commit would not fit in LivenessTTL.
+func (c *Config) GetMaxRoundTrip() time.Duration { return 2 * c.ElectionTimeout }

@@ -1,9 +1,7 @@
-// Package system implements the system group: one Raft group that holds the node records, liveness,
-// the range directory, lease preferences and history holds.
+// Package system has the types that the system group shares with the rest of a node: its Config, the View that every
+// node keeps, requests, summaries and errors.
 //
-// Every node runs an Agent on the store's thread, which heartbeats and implements store.Cluster,
-// and a Member on the system thread, which is inactive unless the node holds a replica of the group.
-// The leader ends epochs, repairs the group's own membership and runs the placement controller.
-//
-// The package performs no I/O, and is deterministic given its dependencies.
+// The system group is one Raft group that holds the node records, liveness, the range directory, lease preferences and
+// history holds. The packages below this one implement it; see README.md. They perform no I/O, and are deterministic
+// given their dependencies.
 package system

@@ -25,10 +25,6 @@ var (
 	ErrNodeReplaced = errors.New("this node has been replaced and removed from the cluster")
 	// ErrDecommissioned means that an operator has removed the node. It does not join again by itself.
 	ErrDecommissioned = errors.New("this node has been decommissioned")
-	// errSystemLogBehind means that the group's only voter has lost entries, so that it would assign epochs and range IDs again.
-	errSystemLogBehind = errors.New("the data directory is an old copy, and no other node holds the system group")
-	// errUnknownMember means that the log continues another history than that of the state.
-	errUnknownMember = errors.New("a member of the group has no node record")
 )
 
 // NotLeaderError is the result of a command on a member that is not the leader, or that lost
@@ -44,4 +40,11 @@ func (e *NotLeaderError) Error() string {
 		return "the system group has no known leader"
 	}
 	return fmt.Sprintf("node %d leads the system group", e.Leader)
+}
+
+// NewLostNodeError returns the error that stops a node when it meets one of a later cluster generation.
+// A recovery suspends all survivors before it starts the first, so a node that still runs was named as lost.
+func NewLostNodeError(generation meta.ClusterGeneration) error {
+	return fmt.Errorf(`%w: "tidemark recover" has started cluster generation %d without it; to add this machine again, start it on an empty data directory`,
+		ErrDecommissioned, generation)
 }

@@ -42,7 +42,7 @@ func (r *Rebuild) ToProto() *controlv1.SystemRebuild {
 		ClusterId: r.ClusterID,
 		View:      r.View.ToProto(),
 		Stores: wire.ConvertMap(r.StoreIDs, func(nodeID meta.NodeID, storeID StoreID) *controlv1.SystemRebuild_Store {
-			return &controlv1.SystemRebuild_Store{NodeId: uint32(nodeID), StoreId: storeID.toProto()}
+			return &controlv1.SystemRebuild_Store{NodeId: uint32(nodeID), StoreId: storeID.ToProto()}
 		}),
 		Ranges:       wire.EncodeSequence(r.Ranges, meta.RangeInfo.AppendTo),
 		NextRangeId:  uint64(r.NextRangeID),
@@ -67,7 +67,7 @@ func ParseRebuild(v *wire.Validator, m *controlv1.SystemRebuild) *Rebuild {
 		ClusterID: m.GetClusterId(),
 		View:      ParseView(v, m.GetView()),
 		StoreIDs: wire.ParseMap(m.GetStores(), func(entry *controlv1.SystemRebuild_Store) (meta.NodeID, StoreID) {
-			return meta.NodeID(entry.GetNodeId()), parseStoreID(v, entry.GetStoreId())
+			return meta.NodeID(entry.GetNodeId()), ParseStoreID(v, entry.GetStoreId())
 		}),
 		Ranges:       wire.ParseSequence(v, m.GetRanges(), meta.DecodeRangeInfo),
 		NextRangeID:  meta.RangeID(m.GetNextRangeId()),

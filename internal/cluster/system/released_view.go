@@ -4,6 +4,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/cluster/system/internal/codec"
 )
 
 // isReleasedView reports whether encoded was stored before version 6. No protobuf message starts with a zero byte.
@@ -14,7 +15,7 @@ func decodeReleasedView(encoded []byte) (*View, error) {
 	view := &View{
 		Version:     wire.ReadInt[ViewVersion](decoder),
 		HistoryHold: hlc.MaxTimestamp - wire.ReadInt[hlc.Timestamp](decoder),
-		Nodes:       decodeList(decoder, decodeReleasedNodeRecord),
+		Nodes:       codec.DecodeList(decoder, decodeReleasedNodeRecord),
 	}
 	if !areConsecutive(view.Nodes) {
 		decoder.Fail()
@@ -23,15 +24,15 @@ func decodeReleasedView(encoded []byte) (*View, error) {
 }
 
 func decodeReleasedNodeRecord(decoder *wire.Decoder) meta.NodeRecord {
-	id, region, address, httpAddress := decodeNodeID(decoder), decoder.ReadString(), decoder.ReadString(), decoder.ReadString()
-	membership, revocation, startsRegion := decodeMembership(decoder)
+	id, region, address, httpAddress := codec.DecodeNodeID(decoder), decoder.ReadString(), decoder.ReadString(), decoder.ReadString()
+	membership, revocation, startsRegion := codec.DecodeMembership(decoder)
 	return meta.NodeRecord{
 		ID:              id,
 		Region:          meta.Region(region),
 		Address:         address,
 		HTTPAddress:     httpAddress,
 		Membership:      membership,
-		IsRevoked:       revocation != revocationNone,
+		IsRevoked:       revocation != 0,
 		StartsRegion:    startsRegion,
 		Epoch:           wire.ReadInt[meta.Epoch](decoder),
 		IsLive:          decoder.ReadBool(),

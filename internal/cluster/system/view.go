@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/placement"
 	"github.com/tidemark-db/tidemark/internal/cluster/settings"
 )
 
@@ -44,27 +45,28 @@ func (v *View) ListMembers() []meta.NodeID {
 	return members
 }
 
-// viewUpdate holds the records that changed after baseVersion and up to version, in ID order.
-type viewUpdate struct {
-	baseVersion, version ViewVersion
-	nodes                []meta.NodeRecord
-	historyHold          hlc.Timestamp
-	settings             settings.Values
-	restarts             hlc.Restarts
+// ViewUpdate holds the records that changed after BaseVersion and up to version, in ID order.
+type ViewUpdate struct {
+	BaseVersion, Version ViewVersion
+	Nodes                []meta.NodeRecord
+	HistoryHold          hlc.Timestamp
+	Settings             settings.Values
+	Restarts             hlc.Restarts
 }
 
-func (v *View) getFullUpdate() viewUpdate {
-	return viewUpdate{version: v.Version, nodes: v.Nodes, historyHold: v.HistoryHold, settings: v.Settings, restarts: v.Restarts}
+// GetFullUpdate returns an update that connects to any earlier view.
+func (v *View) GetFullUpdate() ViewUpdate {
+	return ViewUpdate{Version: v.Version, Nodes: v.Nodes, HistoryHold: v.HistoryHold, Settings: v.Settings, Restarts: v.Restarts}
 }
 
-// applyUpdate returns the next view, or false if update is not newer or does not connect to v.
-func (v *View) applyUpdate(update viewUpdate) (*View, bool) {
-	if update.version <= v.Version || update.baseVersion > v.Version {
+// ApplyUpdate returns the next view, or false if update is not newer or does not connect to v.
+func (v *View) ApplyUpdate(update ViewUpdate) (*View, bool) {
+	if update.Version <= v.Version || update.BaseVersion > v.Version {
 		return nil, false
 	}
-	next := &View{Version: update.version, Nodes: slices.Clone(v.Nodes), HistoryHold: update.historyHold, Settings: update.settings, Restarts: update.restarts}
+	next := &View{Version: update.Version, Nodes: slices.Clone(v.Nodes), HistoryHold: update.HistoryHold, Settings: update.Settings, Restarts: update.Restarts}
 	next.ObservedRestarts = v.ObservedRestarts
-	for _, record := range update.nodes {
+	for _, record := range update.Nodes {
 		switch cmp.Compare(int(record.ID), len(next.Nodes)+1) {
 		case -1:
 			next.Nodes[record.ID-1] = record
@@ -77,19 +79,56 @@ func (v *View) applyUpdate(update viewUpdate) (*View, bool) {
 	return next, true
 }
 
-// hasSameTopology reports whether the views agree on everything that a restarting node needs to find the system group,
+// HasSameTopology reports whether the views agree on everything that a restarting node needs to find the system group,
 // and to know whether it is the only verifier.
-func (v *View) hasSameTopology(other *View, ownID meta.NodeID) bool {
+func (v *View) HasSameTopology(other *View, ownID meta.NodeID) bool {
 	return v.IsSoleNode(ownID) == other.IsSoleNode(ownID) && slices.EqualFunc(v.Nodes, other.Nodes, func(a, b meta.NodeRecord) bool {
 		return a.Address == b.Address && a.HTTPAddress == b.HTTPAddress && a.IsSystemMember == b.IsSystemMember && a.IsRevoked == b.IsRevoked &&
 			(a.Membership == meta.MembershipRemoved) == (b.Membership == meta.MembershipRemoved)
 	})
 }
 
-// hasUrgentChange reports whether the views differ in more than which nodes are live.
-func (v *View) hasUrgentChange(previous *View) bool {
+// HasUrgentChange reports whether the views differ in more than which nodes are live.
+func (v *View) HasUrgentChange(previous *View) bool {
 	return v.HistoryHold != previous.HistoryHold || !slices.EqualFunc(v.Nodes, previous.Nodes, func(a, b meta.NodeRecord) bool {
 		a.IsLive = b.IsLive
 		return a == b
 	})
+}
+
+// ListUnrecordedRestarts returns the observed restarts before the first recorded one. The view must have been loaded after reading.
+func (v *View) ListUnrecordedRestarts(reading hlc.Reading) hlc.Restarts {
+	if !reading.HasSample() {
+		return nil
+	}
+	return v.ObservedRestarts.ListBefore(v.Restarts.AppendReading(reading)[0])
+}
+
+// IsUnknownToSoleNode reports whether sender has no record, and ownID is one of at most two members of the system group.
+func (v *View) IsUnknownToSoleNode(ownID, sender meta.NodeID) bool {
+	return int(sender) > len(v.Nodes) && slices.Contains(v.listRequiredMembers(), ownID)
+}
+
+// listRequiredMembers returns the members of a system group that commits nothing without any of them, or nil.
+func (v *View) listRequiredMembers() []meta.NodeID {
+	if members := v.ListMembers(); len(members) < placement.MinSystemVoterCount {
+		return members
+	}
+	return nil
+}
+
+// IsFirstRequiredMember reports whether ownID is the lowest of at most two members of the system group.
+// That node looks for later nodes at its start, which keeps copies of both from running as a separate cluster.
+func (v *View) IsFirstRequiredMember(ownID meta.NodeID) bool {
+	return slices.Index(v.listRequiredMembers(), ownID) == 0
+}
+
+// IsSoleMember reports whether no node but ownID holds a replica of the system group.
+func (v *View) IsSoleMember(ownID meta.NodeID) bool {
+	return !slices.ContainsFunc(v.Nodes, func(record meta.NodeRecord) bool { return record.ID != ownID && record.IsSystemMember })
+}
+
+// IsSoleNode reports whether no node but ownID is a verifier.
+func (v *View) IsSoleNode(ownID meta.NodeID) bool {
+	return !slices.ContainsFunc(v.Nodes, func(record meta.NodeRecord) bool { return record.ID != ownID && record.CanBeVerifier() })
 }

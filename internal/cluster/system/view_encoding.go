@@ -7,6 +7,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/cluster/settings"
+	"github.com/tidemark-db/tidemark/internal/cluster/system/internal/codec"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 	controlv1 "github.com/tidemark-db/tidemark/proto/tidemark/control/v1"
 )
@@ -35,7 +36,7 @@ func (v *View) ToProto() *controlv1.ViewUpdate {
 	if v == nil {
 		return nil
 	}
-	m := v.getFullUpdate().toProto()
+	m := v.GetFullUpdate().ToProto()
 	m.ObservedRestarts = apiconvert.EncodeRestarts(v.ObservedRestarts)
 	return m
 }
@@ -45,10 +46,10 @@ func ParseView(v *wire.Validator, m *controlv1.ViewUpdate) *View {
 	if m == nil {
 		return nil
 	}
-	update := parseViewUpdate(v, m)
-	v.Require(update.baseVersion == 0 && areConsecutive(update.nodes))
+	update := ParseViewUpdate(v, m)
+	v.Require(update.BaseVersion == 0 && areConsecutive(update.Nodes))
 	return &View{
-		Version: update.version, Nodes: update.nodes, HistoryHold: update.historyHold, Settings: update.settings, Restarts: update.restarts,
+		Version: update.Version, Nodes: update.Nodes, HistoryHold: update.HistoryHold, Settings: update.Settings, Restarts: update.Restarts,
 		ObservedRestarts: apiconvert.DecodeRestarts(m.GetObservedRestarts()),
 	}
 }
@@ -63,31 +64,33 @@ func areConsecutive(records []meta.NodeRecord) bool {
 	return true
 }
 
-func (u viewUpdate) toProto() *controlv1.ViewUpdate {
+// ToProto returns the message for u.
+func (u ViewUpdate) ToProto() *controlv1.ViewUpdate {
 	m := &controlv1.ViewUpdate{
-		BaseVersion: uint64(u.baseVersion),
-		Version:     uint64(u.version),
-		Nodes:       wire.ConvertList(u.nodes, convertNodeRecord),
-		Settings:    u.settings.ToProto(),
-		Restarts:    apiconvert.EncodeRestarts(u.restarts),
+		BaseVersion: uint64(u.BaseVersion),
+		Version:     uint64(u.Version),
+		Nodes:       wire.ConvertList(u.Nodes, convertNodeRecord),
+		Settings:    u.Settings.ToProto(),
+		Restarts:    apiconvert.EncodeRestarts(u.Restarts),
 	}
-	if u.historyHold != hlc.MaxTimestamp {
-		m.HistoryHold = new(int64(u.historyHold))
+	if u.HistoryHold != hlc.MaxTimestamp {
+		m.HistoryHold = new(int64(u.HistoryHold))
 	}
 	return m
 }
 
-func parseViewUpdate(v *wire.Validator, m *controlv1.ViewUpdate) viewUpdate {
-	update := viewUpdate{
-		baseVersion: ViewVersion(m.GetBaseVersion()),
-		version:     ViewVersion(m.GetVersion()),
-		nodes:       wire.ParseList(v, m.GetNodes(), parseNodeRecord),
-		historyHold: hlc.MaxTimestamp,
-		settings:    settings.ParseValues(m.GetSettings()),
-		restarts:    apiconvert.DecodeRestarts(m.GetRestarts()),
+// ParseViewUpdate is the inverse of ViewUpdate.ToProto.
+func ParseViewUpdate(v *wire.Validator, m *controlv1.ViewUpdate) ViewUpdate {
+	update := ViewUpdate{
+		BaseVersion: ViewVersion(m.GetBaseVersion()),
+		Version:     ViewVersion(m.GetVersion()),
+		Nodes:       wire.ParseList(v, m.GetNodes(), parseNodeRecord),
+		HistoryHold: hlc.MaxTimestamp,
+		Settings:    settings.ParseValues(m.GetSettings()),
+		Restarts:    apiconvert.DecodeRestarts(m.GetRestarts()),
 	}
 	if m != nil && m.HistoryHold != nil {
-		update.historyHold = hlc.Timestamp(m.GetHistoryHold())
+		update.HistoryHold = hlc.Timestamp(m.GetHistoryHold())
 	}
 	return update
 }
@@ -112,7 +115,7 @@ func convertNodeRecord(record meta.NodeRecord) *controlv1.NodeRecord {
 
 func parseNodeRecord(v *wire.Validator, m *controlv1.NodeRecord) meta.NodeRecord {
 	return meta.NodeRecord{
-		ID:              parseNodeID(v, m.GetId()),
+		ID:              codec.ParseNodeID(v, m.GetId()),
 		Region:          meta.Region(m.GetRegion()),
 		Address:         m.GetAddress(),
 		HTTPAddress:     m.GetHttpAddress(),

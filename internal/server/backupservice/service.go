@@ -12,7 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/processors"
 	"github.com/tidemark-db/tidemark/internal/cluster/backupstate"
-	"github.com/tidemark-db/tidemark/internal/cluster/system"
+	"github.com/tidemark-db/tidemark/internal/cluster/system/member"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
 	"github.com/tidemark-db/tidemark/internal/net/commandticket"
 	"github.com/tidemark-db/tidemark/internal/server/forward"
@@ -42,7 +42,7 @@ type Config struct {
 	NodeID      meta.NodeID
 	Replicas    Replicas
 	Gateway     *router.Client
-	Member      *system.Member
+	Member      *member.Member
 	Forwarder   *forward.Forwarder
 	MemoryBytes int64
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
+	"github.com/tidemark-db/tidemark/internal/cluster/system/member"
 	"github.com/tidemark-db/tidemark/internal/kv/store"
 	"github.com/tidemark-db/tidemark/internal/storage/engine/pebbleengine"
 	"github.com/tidemark-db/tidemark/internal/storage/raftlog"
@@ -40,7 +41,7 @@ func openSingleNode(t *testing.T, config Config) *singleNode {
 	}
 	initLog := openLog("/system")
 	request := system.InitRequest{Nodes: []system.JoinRequest{{StoreID: system.StoreID{1}, Region: "a"}}, FirstMember: 1}
-	joined, err := eventloop.Await(t.Context(), func(done func(system.JoinResult, error)) { system.Initialize(initLog, request, done) })
+	joined, err := eventloop.Await(t.Context(), func(done func(system.JoinResult, error)) { member.Initialize(initLog, request, done) })
 	testkit.RequireNoError(t, err)
 	testkit.RequireNoError(t, initLog.Close())
 	storage, err := pebbleengine.Open(pebbleengine.Config{FS: fs, Directory: "/engine", MemoryBytes: 32 << 20, Logger: logger})

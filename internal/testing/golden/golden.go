@@ -21,6 +21,8 @@ var isUpdating = flag.Bool("update", false, "rewrite the golden files instead of
 type File struct {
 	t     *testing.T
 	lines []string
+	// typePrefixes is set by IgnoreExportOf.
+	typePrefixes []string
 }
 
 // Open returns a file that is compared with testdata/TESTNAME.golden at the end of the test.
@@ -31,6 +33,10 @@ func Open(t *testing.T) *File {
 	return f
 }
 
+// IgnoreExportOf derives the samples of exported structs whose qualified names start with one of typePrefixes from the
+// unexported spelling of their fields. A format then keeps its line when its type moves to another package.
+func (f *File) IgnoreExportOf(typePrefixes ...string) { f.typePrefixes = typePrefixes }
+
 // AddLine formats a line as fmt.Sprintf does.
 func (f *File) AddLine(format string, arguments ...any) {
 	f.lines = append(f.lines, fmt.Sprintf(format, arguments...)+"\n")
@@ -39,7 +45,7 @@ func (f *File) AddLine(format string, arguments ...any) {
 // AddFormat adds the encoding of a T in which every field is set, and a checksum of the encodings of its variants.
 // encode may modify its argument.
 func AddFormat[T any](f *File, name string, encode func(sample *T) []byte) {
-	samples, checksum := listSamples[T](), uint32(0)
+	samples, checksum := listSamples[T](f.typePrefixes), uint32(0)
 	complete := encode(samples[0].value)
 	for _, variant := range samples[1:] {
 		// The sum depends neither on the order of the fields nor on those that are not encoded.

@@ -2,9 +2,12 @@ package golden
 
 import (
 	"fmt"
+	"go/token"
 	"hash/crc32"
 	"reflect"
+	"regexp"
 	"slices"
+	"strings"
 )
 
 // elementCount is the length of each slice and map in a sample.
@@ -17,19 +20,21 @@ type sample[T any] struct {
 }
 
 // listSamples returns the complete sample, then a variant for each boolean and each enumeration, in which that is zero.
-func listSamples[T any]() (samples []sample[T]) {
-	var complete filler
+func listSamples[T any](typePrefixes []string) (samples []sample[T]) {
+	complete := filler{typePrefixes: typePrefixes}
 	complete.fillValue(reflect.ValueOf(new(T)).Elem(), "sample")
 	for _, path := range append([]string{""}, complete.flagPaths...) {
 		value := new(T)
-		(&filler{zeroPath: path}).fillValue(reflect.ValueOf(value).Elem(), "sample")
+		(&filler{zeroPath: path, typePrefixes: typePrefixes}).fillValue(reflect.ValueOf(value).Elem(), "sample")
 		samples = append(samples, sample[T]{value, path})
 	}
 	return samples
 }
 
 type filler struct {
-	zeroPath string
+	// typePrefixes are the arguments of File.IgnoreExportOf.
+	typePrefixes []string
+	zeroPath     string
 	// flagPaths lists the visited fields that all get the same value.
 	flagPaths []string
 	// enclosingTypes ends the recursion of a type that contains itself.
@@ -71,7 +76,7 @@ func (f *filler) fillElements(value reflect.Value, path string) {
 		}
 		f.enclosingTypes = append(f.enclosingTypes, value.Type())
 		for field, element := range value.Fields() {
-			f.fillValue(reflect.NewAt(field.Type, element.Addr().UnsafePointer()).Elem(), path+"."+field.Name)
+			f.fillValue(reflect.NewAt(field.Type, element.Addr().UnsafePointer()).Elem(), path+"."+f.getFieldName(value.Type(), field))
 		}
 		f.enclosingTypes = f.enclosingTypes[:len(f.enclosingTypes)-1]
 	case reflect.Slice:
@@ -94,4 +99,15 @@ func (f *filler) createValue(valueType reflect.Type, path string) reflect.Value 
 	value := reflect.New(valueType).Elem()
 	f.fillValue(value, path)
 	return value
+}
+
+// firstWord matches the start of ID, HTTPAddress and NodeID that differs in their unexported spelling.
+var firstWord = regexp.MustCompile(`^(ID|HTTP|.)`)
+
+func (f *filler) getFieldName(owner reflect.Type, field reflect.StructField) string {
+	isListed := slices.ContainsFunc(f.typePrefixes, func(prefix string) bool { return strings.HasPrefix(owner.String(), prefix) })
+	if isListed && token.IsExported(owner.Name()) && !field.Anonymous {
+		return firstWord.ReplaceAllStringFunc(field.Name, strings.ToLower)
+	}
+	return field.Name
 }

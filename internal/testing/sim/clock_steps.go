@@ -7,7 +7,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/clustertime"
-	"github.com/tidemark-db/tidemark/internal/cluster/system"
+	"github.com/tidemark-db/tidemark/internal/cluster/system/agent"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 )
 
@@ -26,11 +26,11 @@ type clockSteps struct {
 	recoveryCount                int
 	hasOperator                  bool
 	// lastAnswer is the newest one of a leader.
-	lastAnswer system.TimeAnswer
+	lastAnswer agent.TimeAnswer
 }
 
 // checkClockStep takes each answer of a leader.
-func (p *process) checkClockStep(answer system.TimeAnswer) {
+func (p *process) checkClockStep(answer agent.TimeAnswer) {
 	s := p.machine.simulation
 	steps, config := &s.clockSteps, &s.parameters.node
 	if steps.model == nil {

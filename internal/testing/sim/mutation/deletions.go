@@ -3,8 +3,8 @@ package mutation
 var concurrentModel = inPackage("storage/mvcc", "TestConcurrentReadsMatchModelAcrossCrashes")
 
 var deletionMutations = []Mutation{
-	newMutation("Deletions: a step of the cluster time holds no expired row", inPackage("cluster/system", "TestStepHoldIsAboveEveryEarlierWrite"),
-		newEdit("cluster/system/collection.go", "max(l.lastExpiry, report.LastExpiry)", "0")),
+	newMutation("Deletions: a step of the cluster time holds no expired row", inPackage("cluster/system/member", "TestStepHoldIsAboveEveryEarlierWrite"),
+		newEdit("cluster/system/leader/collection.go", "max(l.lastExpiry, report.LastExpiry)", "0")),
 	newMutation("Deletions: a large clock step needs no confirmation", randomSeeds,
 		newEdit("cluster/clustertime/step_limit.go", "case !hasExpiringRows:", "case true:")),
 	newMutation("Deletions: small clock steps do not add up", inPackage("testing/sim", "TestSmallClockStepsAddUp"),
@@ -12,9 +12,9 @@ var deletionMutations = []Mutation{
 	newMutation("Deletions: a clock step ignores the rows in the base", inPackage("testing/sim", "TestSmallClockStepsAddUp"),
 		newEdit("storage/history/merge.go", "m.store.lastBaseExpiry = m.store.GetLastExpiry()", "")),
 	newMutation("Deletions: a clock step ignores the rows of absent nodes", inPackage("testing/sim", "TestAbsentMajorityOfARangeMakesAStepWait"),
-		newEdit("cluster/system/clock_step.go", "r.state.counts.HasMajorityWithout(others)", "others != nil || true")),
+		newEdit("cluster/system/leader/clock_step.go", "l.state.Counts.HasMajorityWithout(others)", "others != nil || true")),
 	newMutation("Deletions: a new system leader forgets a rejection", inPackage("testing/sim", "TestLargeClockStepWaitsForItsDecision"),
-		newEdit("cluster/system/clock_step.go", "r.state.clockStep,", "clustertime.StepState{},")),
+		newEdit("cluster/system/leader/clock_step.go", "l.state.ClockStep,", "clustertime.StepState{},")),
 	newMutation("Deletions: a node without heartbeats assumes that no clock step is pending", inPackage("testing/sim", "TestFollowerThatMissesAPendingStepServesNoExpiringRow"),
 		newEdit("base/hlc/pending_step.go", "return MaxTimestamp", "return 0")),
 	newMutation("Deletions: any closed timestamp excludes a pending clock step", inPackage("testing/sim", "TestFollowerThatMissesAPendingStepServesNoExpiringRow"),

@@ -4,9 +4,9 @@ var earlyVoteRequest = newEdit("kv/raftdriver/asynchronous.go", "case raftpb.Msg
 
 // durabilityMutations removes the syncs, and the checks of storage, that acknowledgements rest on.
 var durabilityMutations = []Mutation{
-	newMutation("A member of the system group leads a term that is not on its disk", inPackage("cluster/system", "TestReplicaLeadsOnlyADurableTerm"), earlyVoteRequest),
+	newMutation("A member of the system group leads a term that is not on its disk", inPackage("cluster/system/member", "TestReplicaLeadsOnlyADurableTerm"), earlyVoteRequest),
 	newMutation("A member of the system group is elected twice in one term", randomSeeds, earlyVoteRequest,
-		newEdit("cluster/system/disk_check.go", "r.group.EnterTerm(c.bounds.GetTerm())", "")),
+		newEdit("cluster/system/olddisk/disk_check.go", "g.group.EnterTerm(c.bounds.GetTerm())", "")),
 	newMutation("An asynchronous write of the log is not synced", inPackage("storage/raftlog", "TestAsyncWriterMakesSyncedWrites"),
 		newEdit("storage/raftlog/async_writer_linux.go", "|unix.O_DSYNC", "")),
 	newMutation("The log relies on a sync flag on any file system", inPackage("storage/raftlog", "TestOtherFileSystemGetsAnExplicitSyncPerWrite"),
@@ -52,8 +52,8 @@ var durabilityMutations = []Mutation{
 		newEdit("kv/store/pipeline.go", " && p.inputs.appliedIndex == r.state.AppliedIndex", "")),
 	newMutation("The ancestors of a new data directory are not synced", inPackage("storage/datadir", "TestOpenSyncsTheAncestorsOfANewDirectory"),
 		newEdit("storage/datadir/directory.go", "atomicfile.CreateDirectory(", "os.MkdirAll(")),
-	newMutation("A node starts on the system log of its former ID", inPackage("cluster/system", "TestSystemLogOfAFormerNodeIDIsAStaleDisk"),
-		newEdit("cluster/system/recovery.go", "owner != 0 && owner != nodeID", "false")),
+	newMutation("A node starts on the system log of its former ID", inPackage("cluster/system/member", "TestSystemLogOfAFormerNodeIDIsAStaleDisk"),
+		newEdit("cluster/system/member/log_replay.go", "owner != 0 && owner != nodeID", "false")),
 	newMutation("The engine refuses writes for a backlog that no compaction works on", inPackage("storage/engine/pebbleengine", "TestIdleBacklogIsNoOverload"),
 		newEdit("storage/engine/pebbleengine/pebbleengine.go", "metrics.Compact.NumInProgress > 0 && hasBacklog", "hasBacklog || levelZero.Sublevels >= overloadSublevelCount")),
 	newMutation("The engine refuses ascending keys during every compaction", inPackage("storage/engine/pebbleengine", "TestOnlyABacklogOfCompactionsIsAnOverload"),

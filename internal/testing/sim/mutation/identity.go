@@ -2,12 +2,12 @@ package mutation
 
 // identityMutations removes what keeps a node ID to one process, and a node to one cluster.
 var identityMutations = []Mutation{
-	newMutation("The report of a diverged copy outlasts an answer of the node", inPackage("cluster/system", "TestDivergenceReportEndsWhenTheNodeAnswers"),
-		newEdit("cluster/system/member.go", "from == m.divergedNode", "false")),
-	newMutation("A running node stays replaced by a join at its address", inPackage("cluster/system", "TestJoinAtTheAddressOfARunningNodeDoesNotReplaceIt"),
-		newEdit("cluster/system/leader_liveness.go", "max(r.heartbeat.heldEpoch, node.returnEpoch)", "r.heartbeat.heldEpoch")),
-	newMutation("A learner that is removed before its snapshot stays", inPackage("cluster/system", "TestLearnerThatIsRemovedBeforeItsSnapshotLeaves"),
-		newEdit("cluster/system/member.go", "m.replica.isAbandoned(now)", "false")),
+	newMutation("The report of a diverged copy outlasts an answer of the node", inPackage("cluster/system/member", "TestDivergenceReportEndsWhenTheNodeAnswers"),
+		newEdit("cluster/system/olddisk/guard.go", "from == g.divergedNode", "false")),
+	newMutation("A running node stays replaced by a join at its address", inPackage("cluster/system/member", "TestJoinAtTheAddressOfARunningNodeDoesNotReplaceIt"),
+		newEdit("cluster/system/leader/liveness.go", "max(r.Heartbeat.HeldEpoch, node.ReturnEpoch)", "r.Heartbeat.HeldEpoch")),
+	newMutation("A learner that is removed before its snapshot stays", inPackage("cluster/system/member", "TestLearnerThatIsRemovedBeforeItsSnapshotLeaves"),
+		newEdit("cluster/system/member/member.go", "m.replica.isAbandoned(now)", "false")),
 	newMutation("A second process of a node takes its connections", inPackage("net/transport", "TestSecondProcessOfANodeIsRefused"),
 		newEdit("net/transport/peer_process.go", "found != 0 && found != h.processID", "found != 0 && false")),
 	newMutation("A copy starts while its node runs", inPackage("server", "TestCopiesOfRunningNodesExit"),

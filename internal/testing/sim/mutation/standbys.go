@@ -26,7 +26,7 @@ var standbyMutations = []Mutation{
 	newMutation("Standbys add peers beyond the limit", inPackage("cluster/placement", "TestStandbysFollowChangesOfTheNodes"),
 		newEdit("cluster/placement/retire.go", "group.isRetiring = true", "group.isRetiring = false")),
 	newMutation("Standbys are set before their cluster version", inPackage("testing/sim", "TestStandbysNeedTheirClusterVersion"),
-		newEdit("cluster/system/settings.go", "!m.IsVersionActive(definition.MinVersion)", "false")),
+		newEdit("cluster/system/member/settings.go", "!m.IsVersionActive(definition.MinVersion)", "false")),
 	newMutation("A hot spot moves replicas at once", inPackage("cluster/placement", "TestMovingHotSpotMovesNoReplica"),
 		newEdit("cluster/placement/usage.go", "minHotRounds: 2", "minHotRounds: 1")),
 	newMutation("Hot replicas add peers beyond the limit", inPackage("cluster/placement", "TestHotIntervalSpreadsWithinThePeerLimit"),

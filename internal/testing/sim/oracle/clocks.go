@@ -8,7 +8,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/cluster/system"
+	"github.com/tidemark-db/tidemark/internal/cluster/system/agent"
 )
 
 // ClockConfig holds the assumptions of staleness.
@@ -146,7 +146,7 @@ func (c *ClockChecker) ObserveSystemEntry(term meta.Term) {
 }
 
 // ObserveAnswer checks an answer that the process sends as leader. destination is nil if that node is down.
-func (c *ClockChecker) ObserveAnswer(answer system.TimeAnswer, destination *ClockChecker) {
+func (c *ClockChecker) ObserveAnswer(answer agent.TimeAnswer, destination *ClockChecker) {
 	sent := sentSample{Sample: answer.Sample}
 	if answer.Term >= c.model.term {
 		c.recordAnswer(answer)
@@ -160,7 +160,7 @@ func (c *ClockChecker) ObserveAnswer(answer system.TimeAnswer, destination *Cloc
 	destination.pending = append(destination.pending, sent)
 }
 
-func (c *ClockChecker) recordAnswer(answer system.TimeAnswer) {
+func (c *ClockChecker) recordAnswer(answer agent.TimeAnswer) {
 	m, now := c.model, c.model.getNow()
 	offset := m.getOffset(answer.Time)
 	fall := max(m.offset-offset, 0)

@@ -6,7 +6,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/cluster/system"
+	"github.com/tidemark-db/tidemark/internal/cluster/system/agent"
 )
 
 func TestClockThatMayLagTakesAnOvertakenSample(t *testing.T) {
@@ -18,7 +18,7 @@ func TestClockThatMayLagTakesAnOvertakenSample(t *testing.T) {
 		leader, follower := model.NewProcessChecker("leader", getZero), model.NewProcessChecker("follower", getZero)
 		sendSample := func() hlc.Reading {
 			reading := hlc.Reading{Time: origin.Add(now), StepID: 1, Expiration: origin.Add(now + model.TTL)}
-			leader.ObserveAnswer(system.TimeAnswer{Sample: hlc.Sample{Reading: reading, SentAt: hlc.Instant(now)}, Expiration: reading.Expiration}, follower)
+			leader.ObserveAnswer(agent.TimeAnswer{Sample: hlc.Sample{Reading: reading, SentAt: hlc.Instant(now)}, Expiration: reading.Expiration}, follower)
 			return reading
 		}
 		overtaken := sendSample()
@@ -55,9 +55,9 @@ func TestLeaderMaySetTheTimeBackOnlyByItsLagAtTheStartOfItsTerm(t *testing.T) {
 		model := NewClockModel(ClockConfig{Origin: origin, TTL: 3 * time.Second}, func() time.Duration { return now })
 		getZero := func() time.Duration { return 0 }
 		predecessor, successor := model.NewProcessChecker("predecessor", getZero), model.NewProcessChecker("successor", getZero)
-		newAnswer := func(term meta.Term, fall time.Duration) system.TimeAnswer {
+		newAnswer := func(term meta.Term, fall time.Duration) agent.TimeAnswer {
 			reading := hlc.Reading{Time: origin.Add(now - fall), StepID: 1, Expiration: origin.Add(now + model.TTL)}
-			return system.TimeAnswer{Sample: hlc.Sample{Reading: reading, SentAt: hlc.Instant(now)}, Term: term, Expiration: reading.Expiration}
+			return agent.TimeAnswer{Sample: hlc.Sample{Reading: reading, SentAt: hlc.Instant(now)}, Term: term, Expiration: reading.Expiration}
 		}
 		successor.ObserveSkew(-lag, 0)
 		now += time.Second

@@ -1,0 +1,54 @@
+package leader
+
+import (
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/system/protocol"
+	"github.com/tidemark-db/tidemark/internal/cluster/system/state"
+)
+
+// An epoch is awaited while another node has taken over one of its leases, and lacks its maximum closed timestamp.
+// It is then not extended after a late heartbeat, and ends meta.MaxEpochEndLead sooner (journal/late-leaseholders.md).
+
+// maxAwaitedHeartbeatDelay is the longest delay, in either direction, with which a heartbeat extends an awaited epoch.
+const maxAwaitedHeartbeatDelay = 750 * time.Millisecond
+
+func (l *Leader) isEpochAwaited(node *state.Node, now hlc.Instant) bool {
+	session := l.getSession(node.ID)
+	return node.Liveness.IsLive && session.awaitedEpoch == node.Liveness.Epoch && now < session.awaitedUntil
+}
+
+// answerLag is an expiration that a node's heartbeats have not known since missingSince.
+type answerLag struct {
+	expiration   hlc.Timestamp
+	missingSince hlc.Instant
+}
+
+// measureDelay returns a lower bound of the delay toward the node, whose heartbeat knows the expiration known.
+func (a *answerLag) measureDelay(granted, known hlc.Timestamp, now hlc.Instant) time.Duration {
+	if known == 0 || known >= a.expiration {
+		*a = answerLag{expiration: granted, missingSince: now}
+	}
+	return now.Sub(a.missingSince)
+}
+
+// isHeartbeatTooLate runs for every heartbeat. It compares two copies of the cluster time. Their error can cost an epoch, but no guarantee.
+func (l *Leader) isHeartbeatTooLate(node *state.Node, r *protocol.Request, now hlc.Instant) bool {
+	reading := l.deps.Clock.GetReading(now)
+	isComparable := reading.IsTrusted() && r.Clocks.Expiration != 0 && r.Clocks.StepID == reading.StepID
+	delay := max(reading.Time.Sub(r.Clocks.Time), l.getSession(node.ID).answerLag.measureDelay(node.Liveness.Expiration, r.Clocks.Expiration, now))
+	return l.isEpochAwaited(node, now) && isComparable && delay > maxAwaitedHeartbeatDelay
+}
+
+// getEpochEnd returns when the node's epoch ends without a further heartbeat. The commit and the announcement of an early end,
+// and the successors' first entries, then overlap with the time until its expiration, before which no write is acknowledged.
+func (l *Leader) getEpochEnd(node *state.Node, now hlc.Instant) hlc.Instant {
+	end := l.getSession(node.ID).renewedAt.Add(l.config.LivenessTTL)
+	if l.isEpochAwaited(node, now) && l.config.Versions.IsActive(clusterversion.EarlyEpochEnd) {
+		return end.Add(-meta.MaxEpochEndLead)
+	}
+	return end
+}
