@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/settings"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
@@ -78,6 +79,8 @@ type Config struct {
 	OnListening func(address, httpAddress string)
 	// markerDirectory, if not empty, replaces the directory of the boot markers, so that a test can simulate a reboot.
 	markerDirectory string
+	// oldestVersion, if not zero, replaces clusterversion.Oldest, so that a test can write the data of an earlier release.
+	oldestVersion clusterversion.Version
 	// descriptorCount, if not zero, replaces RLIMIT_NOFILE for one of several nodes in a process.
 	descriptorCount int
 	// readMemoryLimit, if not nil, replaces memorylimit.ReadBytes.

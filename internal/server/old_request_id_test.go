@@ -26,7 +26,7 @@ import (
 // With an empty system log, a recovery takes the version from the identity file.
 func (n *testNode) restartAtClusterVersion(version clusterversion.Version) {
 	stopNodes(n)
-	n.config.DataDirectory = n.copyFiles()
+	n.config.DataDirectory, n.config.oldestVersion = n.copyFiles(), version
 	systemLogPath := filepath.Join(n.config.DataDirectory, "store", "system-log")
 	testkit.RequireNoError(n.t, os.RemoveAll(systemLogPath))
 	emptyLog, synced := requireValue(raftlog.Open(vfs.Default, systemLogPath)), make(chan error, 1)

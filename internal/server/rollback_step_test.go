@@ -104,9 +104,10 @@ func startNodeBeforeFinalize(t *testing.T) *testNode {
 	return n
 }
 
+// rebootTwiceOn converts a snapshot below clusterversion.Oldest, as a release binary does.
 func (n *testNode) rebootTwiceOn(snapshot string) {
 	stopNodes(n)
-	n.config.DataDirectory = snapshot
+	n.config.DataDirectory, n.config.oldestVersion = snapshot, 0
 	rebootStoppedNodes(n)
 	stopNodes(n)
 	rebootStoppedNodes(n)

@@ -71,7 +71,8 @@ const (
 	ConfirmedClockSteps Version = 9
 
 	// Oldest is the lowest version that this binary can write. It is at most the Latest of the previous release.
-	Oldest = First
+	// A node opens the data of a lower version too, but not beside a node that still uses that version.
+	Oldest Version = 8
 	// latestReleased is the highest version in this table.
 	latestReleased Version = 9
 )

@@ -117,7 +117,7 @@ func (s *Service) requestJoinFromContacts(ctx context.Context, isCompatible map[
 				failures = append(failures, err)
 				continue
 			}
-			if err := s.checkVersions(address, probed.GetVersions()); err != nil {
+			if err := s.checkProbedVersions(address, probed); err != nil {
 				failures = append(failures, s.recordRefusal(err))
 				continue
 			}

@@ -24,8 +24,21 @@ func (s *Service) checkVersions(address string, versions *tidemarkv1.VersionRang
 	return nil
 }
 
-// WaitForCompatiblePeers returns once no seed and no member of the system group runs an incompatible release.
-// Until then, the caller leaves the data directory as that release wrote it.
+// checkProbedVersions also refuses a node of a cluster whose active version is below clusterversion.Oldest. This node's
+// first message would activate that version there, without the checks of a finalization and with no way back.
+func (s *Service) checkProbedVersions(address string, probed *tidemarkv1.ProbeResponse) error {
+	remote := clusterversion.FromProto(probed.GetVersions())
+	if probed.GetClusterId() != "" && remote.Max >= clusterversion.First && remote.Min < clusterversion.Oldest {
+		return meta.NewError(meta.CodeConditionFailed,
+			"version mismatch: cluster version %d is active on the node at %s, and the node at %s needs at least %d; "+
+				`run all nodes on release 0.6 and run "tidemark upgrade finalize", or stop all nodes and start them with the newer release`,
+			remote.Min, address, s.config.Self.Address, clusterversion.Oldest)
+	}
+	return s.checkVersions(address, probed.GetVersions())
+}
+
+// WaitForCompatiblePeers returns once no seed and no member of the system group uses a version below clusterversion.Oldest.
+// Until then, the caller leaves the data directory as the earlier release wrote it.
 func (s *Service) WaitForCompatiblePeers(ctx context.Context) error {
 	defer s.waitReason.Store(nil)
 	addresses := slices.Concat(s.listSeeds(), listMemberAddresses(s.config.StoredView))
@@ -49,7 +62,7 @@ func (s *Service) findIncompatiblePeer(ctx context.Context, addresses []string) 
 	responses, _ := callAddresses(ctx, s, addresses, tidemarkv1.ClusterClient.Probe, &tidemarkv1.ProbeRequest{})
 	for _, address := range slices.Sorted(maps.Keys(responses)) {
 		response := responses[address]
-		if err := s.checkVersions(address, response.GetVersions()); err != nil && response.GetClusterId() == s.config.ClusterID {
+		if err := s.checkProbedVersions(address, response); err != nil && response.GetClusterId() == s.config.ClusterID {
 			return err
 		}
 	}

@@ -62,7 +62,8 @@ func newPair(t *testing.T, versionCount int, bytesPerSecond, memoryBytes int64) 
 	environment := Environment{GetTime: func() hlc.Instant { return p.now }, Send: p.sendPayload, RunInBackground: func(_ string, work func() error, finish func()) {
 		p.tasks = append(p.tasks, func() { testkit.RequireNoError(t, work()); finish() })
 	}}
-	p.sender = Sender{Environment: environment, Source: p, MaxChunkBytes: 1 << 20, ClusterVersions: clusterversion.NewVolatileTracker()}
+	versions := clusterversion.NewTracker(clusterversion.Range{Min: clusterversion.First, Max: clusterversion.Latest}, func(clusterversion.Version) error { return nil })
+	p.sender = Sender{Environment: environment, Source: p, MaxChunkBytes: 1 << 20, ClusterVersions: versions}
 	p.receiver = Receiver{Environment: environment, Destination: p, Versions: openHistory(t), MemoryBytes: memoryBytes, Logger: slog.New(slog.DiscardHandler)}
 	p.sender.Throttle, p.receiver.Throttle = &Throttle{MinBytesPerSecond: 32 << 20}, &Throttle{}
 	return p

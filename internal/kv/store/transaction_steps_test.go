@@ -11,7 +11,8 @@ import (
 // A replica of the previous release would apply a split between the anchor and its key.
 func TestShortAnchorNeedsItsClusterVersion(t *testing.T) {
 	s := openFollowerStore(t)
-	s.deps.Versions = clusterversion.NewVolatileTracker()
+	s.deps.Versions = clusterversion.NewTracker(
+		clusterversion.Range{Min: clusterversion.ShortAnchors - 1, Max: clusterversion.Latest}, func(clusterversion.Version) error { return nil })
 	request := &meta.StepRequest{
 		Header: meta.Write{Key: []byte("a")},
 		Step:   meta.Step{Kind: meta.StepPrepare, Part: meta.Transaction{Writes: []meta.Mutation{{Key: []byte("ab")}}}},

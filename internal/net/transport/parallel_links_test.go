@@ -21,8 +21,8 @@ func TestOnlyLargeSnapshotMessagesOverflowIntoParallelLinks(t *testing.T) {
 		{clusterversion.ParallelSnapshotLinks, meta.ChannelSystemCopy, meta.MinParallelBytes, 1},
 		{clusterversion.First, meta.ChannelSnapshot, meta.MinParallelBytes, 1},
 	} {
-		sender, recipient := startNode(t, 1, func(c *Config) { c.BacklogBytes = 64 << 20 }), newNode(t, 2)
-		testkit.RequireNoError(t, sender.config.Versions.Activate(test.version))
+		versions := clusterversion.NewTracker(clusterversion.Range{Min: test.version, Max: clusterversion.Latest}, nil)
+		sender, recipient := startNode(t, 1, func(c *Config) { c.BacklogBytes, c.Versions = 64<<20, versions }), newNode(t, 2)
 		channels := make(chan meta.Channel, messageCount)
 		recipient.SetReceiver(test.channel, Receiver{func(_ meta.NodeID, channel meta.Channel, _ []byte) { channels <- channel }, inlineExecutor{}})
 		sender.addPeer(recipient)

@@ -109,8 +109,8 @@ func TestInterruptedJoinStartsOverWithSameStoreID(t *testing.T) {
 	}
 }
 
-func TestOnlyConvertRaisesFormatVersions2To5(t *testing.T) {
-	for _, formerVersion := range []clusterversion.Version{2, 3, 4, 5} {
+func TestOnlyConvertRaisesFormatVersions2To7(t *testing.T) {
+	for _, formerVersion := range []clusterversion.Version{2, 3, 4, 5, 6, 7} {
 		path := createJoinedDirectory(t)
 		expected, _, err := readIdentity(path + "/identity")
 		requireSuccess(t, err)
@@ -118,13 +118,18 @@ func TestOnlyConvertRaisesFormatVersions2To5(t *testing.T) {
 		requireSuccess(t, err, writeChecksummed(path+"/identity", content))
 		directory := openDirectory(t, path)
 		requireSuccess(t, directory.WritePlan([]byte("staged")))
-		convertErr := directory.Convert()
-		if _, version, _ := readIdentity(path + "/identity"); convertErr == nil || version != formerVersion {
-			t.Errorf("Convert returned %v and left version %d with a staged plan, expected an error and %d", convertErr, version, formerVersion)
+		if formerVersion < clusterversion.First {
+			convertErr := directory.Convert()
+			if _, version, _ := readIdentity(path + "/identity"); convertErr == nil || version != formerVersion {
+				t.Errorf("Convert returned %v and left version %d with a staged plan, expected an error and %d", convertErr, version, formerVersion)
+			}
+			requireSuccess(t, directory.RemovePlan())
+		} else if version := directory.GetVersion(); version != formerVersion {
+			t.Errorf("the version before Convert is %d, expected %d", version, formerVersion)
 		}
-		requireSuccess(t, directory.RemovePlan(), directory.Convert(), directory.Close())
-		if actual, version, err := readIdentity(path + "/identity"); err != nil || version != 6 || !reflect.DeepEqual(actual, expected) {
-			t.Errorf("the identity is %+v in version %d, with error %v; expected %+v in version 6", actual, version, err, expected)
+		requireSuccess(t, directory.Convert(), directory.Close())
+		if actual, version, err := readIdentity(path + "/identity"); err != nil || version != 8 || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("the identity is %+v in version %d, with error %v; expected %+v in version 8", actual, version, err, expected)
 		}
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 )
 
-// GetVersion returns the version in the identity file. Below clusterversion.First, the directory needs Convert.
+// GetVersion returns the version in the identity file. Below clusterversion.Oldest, the directory needs Convert.
 func (d *Directory) GetVersion() clusterversion.Version {
 	d.identityMutex.Lock()
 	defer d.identityMutex.Unlock()
@@ -29,14 +29,14 @@ func (d *Directory) RaiseVersion(version clusterversion.Version) error {
 	return err
 }
 
-// Convert takes over the directory of a release before clusterversion.First, which refuses it from then on.
-// It precedes every write that such a release would misread.
+// Convert raises a directory to clusterversion.Oldest, so that the releases without that version refuse it from then on.
+// It precedes every write that they would misread. Recovery plans are readable from clusterversion.First on.
 func (d *Directory) Convert() error {
 	if plan, err := d.ReadPlan(); err != nil {
 		return err
-	} else if plan != nil {
+	} else if plan != nil && d.GetVersion() < clusterversion.First {
 		return errors.New(`the previous release has not finished "tidemark recover" on this data directory; ` +
 			"nothing has changed, so finish it with that release, and upgrade afterwards")
 	}
-	return d.RaiseVersion(clusterversion.First)
+	return d.RaiseVersion(clusterversion.Oldest)
 }

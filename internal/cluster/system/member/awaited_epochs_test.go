@@ -37,14 +37,6 @@ func TestAwaitedEpochEndsBeforeItsTTL(t *testing.T) {
 	}
 }
 
-// The checker fails the test if the epoch ends while the target is live.
-func TestAwaitedEpochKeepsItsTTLInAnOlderClusterVersion(t *testing.T) {
-	c := startTestCluster(t, 9, 10, nil)
-	requester, target := c.listNonMembers()[0], c.listNonMembers()[1]
-	c.isBlocked = func(from, _ meta.NodeID) bool { return from == target.id }
-	requireEqual(t, "whether the epoch has ended", c.awaitEpoch(requester, target, 4*time.Second), true)
-}
-
 func TestDelayedHeartbeatsExtendOnlyAnEpochThatIsNotAwaited(t *testing.T) {
 	for _, delayedChannel := range []meta.Channel{meta.ChannelSystemRequest, meta.ChannelSystemReply} {
 		c := startTestCluster(t, 9, 10, nil)

@@ -5,16 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 )
 
-func activateStoredIncarnations(config *system.Config) {
-	_ = config.Versions.Activate(clusterversion.StoredIncarnations)
-}
-
 func TestDiskThatLacksTheLastProcessIsRefusedDespiteItsCounter(t *testing.T) {
-	c := startTestCluster(t, 4, 10, activateStoredIncarnations)
+	c := startTestCluster(t, 4, 10, nil)
 	node := c.listNonMembers()[0]
 	abandoned := node.copyDisk()
 	node.restartProcess()
@@ -26,7 +21,7 @@ func TestDiskThatLacksTheLastProcessIsRefusedDespiteItsCounter(t *testing.T) {
 }
 
 func TestDiskIsAcceptedAfterManyProcessesWithoutAHeartbeat(t *testing.T) {
-	c := startTestCluster(t, 4, 10, activateStoredIncarnations)
+	c := startTestCluster(t, 4, 10, nil)
 	node := c.listNonMembers()[0]
 	const restartCount = 32 // twice the number of incarnations that a disk stores
 	for range restartCount {
@@ -38,10 +33,4 @@ func TestDiskIsAcceptedAfterManyProcessesWithoutAHeartbeat(t *testing.T) {
 		}
 	}
 	c.waitUntilHealthy()
-}
-
-func TestDiskStoresNoIncarnationThatThePreviousReleaseCannotRead(t *testing.T) {
-	for _, node := range startTestCluster(t, 3, 10, nil).nodes {
-		requireEqual(t, "the number of stored incarnations", len(node.disk.incarnations), 0)
-	}
 }
