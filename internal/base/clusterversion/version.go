@@ -19,8 +19,6 @@ const (
 	FlushToBase Version = 7
 	// ParallelSnapshotLinks lets the chunks of a snapshot take several connections, and so arrive out of order.
 	ParallelSnapshotLinks Version = 7
-	// EarlyEpochEnd lets the system group end an epoch meta.MaxEpochEndLead before its TTL.
-	EarlyEpochEnd Version = 7
 	// PriorityEnvelopes lets a store send envelopes on the channel of its closed timestamps.
 	PriorityEnvelopes Version = 7
 	// PipelineLiveness lets a node answer get_topology on KV.Pipeline, and report the progress of large transfers.
@@ -31,26 +29,16 @@ const (
 	RecordedConflictKeys Version = 8
 	// RecordedAbsentSums lets the result of a request ID state that its write was no increment.
 	RecordedAbsentSums Version = 8
-	// StoredIncarnations lets a store log the incarnations of its node's last processes.
-	StoredIncarnations Version = 8
 	// ShortAnchors lets a part of a transaction be located by a prefix of its key, from which no split separates it.
 	ShortAnchors Version = 8
 	// CursorTimeMarks lets a node end the cursors of scans and watches with an hlc.HistoryMark.
 	CursorTimeMarks Version = 8
 	// RecordedRestarts lets the system group record the restarts of the cluster time, and a pong report that.
 	RecordedRestarts Version = 8
-	// LastingStepHolds lets the hold of a step of the cluster time last for the rows that outlive the step.
-	LastingStepHolds Version = 8
 	// UnmarkedCommitBounds lets the transactions of a range store which commits an earlier release may have divided by a split.
 	UnmarkedCommitBounds Version = 8
 	// HoldOwners lets a node rely on the name that starts the label of each hold of a reader or writer.
 	HoldOwners Version = 8
-	// ReservedHolds lets a caller with few holds exceed the limit of all holds.
-	ReservedHolds Version = 8
-	// FinishedReverts lets the system group record when a finished revert had begun.
-	FinishedReverts Version = 8
-	// InheritedUncertainty lets the answer to a heartbeat carry the uncertainty of the system leader's time.
-	InheritedUncertainty Version = 8
 	// PeerCredits lets a store grant its peers credit for log entries, and keep within theirs.
 	PeerCredits Version = 9
 	// ReadOperations lets a client send the deadline of a large read, and cancel it.

@@ -67,7 +67,6 @@ type Command struct {
 	LastBackup   hlc.Timestamp
 	BeginRestore Restore
 	EndRestoreID uint64
-	// FinishRevert needs clusterversion.FinishedReverts.
 	FinishRevert Revert
 }
 

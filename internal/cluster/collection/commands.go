@@ -48,7 +48,7 @@ type CreateHold struct {
 	Timestamp     hlc.Timestamp
 	Label         string
 	AllowsPartial bool
-	// CanUseReserve needs clusterversion.ReservedHolds.
+	// CanUseReserve is false only in logs before cluster version 8.
 	CanUseReserve bool
 }
 

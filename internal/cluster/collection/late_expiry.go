@@ -7,7 +7,7 @@ import (
 )
 
 // ExtendStepHold covers a row that a node reports only after the step from From to To, because a crash, a pause or a partition has preceded its next heartbeat.
-// It needs clusterversion.LastingStepHolds, and follows an ObserveTime of that step.
+// It follows an ObserveTime of that step.
 type ExtendStepHold struct {
 	// From is above every write before the step. LastExpiry is the highest expiry that the node had then.
 	From, To, LastExpiry hlc.Timestamp

@@ -39,7 +39,7 @@ type timeRecord struct {
 	// lastStepFrom is the start of the last of several such steps, or zero. A read at stepFrom lacks the rows from between them.
 	lastStepFrom hlc.Timestamp
 	// stepSum adds up the steps that only the retention covers, for the rows that expire through stepSumExpiry.
-	// That is zero while the sum is unknown: before clusterversion.LastingStepHolds, and after a recovery.
+	// That is zero while the sum is unknown: before cluster version 8, and after a recovery.
 	stepSum       time.Duration
 	stepSumExpiry hlc.Timestamp
 }
@@ -48,7 +48,7 @@ type timeRecord struct {
 type ObserveTime struct {
 	// Time is the cluster time, which has been continuous since StepStart. LastExpiry is the highest of the meta.CollectionReport so far.
 	Time, StepStart, LastExpiry hlc.Timestamp
-	// Retention is the cluster's setting, or zero before clusterversion.LastingStepHolds.
+	// Retention is the cluster's setting, or zero in logs before cluster version 8.
 	Retention time.Duration
 }
 

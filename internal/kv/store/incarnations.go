@@ -6,7 +6,6 @@ import "github.com/tidemark-db/tidemark/internal/kv/nodelog"
 func (s *Store) GetIncarnations() []uint64 { return s.log.incarnations }
 
 // SaveIncarnations takes ownership of the identifiers of the processes that have run on this disk. They are durable after the next sync.
-// The caller has checked that clusterversion.StoredIncarnations is active.
 func (s *Store) SaveIncarnations(incarnations []uint64) {
 	s.log.incarnations = incarnations
 	s.log.logIncarnations()

@@ -306,7 +306,6 @@ func (a *Agent) handleOutcome(r *protocol.Reply) {
 		a.time.HandleSample(r.Time)
 		a.holder.Acknowledge(r.Record)
 		a.store.SaveAcknowledgedCounter(r.Record.Counter)
-		a.saveIncarnations(r.Record.Incarnation) // The cluster version may have become active since the disk query.
 		a.permittedThreshold = r.PermittedThreshold
 		a.validUntil.Store(int64(a.GetLiveness().ValidUntil))
 	case protocol.OutcomeDiskAccepted, protocol.OutcomeStaleDisk, protocol.OutcomeForeignDisk:

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/cluster/liveness"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/cluster/system/protocol"
@@ -44,11 +43,9 @@ func (a *Agent) isUnknownIncarnation(recorded liveness.Incarnation) bool {
 }
 
 // saveIncarnations stores the recorded incarnation, which may be zero, and that of this process. The sync of the next heartbeat makes them durable.
-// It waits for the cluster version, because a process of an earlier release would not add its own.
 func (a *Agent) saveIncarnations(recorded liveness.Incarnation) {
 	stored, added := a.store.GetIncarnations(), slices.Compact([]uint64{uint64(recorded), uint64(a.incarnation)})
-	isSaved := slices.Contains(stored, uint64(recorded)) && slices.Contains(stored, uint64(a.incarnation))
-	if isSaved || !a.config.Versions.IsActive(clusterversion.StoredIncarnations) {
+	if slices.Contains(stored, uint64(recorded)) && slices.Contains(stored, uint64(a.incarnation)) {
 		return
 	}
 	older := slices.DeleteFunc(slices.Clone(stored), func(incarnation uint64) bool { return slices.Contains(added, incarnation) })

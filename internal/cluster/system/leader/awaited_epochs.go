@@ -3,7 +3,6 @@ package leader
 import (
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/system/protocol"
@@ -47,7 +46,7 @@ func (l *Leader) isHeartbeatTooLate(node *state.Node, r *protocol.Request, now h
 // and the successors' first entries, then overlap with the time until its expiration, before which no write is acknowledged.
 func (l *Leader) getEpochEnd(node *state.Node, now hlc.Instant) hlc.Instant {
 	end := l.getSession(node.ID).renewedAt.Add(l.config.LivenessTTL)
-	if l.isEpochAwaited(node, now) && l.config.Versions.IsActive(clusterversion.EarlyEpochEnd) {
+	if l.isEpochAwaited(node, now) {
 		return end.Add(-meta.MaxEpochEndLead)
 	}
 	return end

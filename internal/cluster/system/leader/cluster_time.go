@@ -31,6 +31,7 @@ func (l *Leader) updateClusterTime(now hlc.Instant) {
 }
 
 // enqueueRestart follows a heartbeat, whose entry it shares. So the restart is recorded before any node serves in it.
+// Only the tests of rollbacks to the disks of release 0.5 run without clusterversion.RecordedRestarts.
 func (l *Leader) enqueueRestart() {
 	restart := l.timekeeper.GetReading(0, l.deps.Time.ReadMonotonic()).GetRestart()
 	if restart.StepID > l.state.Restarts.GetLast().StepID && l.config.Versions.IsActive(clusterversion.RecordedRestarts) {

@@ -44,12 +44,9 @@ func (l *Leader) addCollectionReport(node *state.Node, report meta.CollectionRep
 func (l *Leader) enqueueCollectionBound() {
 	if l.pendingRaise != nil {
 		reading := l.timekeeper.GetReading(0, l.deps.Time.ReadMonotonic())
-		observation := collection.ObserveTime{Time: reading.Time, LastExpiry: l.lastExpiry}
+		observation := collection.ObserveTime{Time: reading.Time, LastExpiry: l.lastExpiry, Retention: l.state.GetSettings()[settings.Retention]}
 		if l.addsStepHolds() {
 			observation.StepStart = hlc.Timestamp(reading.StepID)
-		}
-		if l.config.Versions.IsActive(clusterversion.LastingStepHolds) {
-			observation.Retention = l.state.GetSettings()[settings.Retention]
 		}
 		l.proposals.enqueueCommand(l.createCollectionCommand(observation), func(error) {})
 		l.proposals.enqueueCommand(l.createCollectionCommand(*l.pendingRaise), func(error) {})
@@ -66,7 +63,7 @@ func (l *Leader) addsStepHolds() bool {
 // A process that has survived the step can also report later rows, which only prolong the hold.
 func (l *Leader) enqueueStepHoldExtension(received *receivedHeartbeat) {
 	node, retention := l.state.GetNode(received.command.NodeID), l.state.GetSettings()[settings.Retention]
-	if node.CheckRevocation() != nil || retention == 0 || !l.config.Versions.IsActive(clusterversion.LastingStepHolds) || !l.addsStepHolds() {
+	if node.CheckRevocation() != nil || retention == 0 || !l.addsStepHolds() {
 		return
 	}
 	reading, expiration := l.timekeeper.GetReading(0, l.deps.Time.ReadMonotonic()), max(node.Liveness.Expiration, node.Liveness.EndedExpiration)

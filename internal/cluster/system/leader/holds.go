@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/cluster/collection"
 )
 
@@ -16,7 +15,7 @@ func (l *Leader) CreateHold(request collection.CreateHold, done func(collection.
 		l.changeHold(id, collection.RenewHold{ID: id, TTL: collection.InitialHoldTTL}, done)
 		return
 	}
-	request.CanUseReserve = l.config.Versions.IsActive(clusterversion.ReservedHolds)
+	request.CanUseReserve = true
 	request.ID = collection.HoldID(collection.MinClientHoldID + l.deps.Random.Uint64N(collection.MaxHoldID-collection.MinClientHoldID))
 	l.changeHold(request.ID, request, done)
 }

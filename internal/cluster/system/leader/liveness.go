@@ -3,7 +3,6 @@ package leader
 import (
 	"errors"
 
-	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
@@ -121,9 +120,7 @@ func (l *Leader) answerHeartbeat(received *receivedHeartbeat, outcome protocol.H
 		now := l.deps.Time.ReadMonotonic()
 		answer.Time = hlc.Sample{Reading: l.timekeeper.GetReading(node.Liveness.Expiration, now), SentAt: received.sentAt, Held: now.Sub(received.receivedAt)}
 		answer.Time.PendingStep = l.state.ClockStep.GetPendingStep()
-		if l.config.Versions.IsActive(clusterversion.InheritedUncertainty) {
-			answer.Time.Uncertainty = l.timekeeper.GetUncertainty(answer.Time.Held)
-		}
+		answer.Time.Uncertainty = l.timekeeper.GetUncertainty(answer.Time.Held)
 	}
 	l.sendReply(received.from, &answer, received.viewVersion)
 	l.getSession(node.ID).sentVersion = l.state.ViewVersion

@@ -4,9 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/cluster/system/agent"
 )
 
@@ -27,7 +25,7 @@ func TestPromptHeartbeatsExtendAnAwaitedEpoch(t *testing.T) {
 
 // The checker fails the test if the epoch ends while it is guaranteed to the target.
 func TestAwaitedEpochEndsBeforeItsTTL(t *testing.T) {
-	c := startTestCluster(t, 9, 10, func(config *system.Config) { _ = config.Versions.Activate(clusterversion.EarlyEpochEnd) })
+	c := startTestCluster(t, 9, 10, nil)
 	requester, target := c.listNonMembers()[0], c.listNonMembers()[1]
 	c.isBlocked = func(from, _ meta.NodeID) bool { return from == target.id }
 	for !c.awaitEpoch(requester, target, 100*time.Millisecond) {

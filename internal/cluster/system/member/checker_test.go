@@ -5,7 +5,6 @@ import (
 	"hash/crc32"
 	"testing"
 
-	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
@@ -69,11 +68,7 @@ func (k *checker) checkProcess(p *testProcess) {
 	}
 }
 
-// reliesOnEpoch allows for an older release, which relies on the whole validity, until clusterversion.EarlyEpochEnd is active.
 func (p *testProcess) reliesOnEpoch() bool {
-	if !p.member.config.Versions.IsActive(clusterversion.EarlyEpochEnd) {
-		return p.agent.IsLive()
-	}
 	return p.agent.GetLiveness().IsGuaranteed(p.node.ReadMonotonic())
 }
 

@@ -1,7 +1,6 @@
 package member
 
 import (
-	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/backupstate"
@@ -16,9 +15,6 @@ func (m *Member) UpdateBackupState(command backupstate.Command, done func(backup
 	if err := command.CheckArguments(); err != nil {
 		done(backupstate.State{}, err)
 		return
-	}
-	if !m.config.Versions.IsActive(clusterversion.FinishedReverts) {
-		command.FinishRevert = backupstate.Revert{}
 	}
 	m.proposeCommand(state.BackupCommand{Command: command}, func(s *state.State, err error) {
 		if err != nil {

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/collection"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
@@ -18,7 +17,7 @@ import (
 func missTwoSteps(t *testing.T) []collection.Hold {
 	t.Helper()
 	c := startTestCluster(t, 7, 1, func(config *system.Config) {
-		config.Versions = clusterversion.NewTracker(clusterversion.Range{Min: clusterversion.LastingStepHolds, Max: clusterversion.LastingStepHolds}, nil)
+		config.Versions = newStepHoldVersions()
 	})
 	start, late, leader := c.nodes[0].ReadWall(), c.listNonMembers()[0], c.getLeaderNode()
 	reportExpiry := func(ttl time.Duration, nodes ...*testNode) {

@@ -14,11 +14,17 @@ import (
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
+// newStepHoldVersions returns a tracker of the last cluster version in which a step of the cluster time adds a hold.
+func newStepHoldVersions() *clusterversion.Tracker {
+	const version = clusterversion.ConfirmedClockSteps - 1
+	return clusterversion.NewTracker(clusterversion.Range{Min: version, Max: version}, nil)
+}
+
 // rebootWithClocksAhead steps the cluster time by an hour, beside a row that has rowTTL left. It returns the step's hold and the highest earlier expiration.
-func rebootWithClocksAhead(t *testing.T, version clusterversion.Version, rowTTL time.Duration) (collection.Hold, hlc.Timestamp) {
+func rebootWithClocksAhead(t *testing.T, rowTTL time.Duration) (collection.Hold, hlc.Timestamp) {
 	t.Helper()
 	c := startTestCluster(t, 3, 1, func(config *system.Config) {
-		config.Versions = clusterversion.NewTracker(clusterversion.Range{Min: version, Max: version}, nil)
+		config.Versions = newStepHoldVersions()
 	})
 	report := meta.CollectionReport{FlagRetention: 10 * time.Minute}
 	setReports := func() {
@@ -51,23 +57,19 @@ func rebootWithClocksAhead(t *testing.T, version clusterversion.Version, rowTTL 
 }
 
 func TestStepHoldIsAboveEveryEarlierWrite(t *testing.T) {
-	for _, version := range []clusterversion.Version{clusterversion.Oldest, clusterversion.LastingStepHolds} {
-		if hold, expiration := rebootWithClocksAhead(t, version, 30*time.Minute); hold.Timestamp < expiration || hold.Timestamp > expiration.Add(time.Second) {
-			t.Errorf("in version %d, the hold is %v from the highest expiration, expected 0 to 1s", version, hold.Timestamp.Sub(expiration))
-		}
+	if hold, expiration := rebootWithClocksAhead(t, 30*time.Minute); hold.Timestamp < expiration || hold.Timestamp > expiration.Add(time.Second) {
+		t.Errorf("the hold is %v from the highest expiration, expected 0 to 1s", hold.Timestamp.Sub(expiration))
 	}
 }
 
-func TestStepHoldLastsForLaterRowsOnceTheVersionAllowsIt(t *testing.T) {
-	for version, expected := range map[clusterversion.Version]time.Duration{clusterversion.LastingStepHolds - 1: time.Hour, clusterversion.LastingStepHolds: 5 * time.Hour} {
-		hold, _ := rebootWithClocksAhead(t, version, 5*time.Hour)
-		requireEqual(t, "the hold's TTL", hold.TTL.Round(time.Minute), expected)
-	}
+func TestStepHoldLastsForLaterRows(t *testing.T) {
+	hold, _ := rebootWithClocksAhead(t, 5*time.Hour)
+	requireEqual(t, "the hold's TTL", hold.TTL.Round(time.Minute), 5*time.Hour)
 }
 
 func TestStepHoldCoversTheRowsOfANodeThatReturnsLate(t *testing.T) {
 	c := startTestCluster(t, 7, 1, func(config *system.Config) {
-		config.Versions = clusterversion.NewTracker(clusterversion.Range{Min: clusterversion.LastingStepHolds, Max: clusterversion.LastingStepHolds}, nil)
+		config.Versions = newStepHoldVersions()
 	})
 	start, late := c.nodes[0].ReadWall(), c.listNonMembers()[0]
 	reportExpiry := func(node *testNode, ttl time.Duration) {
@@ -110,7 +112,7 @@ func TestStepHoldCoversTheRowsOfANodeThatReturnsLate(t *testing.T) {
 // A row from between the steps has a later expiry, but the hold of the second step lacks the rows that the first has expired.
 func TestStepHoldCoversTheRowsOfANodeThatMissesTwoRestarts(t *testing.T) {
 	c := startTestCluster(t, 7, 1, func(config *system.Config) {
-		config.Versions = clusterversion.NewTracker(clusterversion.Range{Min: clusterversion.LastingStepHolds, Max: clusterversion.LastingStepHolds}, nil)
+		config.Versions = newStepHoldVersions()
 	})
 	start, late := c.nodes[0].ReadWall(), c.listNonMembers()[0]
 	restartNodes := func(nodes []*testNode, clockOffset, ttl time.Duration) {
@@ -140,7 +142,7 @@ func TestStepHoldCoversTheRowsOfANodeThatMissesTwoRestarts(t *testing.T) {
 func stepTimeWithoutNode(t *testing.T, stopNode func(*testCluster, *testNode)) (c *testCluster, late *testNode, start hlc.Timestamp) {
 	t.Helper()
 	c = startTestCluster(t, 7, 1, func(config *system.Config) {
-		config.Versions = clusterversion.NewTracker(clusterversion.Range{Min: clusterversion.LastingStepHolds, Max: clusterversion.LastingStepHolds}, nil)
+		config.Versions = newStepHoldVersions()
 	})
 	start, late = c.nodes[0].ReadWall(), c.listNonMembers()[0]
 	// As in a real cluster, the retention is known before the first row.
@@ -214,7 +216,7 @@ func TestStepHoldCoversTheRowsOfANodeThatMissesAStepToTheWallClocks(t *testing.T
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startTestCluster(t, 7, 1, func(config *system.Config) {
-				config.Versions = clusterversion.NewTracker(clusterversion.Range{Min: clusterversion.LastingStepHolds, Max: clusterversion.LastingStepHolds}, nil)
+				config.Versions = newStepHoldVersions()
 			})
 			start, late := c.nodes[0].ReadWall(), c.listNonMembers()[0]
 			others := slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node == late })
