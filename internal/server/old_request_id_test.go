@@ -33,13 +33,18 @@ func (n *testNode) restartAtClusterVersion(version clusterversion.Version) {
 	testkit.RequireNoError(n.t, emptyLog.Replay(0, func([]byte) error { return nil }))
 	emptyLog.Sync(func(_ meta.DiskCounter, err error) { synced <- err })
 	testkit.RequireNoError(n.t, errors.Join(<-synced, emptyLog.Close()))
+	n.writeFormatVersion(version)
+	n.startNode().waitForHTTP("/readyz", "", "is a copy")
+	recoverCluster(n)
+	waitUntilReady(n)
+}
+
+// writeFormatVersion edits the identity file of a stopped node.
+func (n *testNode) writeFormatVersion(version clusterversion.Version) {
 	path := filepath.Join(n.config.DataDirectory, "identity")
 	_, content, _ := bytes.Cut(requireValue(os.ReadFile(path)), []byte("\n"))
 	content = regexp.MustCompile(`"format_version":\d+`).ReplaceAll(content, fmt.Appendf(nil, `"format_version":%d`, version))
 	testkit.RequireNoError(n.t, os.WriteFile(path, fmt.Appendf(nil, "tidemark crc32 %08x\n%s", crc32.ChecksumIEEE(content), content), 0o600))
-	n.startNode().waitForHTTP("/readyz", "", "is a copy")
-	recoverCluster(n)
-	waitUntilReady(n)
 }
 
 // startNodeWithOldRecords returns a node that records a put or delete exactly as an earlier release records an increment to 0.
