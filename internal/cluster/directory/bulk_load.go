@@ -7,18 +7,18 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
-// MergeAll has the effect of a Merge of each element, and calls onChange with each change. It builds whole pages from
+// UpdateRanges has the effect of an UpdateRange of each element, and calls onChange with each change. It builds whole pages from
 // the new ranges that follow the last entry in key order, as those of a snapshot do.
-func (d *Directory) MergeAll(infos []meta.RangeInfo, onChange func(Change)) {
+func (d *Directory) UpdateRanges(infos []meta.RangeInfo, onChange func(Change)) {
 	for len(infos) > 0 {
-		mergedCount := d.appendPage(infos, onChange)
-		if mergedCount == 0 {
-			if change, isChanged := d.Merge(infos[0]); isChanged {
+		addedCount := d.appendPage(infos, onChange)
+		if addedCount == 0 {
+			if change, isChanged := d.UpdateRange(infos[0]); isChanged {
 				onChange(change)
 			}
-			mergedCount = 1
+			addedCount = 1
 		}
-		infos = infos[mergedCount:]
+		infos = infos[addedCount:]
 	}
 }
 

@@ -42,7 +42,7 @@ func NewCounts() *Counts {
 	}
 }
 
-// ApplyChange accounts for the result of a Merge.
+// ApplyChange accounts for the result of an UpdateRange.
 func (c *Counts) ApplyChange(change Change) {
 	for _, removed := range change.Removed {
 		c.addLease(removed.Leaseholder, -1)
@@ -61,7 +61,7 @@ func (c *Counts) ApplyChange(change Change) {
 	c.addReplicas(change.Current.Descriptor, 1)
 }
 
-// MoveLease accounts for the result of a MergeLease.
+// MoveLease accounts for the result of an UpdateLease.
 func (c *Counts) MoveLease(from, to meta.NodeID) {
 	c.addLease(from, -1)
 	c.addLease(to, 1)

@@ -28,7 +28,7 @@ type Snapshot struct {
 }
 
 // Directory is a modifiable directory. It is not safe for concurrent use.
-// The methods of the embedded Snapshot see every Merge.
+// The methods of the embedded Snapshot see every UpdateRange.
 type Directory struct {
 	Snapshot
 	// pages[i] is the current version of page number i+1.
@@ -42,7 +42,7 @@ type Directory struct {
 	unlistedLeases map[meta.RangeID]LeaseHint
 }
 
-// Change describes the effect of a Merge. Previous.Descriptor is nil for a new range,
+// Change describes the effect of an UpdateRange. Previous.Descriptor is nil for a new range,
 // and the same pointer as Current.Descriptor if only the lease has changed.
 type Change struct {
 	Previous, Current meta.RangeInfo
@@ -71,9 +71,9 @@ func Combine(known, update meta.RangeInfo) meta.RangeInfo {
 	return known
 }
 
-// Merge adds info, or combines it with the range's entry. It returns false if info holds nothing new,
+// UpdateRange adds info, or combines it with the range's entry. It returns false if info holds nothing new,
 // if its range has merged, or if it contradicts the start key or the ID of a known range.
-func (d *Directory) Merge(info meta.RangeInfo) (Change, bool) {
+func (d *Directory) UpdateRange(info meta.RangeInfo) (Change, bool) {
 	descriptor := info.Descriptor
 	var removed []meta.RangeInfo
 	if p, index, version := d.locateEntry(descriptor.RangeID); version < descriptor.Version {
@@ -198,7 +198,7 @@ func (d *Directory) locateEntry(rangeID meta.RangeID) (_ *page, index int, _ met
 	}
 }
 
-// GetSnapshot returns the current contents in O(1). Later merges copy the tree nodes that they modify.
+// GetSnapshot returns the current contents in O(1). Later updates copy the tree nodes that they modify.
 func (d *Directory) GetSnapshot() Snapshot {
 	d.sharedRevision = d.leaseRevision
 	return Snapshot{tree: d.tree.Clone(), rangeCount: d.rangeCount}

@@ -32,29 +32,29 @@ func TestHalvesOfASplitArriveInEitherOrder(t *testing.T) {
 	whole, left, right := newRange(1, 1, "", ""), newRange(1, 2, "", "m"), newRange(2, 2, "m", "")
 
 	rightFirst := New()
-	rightFirst.Merge(whole)
-	rightFirst.Merge(right)
+	rightFirst.UpdateRange(whole)
+	rightFirst.UpdateRange(right)
 	requireKey(t, rightFirst.Snapshot, "a", 1, true)
 	requireKey(t, rightFirst.Snapshot, "m", 2, true)
 
 	leftFirst := New()
-	leftFirst.Merge(whole)
-	leftFirst.Merge(left)
+	leftFirst.UpdateRange(whole)
+	leftFirst.UpdateRange(left)
 	requireKey(t, leftFirst.Snapshot, "", 1, true)
 	requireKey(t, leftFirst.Snapshot, "m", 1, false)
-	leftFirst.Merge(right)
+	leftFirst.UpdateRange(right)
 	requireKey(t, leftFirst.Snapshot, "m", 2, true)
 }
 
-func TestMergeRefusesContradictions(t *testing.T) {
+func TestUpdateRefusesContradictions(t *testing.T) {
 	d := New()
-	d.Merge(newRange(1, 1, "a", ""))
+	d.UpdateRange(newRange(1, 1, "a", ""))
 	for name, info := range map[string]meta.RangeInfo{
 		"same generation": newRange(1, 1, "a", "b"),
 		"other range ID":  newRange(2, 1, "a", ""),
 		"other start key": newRange(1, 5, "b", ""),
 	} {
-		if _, isChanged := d.Merge(info); isChanged {
+		if _, isChanged := d.UpdateRange(info); isChanged {
 			t.Errorf("an entry with the %s changed the directory", name)
 		}
 	}
@@ -63,11 +63,11 @@ func TestMergeRefusesContradictions(t *testing.T) {
 	}
 }
 
-func TestSnapshotIgnoresLaterMerges(t *testing.T) {
+func TestSnapshotIgnoresLaterUpdates(t *testing.T) {
 	d := New()
-	d.Merge(newRange(1, 1, "", ""))
+	d.UpdateRange(newRange(1, 1, "", ""))
 	snapshot := d.GetSnapshot()
-	d.Merge(newRange(2, 2, "m", ""))
+	d.UpdateRange(newRange(2, 2, "m", ""))
 	requireKey(t, snapshot, "z", 1, true)
 	requireKey(t, d.Snapshot, "z", 2, true)
 }
@@ -112,7 +112,7 @@ func TestResultDoesNotDependOnOrder(t *testing.T) {
 		history, expected := generateHistory(random)
 		d, counts := New(), NewCounts()
 		for _, index := range random.Perm(len(history)) {
-			if change, isChanged := d.Merge(history[index]); isChanged {
+			if change, isChanged := d.UpdateRange(history[index]); isChanged {
 				counts.ApplyChange(change)
 			}
 		}
@@ -135,7 +135,7 @@ func TestResultDoesNotDependOnOrder(t *testing.T) {
 	}
 }
 
-func TestMergeAllEqualsSingleMerges(t *testing.T) {
+func TestUpdateRangesEqualsSingleUpdates(t *testing.T) {
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		history, final := generateHistory(random)
@@ -147,14 +147,14 @@ func TestMergeAllEqualsSingleMerges(t *testing.T) {
 		slices.SortFunc(infos, func(a, b meta.RangeInfo) int { return bytes.Compare(a.Descriptor.Span.Start, b.Descriptor.Span.Start) })
 		model, d, counts := New(), New(), NewCounts()
 		for _, info := range infos {
-			model.Merge(info)
+			model.UpdateRange(info)
 		}
 		for chunk := range slices.Chunk(infos, 1+random.IntN(100)) {
-			d.MergeAll(chunk, counts.ApplyChange)
+			d.UpdateRanges(chunk, counts.ApplyChange)
 		}
 		expected, _ := model.ListPage(nil, len(infos))
 		if actual, _ := d.ListPage(nil, len(infos)); !slices.EqualFunc(actual, expected, isSameEntry) || d.CountRanges() != len(expected) {
-			t.Fatalf("seed %d: MergeAll listed %d of %d ranges, which differ from the expected %d", seed, len(actual), d.CountRanges(), len(expected))
+			t.Fatalf("seed %d: UpdateRanges listed %d of %d ranges, which differ from the expected %d", seed, len(actual), d.CountRanges(), len(expected))
 		}
 		for _, info := range expected {
 			requireKey(t, d.Snapshot, string(info.Descriptor.Span.Start), info.Descriptor.RangeID, true)
@@ -168,10 +168,10 @@ func TestMergeAllEqualsSingleMerges(t *testing.T) {
 
 func TestSnapshotIgnoresLaterLeases(t *testing.T) {
 	d := New()
-	d.Merge(newRange(1, 1, "", ""))
+	d.UpdateRange(newRange(1, 1, "", ""))
 	snapshots := map[meta.LeaseSequence]Snapshot{}
 	for sequence := range meta.LeaseSequence(10) {
-		if d.MergeLease(LeaseHint{RangeID: 1, Leaseholder: 1, Sequence: sequence}); sequence%3 != 2 {
+		if d.UpdateLease(LeaseHint{RangeID: 1, Leaseholder: 1, Sequence: sequence}); sequence%3 != 2 {
 			snapshots[sequence] = d.GetSnapshot()
 		}
 	}
@@ -218,7 +218,7 @@ func TestEntriesLargerThanAPage(t *testing.T) {
 	formatKey := func(index int) string { return fmt.Sprintf("%02d%0*d", index, index%3*maxPageBytes/2, 0) }
 	d := New()
 	for _, index := range rand.New(rand.NewPCG(1, 0)).Perm(rangeCount) {
-		d.Merge(newRange(meta.RangeID(index)<<40+1, 1, formatKey(index), formatKey(index+1)))
+		d.UpdateRange(newRange(meta.RangeID(index)<<40+1, 1, formatKey(index), formatKey(index+1)))
 	}
 	for index := range rangeCount {
 		rangeID := meta.RangeID(index)<<40 + 1
@@ -239,7 +239,7 @@ func TestMemoryPerRange(t *testing.T) {
 	}
 	d, initialBytes := New(), measureHeapBytes()
 	for i := range rangeCount {
-		d.Merge(newRange(meta.RangeID(i+1), 1, fmt.Sprintf("shipment/%010d", i), fmt.Sprintf("shipment/%010d", i+1), 1, 200, 400))
+		d.UpdateRange(newRange(meta.RangeID(i+1), 1, fmt.Sprintf("shipment/%010d", i), fmt.Sprintf("shipment/%010d", i+1), 1, 200, 400))
 	}
 	if bytesPerRange := (measureHeapBytes() - initialBytes) / int64(d.CountRanges()); bytesPerRange > maxBytesPerRange {
 		t.Errorf("a range takes %d bytes, expected at most %d", bytesPerRange, maxBytesPerRange)
@@ -252,15 +252,15 @@ func BenchmarkFindKey(b *testing.B) {
 	d, keys := New(), make([][]byte, rangeCount)
 	for i := range keys {
 		keys[i] = fmt.Appendf(nil, "shipment/%010d", i)
-		d.Merge(newRange(meta.RangeID(i+1), 1, string(keys[i]), ""))
+		d.UpdateRange(newRange(meta.RangeID(i+1), 1, string(keys[i]), ""))
 	}
 	for b.Loop() {
 		d.FindKey(keys[rand.IntN(rangeCount)])
 	}
 }
 
-// BenchmarkMerge loads a directory in key order, as a snapshot does, and then gives every range a new lease.
-func BenchmarkMerge(b *testing.B) {
+// BenchmarkUpdateRanges loads a directory in key order, as a snapshot does, and then gives every range a new lease.
+func BenchmarkUpdateRanges(b *testing.B) {
 	const rangeCount, nodeCount = 250_000, 450
 	ranges := make([]meta.RangeInfo, rangeCount)
 	for i := range ranges {
@@ -268,7 +268,7 @@ func BenchmarkMerge(b *testing.B) {
 	}
 	loadDirectory := func() *Directory {
 		d := New()
-		d.MergeAll(ranges, func(Change) {})
+		d.UpdateRanges(ranges, func(Change) {})
 		return d
 	}
 	b.Run("load", func(b *testing.B) {
@@ -282,7 +282,7 @@ func BenchmarkMerge(b *testing.B) {
 			for node := range nodeCount {
 				for i := node; i < rangeCount; i += nodeCount {
 					ranges[i].LeaseSequence++
-					d.Merge(ranges[i])
+					d.UpdateRange(ranges[i])
 				}
 				d.GetSnapshot()
 			}

@@ -57,7 +57,7 @@ func (c *Counts) CountUnhealthy(expectedVoterCount int, liveNodes map[meta.NodeI
 		links := inspectLinks(voters.ListNodes(), liveNodes)
 		faults := faultCounts{meta.FaultNone: rangeCount}
 		if links.hasMajority {
-			faults = mergeFaults(links.bestConnected, reported[voters])
+			faults = combineFaults(links.bestConnected, reported[voters])
 			node := liveNodes[links.bestConnected[0]]
 			if node.AwaitsSystemVoters || node.NeedsSecondCopies && len(voters.ListNodes()) < meta.MinRedundantVoterCount {
 				faults[meta.FaultTooFewVoters] = rangeCount // An idle range reports no fault.
@@ -126,22 +126,22 @@ func inspectLinks(voters []meta.NodeID, liveNodes map[meta.NodeID]NodeHealth) (l
 	return links
 }
 
-// mergeFaults combines the reports on one voter set. Leaders report different ranges, and followers may report the same ones.
-func mergeFaults(reporters []meta.NodeID, reported map[meta.NodeID]faultCounts) (merged faultCounts) {
+// combineFaults combines the reports on one voter set. Leaders report different ranges, and followers may report the same ones.
+func combineFaults(reporters []meta.NodeID, reported map[meta.NodeID]faultCounts) (combined faultCounts) {
 	unservedCount := 0
 	for _, nodeID := range reporters {
 		counts := reported[nodeID]
 		for fault, count := range counts {
 			if meta.RangeFault(fault).IsReportedByFollowers() {
-				merged[fault] = max(merged[fault], count)
+				combined[fault] = max(combined[fault], count)
 			} else {
-				merged[fault] += count
+				combined[fault] += count
 			}
 		}
 		unservedCount = max(unservedCount, counts[meta.FaultNoLeaseholder]+counts[meta.FaultAwaitedVerifier])
 	}
-	merged[meta.FaultNoLeaseholder] = unservedCount - merged[meta.FaultAwaitedVerifier]
-	return merged
+	combined[meta.FaultNoLeaseholder] = unservedCount - combined[meta.FaultAwaitedVerifier]
+	return combined
 }
 
 // IsNeededForMajority reports whether a range in which the node votes has a reported fault, or no connected majority without it.

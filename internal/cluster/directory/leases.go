@@ -27,12 +27,12 @@ func DecodeLeaseHint(decoder *wire.Decoder) LeaseHint {
 	return LeaseHint{wire.ReadInt[meta.RangeID](decoder), wire.ReadInt[meta.NodeID](decoder), wire.ReadInt[meta.LeaseSequence](decoder)}
 }
 
-// LeaseRevision counts the calls of MergeLease that have changed one Directory.
+// LeaseRevision counts the calls of UpdateLease that have changed one Directory.
 type LeaseRevision uint64
 
-// MergeLease is Merge without a descriptor. It returns the replaced leaseholder, or false if no entry has changed.
-// The hint of an unlisted range takes effect when Merge adds that range.
-func (d *Directory) MergeLease(hint LeaseHint) (previous meta.NodeID, isChanged bool) {
+// UpdateLease is UpdateRange without a descriptor. It returns the replaced leaseholder, or false if no entry has changed.
+// The hint of an unlisted range takes effect when UpdateRange adds that range.
+func (d *Directory) UpdateLease(hint LeaseHint) (previous meta.NodeID, isChanged bool) {
 	p, index, _ := d.locateEntry(hint.RangeID)
 	if p == nil {
 		if hint.Sequence > d.unlistedLeases[hint.RangeID].Sequence {
@@ -71,7 +71,7 @@ type LeaseCursor struct {
 }
 
 // ListLeases advances cursor over about limit hints. The result is empty only if the earlier results cover every
-// call of MergeLease. It also has the unchanged hints of each changed page.
+// call of UpdateLease. It also has the unchanged hints of each changed page.
 func (d *Directory) ListLeases(cursor *LeaseCursor, limit int) (hints []LeaseHint) {
 	for len(hints) < limit && cursor.minRevision <= d.leaseRevision {
 		if cursor.pageIndex == 0 {

@@ -17,7 +17,7 @@ func TestListedLeasesMakeALaggingCopyEqual(t *testing.T) {
 	copyLeases := func() int {
 		hints := original.ListLeases(&cursor, 50)
 		for _, hint := range hints {
-			follower.MergeLease(hint)
+			follower.UpdateLease(hint)
 		}
 		return len(hints)
 	}
@@ -25,10 +25,10 @@ func TestListedLeasesMakeALaggingCopyEqual(t *testing.T) {
 	for i, position := range random.Perm(rangeCount) {
 		span := meta.Span{Start: fmt.Appendf(nil, "%06d", position), End: fmt.Appendf(nil, "%06d", position+1)}
 		info := meta.RangeInfo{Descriptor: &meta.Descriptor{RangeID: meta.RangeID(i + 1), Version: 1, Span: span}, Leaseholder: 1, LeaseSequence: 1}
-		original.Merge(info)
-		original.MergeLease(LeaseHint{meta.RangeID(1 + random.IntN(i+1)), meta.NodeID(1 + random.IntN(9)), meta.LeaseSequence(i)})
+		original.UpdateRange(info)
+		original.UpdateLease(LeaseHint{meta.RangeID(1 + random.IntN(i+1)), meta.NodeID(1 + random.IntN(9)), meta.LeaseSequence(i)})
 		if unapplied = append(unapplied, info); i%2 == 0 {
-			follower.Merge(unapplied[0])
+			follower.UpdateRange(unapplied[0])
 			unapplied = unapplied[1:]
 		}
 		if i%3 == 0 {
@@ -39,7 +39,7 @@ func TestListedLeasesMakeALaggingCopyEqual(t *testing.T) {
 		hintCount = copyLeases()
 	}
 	for _, info := range unapplied {
-		follower.Merge(info)
+		follower.UpdateRange(info)
 	}
 	expected, _ := original.ListPage(nil, rangeCount)
 	if actual, _ := follower.ListPage(nil, rangeCount); !reflect.DeepEqual(actual, expected) {

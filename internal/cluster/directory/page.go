@@ -31,7 +31,7 @@ type page struct {
 	// with lowerBound, and the descriptor's encoding without that prefix.
 	descriptors []byte
 	slots       []slot
-	// leaseRevision is that of the last MergeLease that has changed an entry of the page.
+	// leaseRevision is that of the last UpdateLease that has changed an entry of the page.
 	leaseRevision LeaseRevision
 }
 

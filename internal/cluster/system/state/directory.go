@@ -22,7 +22,7 @@ func (s *State) UpdateLeaseIfListed(info meta.RangeInfo) bool {
 
 // UpdateLease reports whether hint has changed the directory.
 func (s *State) UpdateLease(hint directory.LeaseHint) bool {
-	previous, isChanged := s.Directory.MergeLease(hint)
+	previous, isChanged := s.Directory.UpdateLease(hint)
 	if isChanged {
 		s.Counts.MoveLease(previous, hint.Leaseholder)
 	}
@@ -39,7 +39,7 @@ func IsRemoval(change meta.RangeInfo) bool { return change.Descriptor.Version ==
 
 // updateRange returns false if info changed nothing.
 func (s *State) updateRange(info meta.RangeInfo) (directory.Change, bool) {
-	change, isChanged := s.Directory.Merge(info)
+	change, isChanged := s.Directory.UpdateRange(info)
 	if isChanged {
 		s.Counts.ApplyChange(change)
 	}

@@ -96,8 +96,8 @@ func (d *SnapshotDecoder) DecodeChunk(chunk []byte) error {
 	for _, info := range initial {
 		d.State.initialRanges.addRange(info)
 	}
-	d.State.Directory.MergeAll(initial, d.State.Counts.ApplyChange)
-	d.State.Directory.MergeAll(entries, d.State.Counts.ApplyChange)
+	d.State.Directory.UpdateRanges(initial, d.State.Counts.ApplyChange)
+	d.State.Directory.UpdateRanges(entries, d.State.Counts.ApplyChange)
 	d.ChunkCount++
 	d.IsComplete = isLast
 	return nil
