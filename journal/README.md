@@ -56,6 +56,7 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 - [Recovering from a minority](recovery.md)
 - [Forming a cluster and the memory limit](node-startup.md)
 - [Transport](transport.md)
+- [The packages of the system group](system-packages.md)
 
 ## Storage
 
