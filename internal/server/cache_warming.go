@@ -33,10 +33,10 @@ type cacheKeeper struct {
 
 func (p *process) newCacheKeeper(r *runningNode, logger *slog.Logger) *cacheKeeper {
 	data := r.node.Store.GetData()
-	isCacheSmall := r.node.Store.SumReplicaBytes() > smallCacheFactor*p.memory.cacheBytes // The store's thread does not run yet.
+	isCacheSmall := r.node.Store.SumReplicaBytes() > smallCacheFactor*p.plan.CacheBytes // The store's thread does not run yet.
 	hasCapacity := func() bool {
 		if !data.GetCache().HasCapacity() {
-			p.limiter.extendCacheLoan()
+			p.limiter.ExtendCacheLoan()
 		}
 		return data.GetCache().HasCapacity()
 	}

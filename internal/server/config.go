@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/store"
 	"github.com/tidemark-db/tidemark/internal/net/security"
 	"github.com/tidemark-db/tidemark/internal/net/socket"
+	"github.com/tidemark-db/tidemark/internal/server/memory"
 )
 
 // Config holds a node's settings. Start from NewConfig. Error messages name each field by its flag.
@@ -101,8 +102,7 @@ const (
 	minDeadNodeTimeout   = 5 * time.Second
 	minSplitBytes        = 64 << 10
 	// maxSplitBytes bounds the time in which a range that can split is measured or moved.
-	maxSplitBytes  = 256 << 20
-	minMemoryBytes = 128 << 20
+	maxSplitBytes = 256 << 20
 )
 
 // clusterIDPattern matches no ID, a UUID, or the ID of a cluster that a release without --cluster-id has created.
@@ -151,7 +151,7 @@ func (c *Config) checkValues() (problems []error) {
 		c.CloseInterval, c.MaxClockOffset, c.getMaxLag(), followerReadStaleness)
 	require(c.DeadNodeTimeout >= minDeadNodeTimeout, "--dead-node-timeout %s is below %s", c.DeadNodeTimeout, minDeadNodeTimeout)
 	require(c.SplitBytes >= minSplitBytes, "--split-size %d is below %d bytes", c.SplitBytes, minSplitBytes)
-	require(c.MemoryBytes >= minMemoryBytes, "--memory %d is below %d bytes (128MiB)", c.MemoryBytes, minMemoryBytes)
+	require(c.MemoryBytes >= memory.MinBudgetBytes, "--memory %d is below %d bytes (128MiB)", c.MemoryBytes, memory.MinBudgetBytes)
 	require(c.ShutdownTimeout >= 0, "--shutdown-timeout %s is negative", c.ShutdownTimeout)
 	return append(problems, security.CheckAllowedOrigins(c.HTTPAllowedOrigins, c.CertsDirectory))
 }

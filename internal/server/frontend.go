@@ -82,10 +82,10 @@ func (p *process) startFrontend(seedAddresses []string) (*frontend, error) {
 	f := &frontend{guard: p.guard, impairment: p.getImpairment(), registry: newRegistry(p.config.Version, p.guard)}
 	f.registry.MustRegister(denialCollector{p.guard}, refusalCollector{})
 	f.names = f.newNameMonitor(append(slices.Clip(seedAddresses), p.config.AdvertiseAddress), storedView, p.config.Logger)
-	connectionLimits := p.descriptors.connections
+	connectionLimits := p.descriptors.Connections
 	connectionLimits.Registerer = f.registry
-	f.connections, f.gatewayMemory = admission.NewLimiter(connectionLimits), budget.NewPool(p.memory.clientBytes)
-	f.watchMemory = budget.NewStreamPool(p.memory.watchBytes)
+	f.connections, f.gatewayMemory = admission.NewLimiter(connectionLimits), budget.NewPool(p.plan.ClientBytes)
+	f.watchMemory = budget.NewStreamPool(p.plan.WatchBytes)
 	p.registerPool(f.registry, "gateway", f.gatewayMemory)
 	f.discovery = discovery.NewService(discovery.Config{
 		Self:              p.describeSelf(),

@@ -24,19 +24,10 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/net/security"
+	"github.com/tidemark-db/tidemark/internal/server/memory"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
-
-func TestDescriptorPlanLeavesAQuarterToPeersAndLogs(t *testing.T) {
-	for descriptorCount := 256; descriptorCount <= 1<<20; descriptorCount *= 2 {
-		plan := planDescriptors(descriptorCount, 1<<40)
-		plannedCount := plan.engineFileCount + plan.connections.SlotCount + plan.connections.SpareCount
-		if plannedCount > descriptorCount*3/4 || plan.connections.SlotCount < descriptorCount/4 {
-			t.Errorf("%+v takes %d of %d descriptors", plan, plannedCount, descriptorCount)
-		}
-	}
-}
 
 // limitedNode is a cluster of one node with small, fixed limits.
 type limitedNode struct {
@@ -266,7 +257,7 @@ func checkConnectionLimit(n limitedNode) {
 	defer senders.Wait()
 	defer cancel()
 	n.waitForMetric("tidemark_client_connections 0\n")
-	for range planDescriptors(limitedDescriptorCount, limitedMemoryBytes).connections.SlotCount {
+	for range memory.NewDescriptorPlan(limitedDescriptorCount, limitedMemoryBytes).Connections.SlotCount {
 		conn := n.dialHTTP()
 		expectPrefix(t, conn.sendRequest("POST /v1/put HTTP/1.1\r\nHost: 127.0.0.1\r\nExpect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n"), "100 ")
 		senders.Go(func() {

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"log/slog"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +16,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/store"
 	"github.com/tidemark-db/tidemark/internal/server/admin"
 	"github.com/tidemark-db/tidemark/internal/server/hotspots"
+	"github.com/tidemark-db/tidemark/internal/server/memory"
 	"github.com/tidemark-db/tidemark/internal/storage/diskspace"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -41,8 +41,8 @@ type monitor struct {
 	onStarted  func()
 	disk       *diskMonitor
 	files      *diskspace.FS
-	limiter    *heapLimiter
-	trimmer    heapTrimmer
+	limiter    *memory.Limiter
+	trimmer    *memory.Trimmer
 	lags       lagHistogram
 	traffic    *trafficMeter
 
@@ -84,10 +84,7 @@ func newMonitor(p *process, running *runningNode, logger *slog.Logger, setServin
 	m.disk.ballastBytes = uint64(p.guardedFS.GetBallastBytes())
 	running.node.Store.SetStarting(true) // The store's thread does not run yet.
 	m.files, m.limiter, m.versions = p.guardedFS, p.limiter, p.versions
-	m.trimmer = heapTrimmer{readUsage: readHeapUsage, trimHeap: func() {
-		p.scaler.expandProcessors() // Returning pages cannot be preempted.
-		debug.FreeOSMemory()
-	}}
+	m.trimmer = memory.NewTrimmer(p.scaler.expandProcessors)
 	m.copies = newCopyCheck(m, p.directory)
 	m.lastStatus.Store(&store.Status{})
 	m.catchUp.Store(newCatchUpProgress(m.startTime))
@@ -108,14 +105,14 @@ func (m *monitor) runChecks(ctx context.Context) {
 		}
 		readLatency := m.traffic.measureReadLatency()
 		m.running.storeLoop.Post(func() { m.running.node.Store.RecordReadLatency(readLatency) })
-		m.limiter.startSecond()
+		m.limiter.StartSecond()
 		status := m.probeStore(ctx)
 		m.catchUp.Store(m.catchUp.Load().addSample(status, m.maxLag, time.Now()))
 		interval = min(max(time.Duration(status.ActiveCount)*startupPausePerReplica, minStartupSampleInterval), sampleInterval)
 		switch {
 		case m.hasStarted.Load():
 			m.lags.addSamples(status.FollowerLags)
-			m.trimmer.takeSample(m.traffic.hasRecentRequests())
+			m.trimmer.TakeSample(m.traffic.hasRecentRequests())
 			interval = sampleInterval
 		case !m.running.node.IsLive() || !status.IsVerified:
 			m.catchUp.Store(newCatchUpProgress(time.Now()))

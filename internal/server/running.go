@@ -23,6 +23,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/server/backupservice"
 	"github.com/tidemark-db/tidemark/internal/server/dataservice"
 	"github.com/tidemark-db/tidemark/internal/server/forward"
+	"github.com/tidemark-db/tidemark/internal/server/memory"
 	"github.com/tidemark-db/tidemark/internal/server/node"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -55,7 +56,7 @@ type runningNode struct {
 func (p *process) runNode(ctx context.Context, front *frontend, view *system.View) (err error) {
 	nodeCtx, stopNode := context.WithCancelCause(context.Background())
 	defer stopNode(nil)
-	restoreGCPercent := raiseGCPercent()
+	restoreGCPercent := memory.RaiseGCPercent()
 	defer restoreGCPercent()
 	markers, closeMarkers := p.openBootMarkers()
 	defer closeMarkers()
@@ -93,7 +94,7 @@ func (p *process) runNode(ctx context.Context, front *frontend, view *system.Vie
 	tasks.Go(func() { r.keepStandbyConnections(nodeCtx) })
 	tasks.Go(func() { r.monitor.runChecks(nodeCtx) })
 	tasks.Go(func() {
-		p.budget.followLimit(nodeCtx, p.config.MemoryBytes, func(plan memoryPlan) { p.applyMemoryPlan(plan, r, front, disks) })
+		p.budget.FollowLimit(nodeCtx, p.config.MemoryBytes, func(plan memory.Plan) { p.applyMemoryPlan(plan, r, front, disks) })
 	})
 	tasks.Go(func() { r.cache.loadAndSave(nodeCtx, r) })
 	tasks.Go(func() { r.indexAbsentKeys(nodeCtx) })
@@ -158,8 +159,8 @@ func (p *process) openNode(front *frontend, disks *storage, markers node.BootMar
 		RoundTrips:        p.config.RoundTrips,
 		Impairment:        p.getImpairment(),
 		Loops:             &r.socketLoops,
-		BacklogBytes:      p.memory.backlogBytes,
-		CatchUpBytes:      int(p.memory.retainedLogBytes),
+		BacklogBytes:      p.plan.BacklogBytes,
+		CatchUpBytes:      int(p.plan.RetainedLogBytes),
 		IdleTimeout:       peerIdleTimeout,
 		Registerer:        front.registry,
 		Logger:            logger,
@@ -211,13 +212,13 @@ func (p *process) newNodeConfig(nodeID meta.NodeID) node.Config {
 	config.Store.MaxClockOffset = p.config.MaxClockOffset
 	config.Store.Retention = p.config.Retention
 	config.Store.SplitBytes = min(p.config.SplitBytes, maxSplitBytes)
-	config.Store.PendingBytes, config.Store.MinWindowBytes = p.memory.pendingBytes, p.memory.minWindowBytes
-	config.Store.CacheBytes, config.Store.BufferBytes = p.memory.cacheBytes, p.memory.bufferBytes
-	config.Store.RetainedLogBytes, config.Store.CopiedRecordBytes = p.memory.retainedLogBytes, p.memory.copiedRecordBytes
-	config.Store.IncomingSnapshotBytes, config.IntakeBytes = p.memory.intakeBytes, p.memory.intakeBytes
-	config.InboxBytes = p.memory.inboxBytes
-	config.Store.CheckpointBytes = max(config.Store.CheckpointBytes, p.memory.bufferBytes)
-	config.Store.FlushesToBase = p.memory.bufferBytes >= minBaseFlushBufferBytes
+	config.Store.PendingBytes, config.Store.MinWindowBytes = p.plan.PendingBytes, p.plan.MinWindowBytes
+	config.Store.CacheBytes, config.Store.BufferBytes = p.plan.CacheBytes, p.plan.BufferBytes
+	config.Store.RetainedLogBytes, config.Store.CopiedRecordBytes = p.plan.RetainedLogBytes, p.plan.CopiedRecordBytes
+	config.Store.IncomingSnapshotBytes, config.IntakeBytes = p.plan.IntakeBytes, p.plan.IntakeBytes
+	config.InboxBytes = p.plan.InboxBytes
+	config.Store.CheckpointBytes = max(config.Store.CheckpointBytes, p.plan.BufferBytes)
+	config.Store.FlushesToBase = p.plan.BufferBytes >= minBaseFlushBufferBytes
 	config.System.Versions = p.versions
 	config.System.RandomSeed = rand.Uint64()
 	config.System.Address = p.config.AdvertiseAddress
@@ -227,3 +228,6 @@ func (p *process) newNodeConfig(nodeID meta.NodeID) node.Config {
 	config.System.DeadNodeTimeout = p.config.DeadNodeTimeout
 	return config
 }
+
+// minBaseFlushBufferBytes is the write buffer from which store.Config.FlushesToBase is set. A smaller one fills no table.
+const minBaseFlushBufferBytes = 16 << 20

@@ -25,6 +25,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/net/socket"
 	"github.com/tidemark-db/tidemark/internal/server/hotspots"
 	"github.com/tidemark-db/tidemark/internal/server/httpapi"
+	"github.com/tidemark-db/tidemark/internal/server/memory"
 	"github.com/tidemark-db/tidemark/internal/storage/datadir"
 	"github.com/tidemark-db/tidemark/internal/storage/diskspace"
 )
@@ -38,10 +39,10 @@ type process struct {
 	clientLoad  *hotspots.Sampler
 	directory   *datadir.Directory
 	time        *hlc.SystemSource
-	budget      memoryBudget
-	memory      memoryPlan
-	descriptors descriptorPlan
-	limiter     *heapLimiter
+	budget      *memory.Budget
+	plan        memory.Plan
+	descriptors memory.DescriptorPlan
+	limiter     *memory.Limiter
 	scaler      *processorScaler
 	sockets     boundSockets
 	// unknownNodeID is a node that the --join addresses know and the data directory does not, or zero. See announceRestart.
@@ -74,8 +75,8 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer p.sockets.closeSockets()
 	defer context.AfterFunc(ctx, p.guardedFS.StopWaiting)()
-	p.limiter = startHeapLimiter(p.memory, config.Logger)
-	defer p.limiter.stopAdjusting()
+	p.limiter = memory.StartLimiter(p.plan, config.Logger)
+	defer p.limiter.StopAdjusting()
 	socket.StartPauseDetection()
 	for {
 		err := p.runIdentity(ctx)
@@ -95,17 +96,18 @@ func newProcess(config Config) (*process, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
-	budget := memoryBudget{configuredBytes: config.MemoryBytes, readLimitBytes: memorylimit.ReadBytes, logger: config.Logger}
+	readMemoryLimit := memorylimit.ReadBytes
 	if config.readMemoryLimit != nil {
-		budget.readLimitBytes = config.readMemoryLimit
+		readMemoryLimit = config.readMemoryLimit
 	}
-	config.MemoryBytes = budget.updateBytes()
-	p := &process{config: config, budget: budget, time: hlc.NewSystemSource(), memory: planMemory(config.MemoryBytes), scaler: newProcessorScaler(), fs: vfs.Default}
-	descriptorCount, err := readDescriptorLimit()
+	budget := memory.NewBudget(config.MemoryBytes, readMemoryLimit, config.Logger)
+	config.MemoryBytes = budget.UpdateBytes()
+	p := &process{config: config, budget: budget, time: hlc.NewSystemSource(), plan: memory.NewPlan(config.MemoryBytes), scaler: newProcessorScaler(), fs: vfs.Default}
+	descriptorCount, err := memory.ReadDescriptorLimit()
 	if err != nil {
 		return nil, err
 	}
-	p.descriptors = planDescriptors(cmp.Or(config.descriptorCount, descriptorCount), config.MemoryBytes)
+	p.descriptors = memory.NewDescriptorPlan(cmp.Or(config.descriptorCount, descriptorCount), config.MemoryBytes)
 	p.keyLoad, p.clientLoad = hotspots.NewSampler(), hotspots.NewSampler()
 	p.guard, err = security.NewGuard(security.Config{
 		CertsDirectory:   config.CertsDirectory,
@@ -127,7 +129,7 @@ func newProcess(config Config) (*process, error) {
 	if err != nil {
 		return nil, errors.Join(err, p.directory.Close())
 	}
-	p.memory = p.memory.fitToDisk(space.TotalBytes)
+	p.plan = p.plan.FitToDisk(space.TotalBytes)
 	p.guardFiles()
 	p.versions = p.newVersionTracker()
 	if config.HasFaultInjection {

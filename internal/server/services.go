@@ -50,12 +50,12 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 		DescribeVersionMismatch: r.monitor.describeVersionMismatch,
 		FetchStoreStatus:        r.monitor.fetchStoreStatus,
 	})
-	p.limiter.setCacheLoan(p.memory.newCacheLoan(r.node.Store.GetData().GetCache()))
+	p.limiter.SetCache(r.node.Store.GetData().GetCache(), p.plan)
 	getRestarts := func() hlc.Restarts { return r.node.GetView().Restarts }
 	r.data = dataservice.New(dataservice.Config{
 		ClusterID: clusterID, NodeID: r.id, Time: r.node.Clock,
-		Store:      &sampledStore{r.monitor.traffic.wrapStore(p.limiter.wrapStore(r.node.Store)), p.keyLoad},
-		Registerer: r.monitor.traffic.registry, WriteLatency: r.monitor.traffic.writeLatency, MaxPendingBytes: p.memory.clientBytes,
+		Store:      &sampledStore{r.monitor.traffic.wrapStore(p.limiter.WrapStore(r.node.Store)), p.keyLoad},
+		Registerer: r.monitor.traffic.registry, WriteLatency: r.monitor.traffic.writeLatency, MaxPendingBytes: p.plan.ClientBytes,
 		IsCold: r.monitor.isColdOrJustStarted, GetRestarts: getRestarts, Loops: &r.socketLoops,
 	})
 	r.node.Store.ObserveDegradedNodes(r.data.SetDegradedNodes)
@@ -72,11 +72,11 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 		EarlierCommitsEnd: p.earlierCommitsEnd,
 		Local:             r.data,
 		Feed:              r.node.Store.GetFeed(),
-		MaxWatchCount:     p.memory.watchCount,
+		MaxWatchCount:     p.plan.WatchCount,
 		IsLive:            r.node.IsConnected,
 		WaitsWhenCutOff:   p.config.WaitsWhenCutOff,
 		Directory:         r.admin,
-		MaxPendingBytes:   p.memory.gatewayBytes,
+		MaxPendingBytes:   p.plan.GatewayBytes,
 		OnUnresponsive:    r.transport.ExpectRelay,
 		Dial: func(ctx context.Context, nodeID meta.NodeID, _ string) (net.Conn, error) {
 			return r.transport.DialTunnelOrRelay(ctx, nodeID, func() { r.gateway.ReplaceConnections(nodeID) })

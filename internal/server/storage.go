@@ -26,7 +26,7 @@ const firstLevelFactor = 2
 // guardFiles reserves enough space for the checkpoint of both write buffers.
 func (p *process) guardFiles() {
 	p.guardedFS = diskspace.Wrap(p.fs, diskspace.Config{
-		BallastPath: p.directory.GetBallastPath(), BallastBytes: max(2*p.memory.bufferBytes, minBallastBytes), Logger: p.config.Logger,
+		BallastPath: p.directory.GetBallastPath(), BallastBytes: max(2*p.plan.BufferBytes, minBallastBytes), Logger: p.config.Logger,
 	})
 	p.fs = p.guardedFS
 	p.directory.GuardWrites(p.guardedFS.RunRequiredWrite)
@@ -48,11 +48,11 @@ func (p *process) openStorage(onFatalError func(error)) (*storage, error) {
 		FS:              p.fs,
 		Directory:       p.directory.GetEnginePath(),
 		MustExist:       p.directory.GetIdentity().NodeID != 0,
-		MemoryBytes:     p.memory.engineBytes,
-		IndexBytes:      p.memory.indexBytes,
-		FirstLevelBytes: firstLevelFactor * p.memory.totalBytes,
+		MemoryBytes:     p.plan.EngineBytes,
+		IndexBytes:      p.plan.IndexBytes,
+		FirstLevelBytes: firstLevelFactor * p.plan.TotalBytes,
 		DiskBytes:       space.TotalBytes,
-		MaxOpenFiles:    p.descriptors.engineFileCount,
+		MaxOpenFiles:    p.descriptors.EngineFileCount,
 		Logger:          p.config.Logger,
 		OnFatalError:    onFatalError,
 		ExitProcess:     p.exitAfterEngineFailure,

@@ -19,9 +19,6 @@ import (
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
-// memoryBytesPerWatch divides --memory into the number of watches that a node serves as their gateway.
-const memoryBytesPerWatch = 256 << 10
-
 // watchResetDelay is how long a gRPC consumer has in a shutdown to take its queued messages, which precede the error.
 const watchResetDelay = time.Second
 

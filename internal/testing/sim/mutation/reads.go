@@ -50,8 +50,8 @@ var readPathMutations = []Mutation{
 		newEdit("storage/rowcache/segments.go", "slices.MinFunc(", "slices.MaxFunc(")),
 	newMutation("A full cache compacts the segments that it has just written", inPackage("storage/rowcache", "TestNearlyFullCacheKeepsRecentVersionsOfHotKeys"),
 		newEdit("storage/rowcache/cleaner.go", "< s.limit/youngShareDivisor", "< 0")),
-	newMutation("The cache keeps memory that the heap needs", inPackage("server", "TestCacheBorrowsOnlyWhatTheHeapDoesNotNeed"),
-		newEdit("server/cache_loan.go", "min(spareBytes, usefulBytes,", "min(max(spareBytes, usefulBytes),")),
+	newMutation("The cache keeps memory that the heap needs", inPackage("server/memory", "TestCacheBorrowsOnlyWhatTheHeapDoesNotNeed"),
+		newEdit("server/memory/cache_loan.go", "min(spareBytes, usefulBytes,", "min(max(spareBytes, usefulBytes),")),
 	newMutation("The gate of large reads keeps the size that it had at the start", inPackage("base/budget", "TestGateAdmitsAtMostHalfOfTheCurrentProcessors"),
 		newEdit("base/processors/processors.go", "(runtime.GOMAXPROCS(0) + 1) / 2", "16")),
 }

@@ -1,4 +1,4 @@
-package server
+package memory
 
 import (
 	"testing"
@@ -32,7 +32,7 @@ func TestWritesWaitOnlyForAShortageThatPasses(t *testing.T) {
 func TestRefusedWritesDetectTheEndOfAShortage(t *testing.T) {
 	const shortageDuration, budgetBytes, maxCollectionCount = 4 * time.Second, 100 << 20, 12
 	synctest.Test(t, func(t *testing.T) {
-		limiter, start, collectionCount := &heapLimiter{budgetBytes: budgetBytes}, time.Now(), 0
+		limiter, start, collectionCount := &Limiter{budgetBytes: budgetBytes}, time.Now(), 0
 		limiter.held.collectGarbage = func() {
 			collectionCount++
 			limiter.isShort.Store(time.Since(start) < shortageDuration)

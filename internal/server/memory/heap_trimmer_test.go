@@ -1,11 +1,11 @@
-package server
+package memory
 
 import "testing"
 
 func TestHeapIsTrimmedOnlyWhileIdleAndGrown(t *testing.T) {
 	const liveBytes = 200 << 20
 	usage, trimCount := heapUsage{residentBytes: 2 * liveBytes}, 0
-	trimmer := heapTrimmer{readUsage: func() heapUsage { return usage }, trimHeap: func() { usage.residentBytes, trimCount = liveBytes, trimCount+1 }}
+	trimmer := Trimmer{readUsage: func() heapUsage { return usage }, trimHeap: func() { usage.residentBytes, trimCount = liveBytes, trimCount+1 }}
 	for _, step := range []struct {
 		description       string
 		sampleCount       int
@@ -23,7 +23,7 @@ func TestHeapIsTrimmedOnlyWhileIdleAndGrown(t *testing.T) {
 		for range step.sampleCount {
 			usage.allocatedBytes += step.allocatedBytes
 			usage.residentBytes += step.allocatedBytes
-			trimmer.takeSample(step.hasRequests)
+			trimmer.TakeSample(step.hasRequests)
 		}
 		if trimCount != step.expectedTrimCount {
 			t.Fatalf("%d trims after %s, expected %d", trimCount, step.description, step.expectedTrimCount)

@@ -1,4 +1,4 @@
-package server
+package memory
 
 import (
 	"log/slog"
@@ -14,10 +14,13 @@ import (
 	"github.com/tidemark-db/tidemark/internal/storage/engine/pebbleengine"
 )
 
+// testTimeout bounds every wait. Only a failing test reaches it.
+const testTimeout = 3 * time.Minute
+
 func TestHeapLimitStaysAboveLiveHeap(t *testing.T) {
 	t.Setenv("GOMEMLIMIT", "")
 	defer debug.SetMemoryLimit(math.MaxInt64)
-	defer startHeapLimiter(memoryPlan{goHeapBytes: 32 << 20}, slog.New(slog.DiscardHandler)).stopAdjusting()
+	defer StartLimiter(Plan{goHeapBytes: 32 << 20}, slog.New(slog.DiscardHandler)).StopAdjusting()
 	live := make([]byte, 128<<20)
 	for deadline := time.Now().Add(testTimeout); debug.SetMemoryLimit(-1) < int64(len(live))*9/8; runtime.GC() {
 		if time.Now().After(deadline) {
@@ -42,21 +45,21 @@ func (s *fixedResultStore) StartWrites(calls []meta.WriteCall) {
 }
 
 // countAdmittedWrites returns how many of 1,000 writes with a request ID reach a store that ends them with result.
-func countAdmittedWrites(limiter *heapLimiter, result *meta.Error) int {
+func countAdmittedWrites(limiter *Limiter, result *meta.Error) int {
 	store := &fixedResultStore{result: result}
 	for range 1000 {
-		limiter.wrapStore(store).StartWrites([]meta.WriteCall{{Write: meta.Write{Nonce: 1}, Callback: meta.NewWriteCallback(func(meta.WriteResult) {})}})
+		limiter.WrapStore(store).StartWrites([]meta.WriteCall{{Write: meta.Write{Nonce: 1}, Callback: meta.NewWriteCallback(func(meta.WriteResult) {})}})
 	}
 	return store.writeCount
 }
 
 func TestOnlyWritesThatLeaveARecordCountTowardsTheRate(t *testing.T) {
-	limiter := &heapLimiter{budgetBytes: 100 << 20}
+	limiter := &Limiter{budgetBytes: 100 << 20}
 	limiter.limitRequestsLocked(95 << 20)
 	for code, expectedCount := range map[meta.Code]int{
 		meta.CodeNotLeaseholder: 1000, meta.CodeUnavailable: 1000, meta.CodeConditionFailed: 568, meta.CodeOutcomeUnknown: 568,
 	} {
-		limiter.startSecond()
+		limiter.StartSecond()
 		if writeCount := countAdmittedWrites(limiter, &meta.Error{Code: code}); writeCount != expectedCount {
 			t.Errorf("%d writes that end with %s are admitted, expected %d", writeCount, code, expectedCount)
 		}
@@ -65,9 +68,9 @@ func TestOnlyWritesThatLeaveARecordCountTowardsTheRate(t *testing.T) {
 
 func TestShortMemoryLimitsRequestsAndWrites(t *testing.T) {
 	const budgetBytes = 100 << 20
-	limiter := &heapLimiter{budgetBytes: budgetBytes, logger: slog.New(slog.DiscardHandler)}
+	limiter := &Limiter{budgetBytes: budgetBytes, logger: slog.New(slog.DiscardHandler)}
 	pool := budget.NewPool(budgetBytes)
-	limiter.addRequestPool(pool)
+	limiter.AddRequestPool(pool)
 	for _, test := range []struct {
 		neededBytes                                  int64
 		expectedRequestMebibytes, expectedWriteCount int
@@ -78,7 +81,7 @@ func TestShortMemoryLimitsRequestsAndWrites(t *testing.T) {
 		{60 << 20, 3, 1000},
 	} {
 		limiter.limitRequestsLocked(test.neededBytes)
-		limiter.startSecond()
+		limiter.StartSecond()
 		// A connection gets a third of the pool's limit.
 		share, requests := pool.NewShare(), []*budget.Reservation{}
 		for request := new(share.NewReservation()); request.Reserve(1 << 20); request = new(share.NewReservation()) {
@@ -96,11 +99,11 @@ func TestShortMemoryLimitsRequestsAndWrites(t *testing.T) {
 }
 
 func TestMemoryPlanIncludesTheProgram(t *testing.T) {
-	for totalBytes := int64(minMemoryBytes); totalBytes < 1<<40; totalBytes += totalBytes / 8 {
-		plan := planMemory(totalBytes)
-		plannedBytes := plan.goHeapBytes + plan.cacheBytes - plan.maxLoanBytes + textBytes
+	for totalBytes := int64(MinBudgetBytes); totalBytes < 1<<40; totalBytes += totalBytes / 8 {
+		plan := NewPlan(totalBytes)
+		plannedBytes := plan.goHeapBytes + plan.CacheBytes - plan.maxLoanBytes + textBytes
 		if !pebbleengine.UsesGoHeap {
-			plannedBytes += plan.engineBytes
+			plannedBytes += plan.EngineBytes
 		}
 		if plannedBytes > totalBytes || plan.goHeapBytes < totalBytes/4 {
 			t.Fatalf("%+v takes %d of %d bytes", plan, plannedBytes, totalBytes)

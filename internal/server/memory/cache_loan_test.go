@@ -1,4 +1,4 @@
-package server
+package memory
 
 import (
 	"testing"
@@ -17,7 +17,7 @@ func (c *growingCache) SetLimit(limitBytes int64) { c.limitBytes = limitBytes }
 
 func TestCacheBorrowsOnlyWhatTheHeapDoesNotNeed(t *testing.T) {
 	const totalBytes, gibibyte = 16 << 30, 1 << 30
-	plan, cache := planMemory(totalBytes), &growingCache{}
+	plan, cache := NewPlan(totalBytes), &growingCache{}
 	loan := plan.newCacheLoan(cache)
 	// A heap that needs 4 GiB keeps a quarter more, and lends the rest of its budget.
 	sharedCacheBytes := loan.ownBytes + plan.goHeapBytes - 5*gibibyte

@@ -1,4 +1,4 @@
-package server
+package memory
 
 import (
 	"runtime/debug"
@@ -6,14 +6,14 @@ import (
 )
 
 // startupGCPercent applies while a node loads its replicas. Most of what it then allocates stays live,
-// so a collection at every doubling of the heap frees little. The heapLimiter's soft limit still applies.
+// so a collection at every doubling of the heap frees little. The Limiter's soft limit still applies.
 const startupGCPercent = 800
 
 // gcPercentMutex is held while startupGCPercent applies. Tests start several nodes in one process.
 var gcPercentMutex sync.Mutex
 
-// raiseGCPercent makes collections rare until restoreGCPercent is called.
-func raiseGCPercent() (restoreGCPercent func()) {
+// RaiseGCPercent makes collections rare until restoreGCPercent is called.
+func RaiseGCPercent() (restoreGCPercent func()) {
 	if !gcPercentMutex.TryLock() {
 		return func() {}
 	}

@@ -1,4 +1,4 @@
-package server
+package memory
 
 import (
 	"log/slog"
@@ -6,7 +6,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,7 +13,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/placement"
-	"github.com/tidemark-db/tidemark/internal/server/dataservice"
 )
 
 const (
@@ -33,13 +31,13 @@ const (
 	staleSampleAge = 10 * time.Second
 )
 
-// heapLimiter keeps the Go runtime's memory within a budget. It is safe for concurrent use.
+// Limiter keeps the Go runtime's memory within a budget. It is safe for concurrent use.
 //
 // After each collection it sets the runtime's soft limit, and lets requests in progress have a part of the headroom
 // that is left. When little is left, it holds writes for a moment, and then limits their rate, since their records cannot be evicted.
 // Nor can replicas and the directory. A limit below their size would make the collector run without pause,
 // until the node misses its heartbeats, so they may exceed the budget.
-type heapLimiter struct {
+type Limiter struct {
 	logger  *slog.Logger
 	isShort atomic.Bool
 	// writeAllowance is the number of writes left for this second, while isShort.
@@ -50,7 +48,7 @@ type heapLimiter struct {
 	budgetBytes  int64
 	requestPools []*budget.Pool
 	loan         cacheLoan
-	// residentBytes is that of the memoryPlan, or zero.
+	// residentBytes is that of the Plan, or zero.
 	residentBytes int64
 	// nativeBytes is the decaying peak of measureNativeBytes, less the cache's loan. Single samples vary by 20 MiB.
 	nativeBytes int64
@@ -61,22 +59,23 @@ type heapLimiter struct {
 	isStopped   bool
 }
 
-// startHeapLimiter adjusts the limits after every collection, until stopAdjusting. With GOMEMLIMIT it does nothing.
-func startHeapLimiter(plan memoryPlan, logger *slog.Logger) *heapLimiter {
-	limiter := &heapLimiter{budgetBytes: plan.goHeapBytes, residentBytes: plan.residentBytes, logger: logger, isStopped: os.Getenv("GOMEMLIMIT") != ""}
+// StartLimiter adjusts the limits after every collection, until StopAdjusting. With GOMEMLIMIT it does nothing.
+func StartLimiter(plan Plan, logger *slog.Logger) *Limiter {
+	limiter := &Limiter{budgetBytes: plan.goHeapBytes, residentBytes: plan.residentBytes, logger: logger, isStopped: os.Getenv("GOMEMLIMIT") != ""}
 	limiter.held.collectGarbage = runtime.GC
 	limiter.handleCollection()
 	return limiter
 }
 
-func (l *heapLimiter) stopAdjusting() {
+// StopAdjusting leaves the limits at their current values.
+func (l *Limiter) StopAdjusting() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.isStopped = true
 }
 
-// addRequestPool makes the soft limit of pool follow the heap's headroom. It starts at that of an empty heap.
-func (l *heapLimiter) addRequestPool(pool *budget.Pool) {
+// AddRequestPool makes the soft limit of pool follow the heap's headroom. It starts at that of an empty heap.
+func (l *Limiter) AddRequestPool(pool *budget.Pool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if !l.isStopped {
@@ -85,7 +84,7 @@ func (l *heapLimiter) addRequestPool(pool *budget.Pool) {
 	l.requestPools = append(l.requestPools, pool)
 }
 
-func (l *heapLimiter) handleCollection() {
+func (l *Limiter) handleCollection() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.isStopped {
@@ -96,25 +95,25 @@ func (l *heapLimiter) handleCollection() {
 	l.applyLimitsLocked()
 	l.held.setShort(l.isShort.Load())
 	// The next collection finds this object unreachable. A pointer keeps it out of the allocator's shared tiny blocks.
-	runtime.AddCleanup(new(*heapLimiter), (*heapLimiter).handleCollection, l)
+	runtime.AddCleanup(new(*Limiter), (*Limiter).handleCollection, l)
 }
 
-func (l *heapLimiter) applyLimitsLocked() {
+func (l *Limiter) applyLimitsLocked() {
 	l.loan.adjustLoan(l.budgetBytes, l.neededBytes)
 	debug.SetMemoryLimit(max(getGarbageLimit(l.budgetBytes-l.loan.lentBytes, l.residentBytes, l.nativeBytes+l.loan.lentBytes), l.neededBytes))
 	l.limitRequestsLocked(l.neededBytes)
 }
 
-// setCacheLoan replaces the cache that may borrow from the budget.
-func (l *heapLimiter) setCacheLoan(loan cacheLoan) {
+// SetCache replaces the cache that may borrow from the budget, and gives it its share of plan.
+func (l *Limiter) SetCache(cache ResizableCache, plan Plan) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.loan = loan
-	loan.cache.SetLimit(loan.ownBytes)
+	l.loan = plan.newCacheLoan(cache)
+	cache.SetLimit(l.loan.ownBytes)
 }
 
-// applyPlan changes the budget and the size of the cache.
-func (l *heapLimiter) applyPlan(plan memoryPlan) {
+// ApplyPlan changes the budget and the size of the cache.
+func (l *Limiter) ApplyPlan(plan Plan) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.budgetBytes, l.residentBytes, l.nativeBytes, l.hasWarned = plan.goHeapBytes, plan.residentBytes, 0, false
@@ -129,7 +128,7 @@ func (l *heapLimiter) applyPlan(plan memoryPlan) {
 	}
 }
 
-func (l *heapLimiter) limitRequestsLocked(neededBytes int64) {
+func (l *Limiter) limitRequestsLocked(neededBytes int64) {
 	capacityBytes := l.budgetBytes - neededBytes
 	l.isShort.Store(capacityBytes < l.getRecordReserveBytes())
 	var shortage *budget.Shortage
@@ -148,82 +147,10 @@ func (l *heapLimiter) limitRequestsLocked(neededBytes int64) {
 }
 
 // getRecordReserveBytes returns the headroom that the records of the writes admitted while isShort can fill.
-func (l *heapLimiter) getRecordReserveBytes() int64 { return l.budgetBytes / 8 }
+func (l *Limiter) getRecordReserveBytes() int64 { return l.budgetBytes / 8 }
 
-// codesWithoutRecord are the errors that do not count towards the rate of writes. During a failover, each waiting
-// write gets several a second.
-var codesWithoutRecord = []meta.Code{
-	meta.CodeNotLeaseholder, meta.CodeNoLocalReplica, meta.CodeRangeMismatch, meta.CodeUnavailable, meta.CodeOverloaded,
-}
-
-// limitedStore asks a heapLimiter about the writes that leave a request record.
-type limitedStore struct {
-	dataservice.Store
-	limiter *heapLimiter
-}
-
-func (l *heapLimiter) wrapStore(store dataservice.Store) dataservice.Store {
-	return &limitedStore{Store: store, limiter: l}
-}
-
-func (s *limitedStore) StartWrites(calls []meta.WriteCall) {
-	if !s.limiter.isShort.Load() {
-		s.Store.StartWrites(calls)
-		return
-	}
-	for i, call := range calls {
-		if call.Nonce == 0 {
-			s.Store.StartWrites(calls[i : i+1])
-			continue
-		}
-		// The limiter may hold the write, but only its key must outlast its start.
-		write, key, original := call.Clone(), slices.Clone(call.Key), call.Callback
-		deliver := func(result meta.WriteResult, err *meta.Error) {
-			result.Callback, result.Err, result.Key = original, err, key
-			result.Deliver()
-		}
-		limitWrite(s.limiter, deliver, func(finish func(meta.WriteResult, *meta.Error)) {
-			callback := meta.NewWriteCallback(func(result meta.WriteResult) { finish(result, result.Err) })
-			s.Store.StartWrites([]meta.WriteCall{{RangeID: call.RangeID, Write: *write, Callback: callback}})
-		})
-	}
-}
-
-// ExecuteStep never delays a query or a decision, which frees memory.
-func (s *limitedStore) ExecuteStep(rangeID meta.RangeID, request *meta.StepRequest, done func(meta.Vote, *meta.Error)) {
-	if !s.limiter.isShort.Load() || !request.HasPart() {
-		s.Store.ExecuteStep(rangeID, request, done)
-		return
-	}
-	limitWrite(s.limiter, done, func(finish func(meta.Vote, *meta.Error)) { s.Store.ExecuteStep(rangeID, request, finish) })
-}
-
-// limitWrite starts, holds or refuses a write whose result stays in memory.
-func limitWrite[Result any](l *heapLimiter, done func(Result, *meta.Error), start func(finish func(Result, *meta.Error))) {
-	if !l.isShort.Load() {
-		start(done)
-		return
-	}
-	if l.held.tryHold(func() { limitWrite(l, done, start) }) {
-		return
-	}
-	finish := func(result Result, err *meta.Error) {
-		if err != nil && slices.Contains(codesWithoutRecord, err.Code) {
-			l.writeAllowance.Add(1)
-		}
-		done(result, err)
-	}
-	if l.writeAllowance.Add(-1) < 0 {
-		l.held.recheckShortage()
-		var none Result
-		finish(none, meta.NewOverloadedError(meta.ReasonMemory, "the node limits its rate of writes, because it has nearly reached --memory"))
-		return
-	}
-	start(finish)
-}
-
-// startSecond is called about once a second.
-func (l *heapLimiter) startSecond() {
+// StartSecond is called about once a second.
+func (l *Limiter) StartSecond() {
 	// A node also follows the writes that its peers admit.
 	const bytesPerWriteRate = placement.VoterCount * requestRecordBytes * int64(meta.MaxNonceLifetime/time.Second)
 	l.mutex.Lock()
@@ -231,13 +158,13 @@ func (l *heapLimiter) startSecond() {
 	l.loan.decayPeak()
 	isStale := l.isShort.Load() && time.Since(l.adjustedAt) > staleSampleAge
 	l.mutex.Unlock()
-	if l.extendCacheLoan(); isStale {
+	if l.ExtendCacheLoan(); isStale {
 		runtime.GC()
 	}
 }
 
-// extendCacheLoan follows the cache, which grows without any collection.
-func (l *heapLimiter) extendCacheLoan() {
+// ExtendCacheLoan follows the cache, which grows without any collection.
+func (l *Limiter) ExtendCacheLoan() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.loan.maxBytes > 0 && !l.isStopped {

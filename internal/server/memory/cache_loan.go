@@ -1,4 +1,4 @@
-package server
+package memory
 
 import "github.com/tidemark-db/tidemark/internal/storage/rowcache"
 
@@ -11,7 +11,7 @@ const (
 
 // cacheLoan lets the read cache use the part of the heap's budget that the heap does not need. The zero value lends nothing.
 type cacheLoan struct {
-	cache resizableCache
+	cache ResizableCache
 	// ownBytes is the cache's limit without a loan, and maxBytes the largest loan.
 	ownBytes, maxBytes int64
 	lentBytes          int64
@@ -19,8 +19,8 @@ type cacheLoan struct {
 	peakBytes int64
 }
 
-// resizableCache is the part of rowcache.Cache that a loan uses.
-type resizableCache interface {
+// ResizableCache is the part of rowcache.Cache that a loan uses.
+type ResizableCache interface {
 	GetStats() rowcache.Stats
 	SetLimit(limitBytes int64)
 }

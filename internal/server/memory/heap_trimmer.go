@@ -1,4 +1,6 @@
-package server
+package memory
+
+import "runtime/debug"
 
 const (
 	// maxIdleAllocationBytes, between two samples, is above what the system group's leader allocates for 1,000 idle nodes.
@@ -18,9 +20,9 @@ type heapUsage struct {
 	allocatedBytes, residentBytes int64
 }
 
-// heapTrimmer returns an idle node's garbage to the operating system. The runtime would keep headroom
+// Trimmer returns an idle node's garbage to the operating system. The runtime would keep headroom
 // for as much garbage as there is live heap, although an idle node takes minutes to fill it.
-type heapTrimmer struct {
+type Trimmer struct {
 	readUsage func() heapUsage
 	trimHeap  func()
 
@@ -31,8 +33,16 @@ type heapTrimmer struct {
 	trimmedBytes int64
 }
 
-// takeSample is called about once a second. hasRequests says whether the node has served any recently.
-func (t *heapTrimmer) takeSample(hasRequests bool) {
+// NewTrimmer takes a function that precedes each trim, because returning pages cannot be preempted.
+func NewTrimmer(expandProcessors func()) *Trimmer {
+	return &Trimmer{readUsage: readHeapUsage, trimHeap: func() {
+		expandProcessors()
+		debug.FreeOSMemory()
+	}}
+}
+
+// TakeSample is called about once a second. hasRequests says whether the node has served any recently.
+func (t *Trimmer) TakeSample(hasRequests bool) {
 	usage := t.readUsage()
 	if t.idleSampleCount++; hasRequests || usage.allocatedBytes-t.allocatedBytes > maxIdleAllocationBytes {
 		t.idleSampleCount = 0
