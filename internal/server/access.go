@@ -7,9 +7,6 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/prometheus/client_golang/prometheus"
-
-	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/net/security"
 	"github.com/tidemark-db/tidemark/internal/server/httpapi"
 )
@@ -58,16 +55,3 @@ func (e *auditedExchange) WriteHeader(statusCode int) {
 
 // Unwrap serves http.ResponseController.
 func (e *auditedExchange) Unwrap() http.ResponseWriter { return e.ResponseWriter }
-
-var denialsMetric = prometheus.NewDesc("tidemark_denied_requests_total",
-	"Requests that were refused for their credentials, role, keys or rate.", []string{"identity", "code"}, nil)
-
-type denialCollector struct{ guard *security.Guard }
-
-func (denialCollector) Describe(descriptions chan<- *prometheus.Desc) { descriptions <- denialsMetric }
-
-func (c denialCollector) Collect(metrics chan<- prometheus.Metric) {
-	c.guard.VisitDenialCounts(func(name string, code meta.Code, count int64) {
-		metrics <- prometheus.MustNewConstMetric(denialsMetric, prometheus.CounterValue, float64(count), name, string(code))
-	})
-}

@@ -80,7 +80,7 @@ func (f *frontend) checkHoldOwner(ctx context.Context, caller *security.Caller, 
 		return denyRelease()
 	case running == nil:
 		return meta.NewError(meta.CodeUnavailable, "the node cannot look up hold %d before it has joined a cluster", holdID)
-	case !running.monitor.versions.IsActive(clusterversion.HoldOwners):
+	case !running.versions.IsActive(clusterversion.HoldOwners):
 		return nil
 	}
 	response, err := running.admin.ListHolds(ctx, &tidemarkv1.ListHoldsRequest{})

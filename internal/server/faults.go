@@ -66,7 +66,7 @@ func (i *faultInjector) replaceFaults(ctx context.Context, next faults.Faults) e
 	p.time.SetOffset(p.config.ClockOffset + time.Duration(next.ClockOffset))
 	p.network.SetFaults(next.NetworkFaults)
 	p.disk.SetFaults(next.DiskFaults)
-	r.monitor.disk.checkSpace()
+	r.monitor.CheckDiskSpace()
 	storeFaults := store.Faults{ApplyDelay: time.Duration(next.ApplyDelay)}
 	if hold := next.HoldWrites; hold != nil {
 		storeFaults.HoldKey, storeFaults.HoldDuration = []byte(hold.Key), time.Duration(hold.Duration)

@@ -24,6 +24,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/net/security"
 	"github.com/tidemark-db/tidemark/internal/net/socket"
 	"github.com/tidemark-db/tidemark/internal/server/dataservice"
+	"github.com/tidemark-db/tidemark/internal/server/monitor"
 )
 
 // frontend owns the listeners and the servers behind them.
@@ -79,8 +80,7 @@ func (p *process) startFrontend(seedAddresses []string) (*frontend, error) {
 		return nil, errors.Join(err, listener.Close(), httpListener.Close())
 	}
 	identity := p.directory.GetIdentity()
-	f := &frontend{guard: p.guard, impairment: p.getImpairment(), registry: newRegistry(p.config.Version, p.guard)}
-	f.registry.MustRegister(denialCollector{p.guard}, refusalCollector{})
+	f := &frontend{guard: p.guard, impairment: p.getImpairment(), registry: monitor.NewRegistry(p.config.Version, p.guard)}
 	f.names = f.newNameMonitor(append(slices.Clip(seedAddresses), p.config.AdvertiseAddress), storedView, p.config.Logger)
 	connectionLimits := p.descriptors.Connections
 	connectionLimits.Registerer = f.registry

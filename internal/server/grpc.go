@@ -89,7 +89,7 @@ func (s *grpcServices) setRunning(running *runningNode, guard *security.Guard) {
 	authorize := func(ctx context.Context, method string) (security.Caller, *meta.Error) {
 		return guard.AuthorizeContext(ctx, grpcPolicy, method)
 	}
-	s.pipelines = dataservice.NewPipelineServer(running.gateway, running.admin, running.monitor.versions, authorize)
+	s.pipelines = dataservice.NewPipelineServer(running.gateway, running.admin, running.versions, authorize)
 }
 
 func (s *grpcServices) Pipeline(stream tidemarkv1.KV_PipelineServer) error {

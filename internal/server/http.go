@@ -133,7 +133,7 @@ func (f *frontend) serveReadiness(writer http.ResponseWriter, request *http.Requ
 	f.checkers.recordCheck(request.RemoteAddr, request.UserAgent(), time.Now())
 	requestErr := f.newNotRunningError()
 	if running := f.running.Load(); running != nil {
-		requestErr = running.monitor.checkReady()
+		requestErr = running.monitor.CheckReady()
 	}
 	if requestErr != nil {
 		httpapi.WriteError(writer, f.names.addCause(requestErr))

@@ -6,6 +6,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/kv/store"
 	"github.com/tidemark-db/tidemark/internal/server/memory"
+	"github.com/tidemark-db/tidemark/internal/server/monitor"
 )
 
 // applyMemoryPlan resizes each part of a running node whose size is derived from the budget.
@@ -38,9 +39,5 @@ func (p *process) applyMemoryPlan(plan memory.Plan, r *runningNode, front *front
 // registerPool makes a pool follow the heap's headroom, and exports its use.
 func (p *process) registerPool(registry prometheus.Registerer, protocol string, pool *budget.Pool) {
 	p.limiter.AddRequestPool(pool)
-	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name:        "tidemark_request_bytes",
-		Help:        "Requests and replies in progress: gateway for gRPC and HTTP, data for Go clients and gateways.",
-		ConstLabels: prometheus.Labels{"protocol": protocol},
-	}, func() float64 { return float64(pool.GetUsedBytes()) }))
+	monitor.RegisterPoolMetric(registry, protocol, pool)
 }

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/eventloop"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/discovery"
@@ -24,6 +26,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/server/dataservice"
 	"github.com/tidemark-db/tidemark/internal/server/forward"
 	"github.com/tidemark-db/tidemark/internal/server/memory"
+	"github.com/tidemark-db/tidemark/internal/server/monitor"
 	"github.com/tidemark-db/tidemark/internal/server/node"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -33,13 +36,15 @@ const peerIdleTimeout = time.Minute
 // runningNode is an opened node and the services around it. Its fields are constant.
 type runningNode struct {
 	id                    meta.NodeID
+	logger                *slog.Logger
+	versions              *clusterversion.Tracker
 	clusterID             string
 	node                  *node.Node
 	storeLoop, systemLoop *eventloop.Loop
 	transport             *transport.Transport
 	socketLoops           tickloop.Pool
 	addresses             *addressBook
-	monitor               *monitor
+	monitor               *monitor.Monitor
 	cache                 *cacheKeeper
 	startReport           func() *recovery.Report
 
@@ -69,7 +74,7 @@ func (p *process) runNode(ctx context.Context, front *frontend, view *system.Vie
 	if err != nil {
 		return err
 	}
-	r.monitor.onStarted = restoreGCPercent
+	r.monitor = p.newMonitor(r, front, disks, restoreGCPercent)
 	p.restoreClock(r.node.Clock)
 	p.createServices(r, front)
 	if p.unknownNodeID != 0 {
@@ -92,7 +97,7 @@ func (p *process) runNode(ctx context.Context, front *frontend, view *system.Vie
 	})
 	tasks.Go(func() { p.confirmAdvertisedAddress(nodeCtx, r) })
 	tasks.Go(func() { r.keepStandbyConnections(nodeCtx) })
-	tasks.Go(func() { r.monitor.runChecks(nodeCtx) })
+	tasks.Go(func() { r.monitor.RunChecks(nodeCtx) })
 	tasks.Go(func() {
 		p.budget.FollowLimit(nodeCtx, p.config.MemoryBytes, func(plan memory.Plan) { p.applyMemoryPlan(plan, r, front, disks) })
 	})
@@ -146,7 +151,7 @@ func (r *runningNode) isLivenessConfirmed() bool {
 func (p *process) openNode(front *frontend, disks *storage, markers node.BootMarkers, view *system.View, stopNode func(error)) (*runningNode, error) {
 	identity := p.directory.GetIdentity()
 	logger := p.config.Logger.With("local_node", identity.NodeID)
-	r := &runningNode{id: identity.NodeID, storeLoop: eventloop.New(p.time), systemLoop: eventloop.New(p.time)}
+	r := &runningNode{id: identity.NodeID, logger: logger, versions: p.versions, storeLoop: eventloop.New(p.time), systemLoop: eventloop.New(p.time)}
 	r.transport = transport.New(transport.Config{
 		ClusterID:         identity.ClusterID,
 		Generation:        identity.Generation,
@@ -193,13 +198,6 @@ func (p *process) openNode(front *frontend, disks *storage, markers node.BootMar
 	}
 	r.startReport = p.newReporter(r.node)
 	r.cache = p.newCacheKeeper(r, logger)
-	r.monitor = newMonitor(p, r, logger, front.setServing)
-	setStoreLow := r.monitor.disk.setLow
-	r.monitor.disk.setLow = func(isLow bool) {
-		disks.engine.SetDiskLow(isLow)
-		setStoreLow(isLow)
-	}
-	front.registry.MustRegister(&nodeCollector{monitor: r.monitor, storage: disks})
 	return r, nil
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
 	"github.com/tidemark-db/tidemark/internal/server/admin"
 	"github.com/tidemark-db/tidemark/internal/server/backupservice"
@@ -15,13 +16,14 @@ import (
 	"github.com/tidemark-db/tidemark/internal/server/dataservice"
 	"github.com/tidemark-db/tidemark/internal/server/forward"
 	"github.com/tidemark-db/tidemark/internal/server/httpapi"
+	"github.com/tidemark-db/tidemark/internal/server/memory"
+	"github.com/tidemark-db/tidemark/internal/server/monitor"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
 func (p *process) createServices(r *runningNode, front *frontend) {
 	clusterID := p.directory.GetIdentity().ClusterID
 	r.clusterID = clusterID
-	r.monitor.copies.findWaitingNode = front.discovery.FindWaitingNode
 	r.forwarder = forward.New(forward.Config{
 		NodeID: r.id, GetView: r.node.GetView, GetLeader: r.node.Member.GetLeader,
 		Dial: func(ctx context.Context, nodeID meta.NodeID) (net.Conn, error) {
@@ -44,23 +46,21 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 		GetExcessClockOffset: getExcessClockOffset,
 		FindAddress:          r.transport.FindAddress,
 		DescribeProcess: func(status *tidemarkv1.NodeStatus) {
-			r.monitor.describeProcess(status)
+			r.monitor.DescribeProcess(status)
 			status.Warnings = front.names.appendWarning(status.GetWarnings())
 		},
-		DescribeVersionMismatch: r.monitor.describeVersionMismatch,
-		FetchStoreStatus:        r.monitor.fetchStoreStatus,
+		DescribeVersionMismatch: r.describeVersionMismatch,
+		FetchStoreStatus:        r.monitor.FetchStoreStatus,
 	})
 	p.limiter.SetCache(r.node.Store.GetData().GetCache(), p.plan)
 	getRestarts := func() hlc.Restarts { return r.node.GetView().Restarts }
-	r.data = dataservice.New(dataservice.Config{
-		ClusterID: clusterID, NodeID: r.id, Time: r.node.Clock,
-		Store:      &sampledStore{r.monitor.traffic.wrapStore(p.limiter.WrapStore(r.node.Store)), p.keyLoad},
-		Registerer: r.monitor.traffic.registry, WriteLatency: r.monitor.traffic.writeLatency, MaxPendingBytes: p.plan.ClientBytes,
-		IsCold: r.monitor.isColdOrJustStarted, GetRestarts: getRestarts, Loops: &r.socketLoops,
-	})
+	r.data = dataservice.New(r.monitor.InstrumentDataService(dataservice.Config{
+		ClusterID: clusterID, NodeID: r.id, Time: r.node.Clock, Store: p.limiter.WrapStore(r.node.Store),
+		MaxPendingBytes: p.plan.ClientBytes, GetRestarts: getRestarts, Loops: &r.socketLoops,
+	}))
 	r.node.Store.ObserveDegradedNodes(r.data.SetDegradedNodes)
 	p.registerPool(front.registry, "data", r.data.GetMemory())
-	front.registry.MustRegister(r.monitor.traffic.registry)
+	front.registry.MustRegister(r.monitor.GetTrafficMetrics())
 	r.gateway = router.NewGateway(router.GatewayConfig{
 		NodeID:             r.id,
 		Region:             p.config.Region,
@@ -82,7 +82,7 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 			return r.transport.DialTunnelOrRelay(ctx, nodeID, func() { r.gateway.ReplaceConnections(nodeID) })
 		},
 	})
-	registerWatchMetrics(front.registry, r)
+	monitor.RegisterWatchMetrics(front.registry, r.gateway, r.node.Store.GetFeed())
 	r.kv = dataservice.NewKVServer(r.gateway)
 	r.backup = backupservice.New(backupservice.Config{
 		ClusterID: clusterID, Generation: p.directory.GetGeneration(), NodeID: r.id, MemoryBytes: p.config.MemoryBytes,
@@ -100,4 +100,33 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 	injector := &faultInjector{process: p, running: r}
 	r.httpAPI.Handle("GET /v1/faults", injector)
 	r.httpAPI.Handle("POST /v1/faults", injector)
+}
+
+// newMonitor must precede the store's thread. onStarted is that of monitor.Config.
+func (p *process) newMonitor(r *runningNode, front *frontend, disks *storage, onStarted func()) *monitor.Monitor {
+	return monitor.New(monitor.Config{
+		NodeID: r.id, Node: r.node, StoreLoop: r.storeLoop, Time: p.time, Logger: r.logger, Registerer: front.registry,
+		Directory: p.directory, Files: p.guardedFS, Engine: disks.engine, StoreLog: disks.storeLog, SystemLog: disks.systemLog,
+		IsDiskFullSimulated:     p.disk.IsFull,
+		Version:                 p.config.Version,
+		Versions:                p.versions,
+		HasFaultInjection:       p.config.HasFaultInjection,
+		MaxLag:                  p.config.getMaxLag(),
+		KeyLoad:                 p.keyLoad,
+		ClientLoad:              p.clientLoad,
+		IsCacheSmall:            r.cache.warmer.IsCacheSmall,
+		IsCacheLoaded:           r.cache.isLoaded.Load,
+		DescribeVersionMismatch: r.describeVersionMismatch,
+		FindWaitingNode:         front.discovery.FindWaitingNode,
+		// r.admin is created after the monitor.
+		GetBackupStatus: func(summary *system.Summary) *tidemarkv1.BackupStatus { return r.admin.GetBackupStatus(summary) },
+		SetServing:      front.setServing,
+		OnStarted:       onStarted,
+		OnSample:        p.limiter.StartSecond,
+		OnStartedSample: memory.NewTrimmer(p.scaler.expandProcessors).TakeSample,
+	})
+}
+
+func (r *runningNode) describeVersionMismatch() string {
+	return admin.VersionMismatches(r.transport.ListVersionMismatches()).Describe()
 }

@@ -28,8 +28,8 @@ const (
 func (p *process) shutDown(ctx context.Context, front *frontend, r *runningNode) {
 	ctx, cancel := context.WithTimeout(ctx, p.config.ShutdownTimeout)
 	defer cancel()
-	r.monitor.logger.Info("stopping")
-	r.monitor.isStopping.Store(true)
+	r.logger.Info("stopping")
+	r.monitor.MarkStopping()
 	front.health.Shutdown()
 	front.checkers.recordStop(time.Now())
 	r.node.StartDraining()
@@ -39,7 +39,7 @@ func (p *process) shutDown(ctx context.Context, front *frontend, r *runningNode)
 	drainPipelines := sync.OnceFunc(front.services.pipelines.StartDraining)
 	context.AfterFunc(drainContext, drainPipelines) // The handover can outlast drainContext.
 	isHandedOver := r.waitForHandover(ctx)
-	front.waitForLoadBalancers(drainContext, r.monitor.logger)
+	front.waitForLoadBalancers(drainContext, r.logger)
 	p.sockets.refuseConnections(!isHandedOver || !r.tryDisableLeading(ctx))
 	drainPipelines()
 	front.watches.endWatches()
@@ -95,7 +95,7 @@ func (r *runningNode) waitForHandover(ctx context.Context) bool {
 		case remainingCount < lowestCount:
 			lowestCount, progressTime = remainingCount, time.Now()
 		case time.Since(progressTime) > handoverStallTimeout:
-			r.monitor.logger.Warn("stopping without a complete handover, because no other replica takes over", "lease_count", status.LeaseCount)
+			r.logger.Warn("stopping without a complete handover, because no other replica takes over", "lease_count", status.LeaseCount)
 			return false
 		}
 	}

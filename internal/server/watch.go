@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
@@ -94,20 +93,4 @@ func (s *watchService) serveHTTP(writer http.ResponseWriter, request *http.Reque
 	}))
 	defer cancel()
 	next.ServeHTTP(writer, request.WithContext(httpapi.WithWatchMemory(ctx, s.frontend.watchMemory)))
-}
-
-func registerWatchMetrics(registry prometheus.Registerer, r *runningNode) {
-	feed := r.node.Store.GetFeed()
-	registry.MustRegister(
-		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_watches", Help: "Watches that this node serves as their gateway."},
-			func() float64 { return float64(r.gateway.GetWatchCount()) }),
-		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_watch_subscriptions", Help: "Parts of watches that this node's replicas serve."},
-			func() float64 { return float64(feed.GetStats().SubscriptionCount) }),
-		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_watch_buffered_bytes", Help: "Changes that wait for a closed timestamp or a consumer."},
-			func() float64 { return float64(feed.GetStats().BufferedBytes) }),
-		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "tidemark_watch_changes_total", Help: "Changes that this node's replicas have sent to watches."},
-			func() float64 { return float64(feed.GetStats().ChangeCount) }),
-		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "tidemark_watch_catch_up_pages_total", Help: "Pages that new or slow watches have read from storage."},
-			func() float64 { return float64(feed.GetStats().CatchUpCount) }),
-	)
 }

@@ -1,41 +1,22 @@
-package server
+package monitor
 
 import (
 	"context"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tidemark-db/tidemark/internal/base/eventloop"
 	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
 	"github.com/tidemark-db/tidemark/internal/kv/store"
-	"github.com/tidemark-db/tidemark/internal/net/security"
+	"github.com/tidemark-db/tidemark/internal/storage/engine"
 )
 
 // scrapeTimeout bounds the wait for the event loops. A scrape then reports the last sample.
 const scrapeTimeout = 500 * time.Millisecond
 
-func newRegistry(version string, guard *security.Guard) *prometheus.Registry {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	promauto.With(registry).NewGauge(prometheus.GaugeOpts{
-		Name: "tidemark_build_info", Help: "Always 1.", ConstLabels: prometheus.Labels{"version": version},
-	}).Set(1)
-	if !guard.GetExpiration().IsZero() {
-		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "tidemark_certificate_expiration_timestamp_seconds", Help: "When the node's certificate or its CA expires.",
-		}, func() float64 { return float64(guard.GetExpiration().Unix()) })
-	}
-	return registry
-}
-
 // nodeCollector reports the node's state at the time of a scrape.
-type nodeCollector struct {
-	monitor *monitor
-	*storage
-}
+type nodeCollector struct{ monitor *Monitor }
 
 // Describe sends nothing, because the set of metrics depends on who leads the system group.
 func (c *nodeCollector) Describe(chan<- *prometheus.Desc) {}
@@ -44,38 +25,38 @@ func (c *nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
 	defer cancel()
 	output := metricOutput(metrics)
-	running, space := c.monitor.running, c.monitor.disk.getSpace()
+	config, space := &c.monitor.config, c.monitor.disk.getSpace()
 	status := c.monitor.sampleStatus(ctx)
 	output.addStoreStatus(status)
 	metrics <- c.monitor.lags.getMetric()
-	output.addFlag("tidemark_ready", "1 if /readyz succeeds.", c.monitor.checkReady() == nil)
+	output.addFlag("tidemark_ready", "1 if /readyz succeeds.", c.monitor.CheckReady() == nil)
 	output.addGauge("tidemark_store_delay_milliseconds", "How long writes and replication wait for the store's thread. From 2 s, /readyz fails.",
 		c.monitor.storeDelay.getDelay(time.Now()).Milliseconds())
-	output.addFlag("tidemark_live", "1 if the system group acknowledges this node's heartbeats.", running.node.IsLive())
-	self, _ := running.node.GetView().GetNode(running.id)
-	output.addGauge("tidemark_node_id", "This node's ID.", int64(running.id))
+	output.addFlag("tidemark_live", "1 if the system group acknowledges this node's heartbeats.", config.Node.IsLive())
+	self, _ := config.Node.GetView().GetNode(config.NodeID)
+	output.addGauge("tidemark_node_id", "This node's ID.", int64(config.NodeID))
 	output.addGauge("tidemark_epoch", "This node's liveness epoch.", int64(self.Epoch))
 	output.addGauge("tidemark_disk_available_bytes", "Free space of the data directory's file system.", int64(space.AvailableBytes))
 	output.addGauge("tidemark_disk_total_bytes", "Size of the data directory's file system.", int64(space.TotalBytes))
-	output.addGauge("tidemark_engine_bytes", "Size of the storage engine's files.", int64(c.engine.GetDiskBytes()))
-	output.addGauge("tidemark_engine_index_bytes", "Indexes and filters of tables in memory. From a seventh of --memory, further tables cost more to read.", c.engine.GetIndexBytes())
-	output.addCounter("tidemark_engine_indirect_seeks_total", "Seeks through the block cache: long scans, and tables whose index is not in memory.", c.engine.GetIndirectSeekCount())
-	output.addCounter("tidemark_engine_rewrites_total", "Slices of the base that were rewritten to free space.", c.engine.GetRewriteCount())
-	c.collectWrittenBytes(output)
+	output.addGauge("tidemark_engine_bytes", "Size of the storage engine's files.", int64(config.Engine.GetDiskBytes()))
+	output.addGauge("tidemark_engine_index_bytes", "Indexes and filters of tables in memory. From a seventh of --memory, further tables cost more to read.", config.Engine.GetIndexBytes())
+	output.addCounter("tidemark_engine_indirect_seeks_total", "Seeks through the block cache: long scans, and tables whose index is not in memory.", config.Engine.GetIndirectSeekCount())
+	output.addCounter("tidemark_engine_rewrites_total", "Slices of the base that were rewritten to free space.", config.Engine.GetRewriteCount())
+	output.addWrittenBytes(config)
 	// status is outdated while the engine blocks the store's loop.
 	output.addFlag("tidemark_engine_overloaded", "1 while writes wait or are refused because checkpoints, merges or compactions are behind.",
-		status.History.IsOverloaded || c.engine.IsOverloaded())
+		status.History.IsOverloaded || config.Engine.IsOverloaded())
 
-	isLeader := running.node.Member.GetLeader() == running.id
+	isLeader := config.Node.Member.GetLeader() == config.NodeID
 	output.addFlag("tidemark_system_leader", "1 if this node leads the system group.", isLeader)
 	if !isLeader {
 		return
 	}
-	if summary, err := eventloop.Await(ctx, running.node.Member.GetSummary); err == nil {
+	if summary, err := eventloop.Await(ctx, config.Node.Member.GetSummary); err == nil {
 		output.addGauge("tidemark_ranges", "Ranges in the cluster. From the system leader only.", int64(summary.RangeCount))
 		output.addGauge("tidemark_under_replicated_ranges", "Ranges that lack a live voter that has caught up; at least 1 if the system group does. From the system leader only.", int64(summary.UnderReplicatedCount))
 		output.addGauge("tidemark_unavailable_ranges", "Ranges that cannot commit a write. From the system leader only.", int64(summary.UnavailableCount))
-		if age := running.admin.GetBackupStatus(&summary).GetAge(); age != nil {
+		if age := config.GetBackupStatus(&summary).GetAge(); age != nil {
 			output.addGauge("tidemark_last_backup_age_seconds", "Age of the last complete backup, if there is one. From the system leader only.", age.GetSeconds())
 		}
 		missing := prometheus.NewDesc("tidemark_read_only_missing_ranges", "Ranges without a replica on a live node of a read-only region. From the system leader only.", []string{"read_only_region"}, nil)
@@ -150,5 +131,16 @@ func (o metricOutput) addFlag(name, help string, isSet bool) {
 		o.addGauge(name, help, 1)
 	} else {
 		o.addGauge(name, help, 0)
+	}
+}
+
+func (o metricOutput) addWrittenBytes(config *Config) {
+	description := prometheus.NewDesc("tidemark_disk_bytes_written_total", "Bytes written to logs and tables.", []string{"purpose"}, nil)
+	addCounter := func(purpose string, sizeBytes uint64) {
+		o <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(sizeBytes), purpose)
+	}
+	addCounter("log", config.StoreLog.GetWrittenBytes()+config.SystemLog.GetWrittenBytes())
+	for purpose := range engine.PurposeCount {
+		addCounter(purpose.String(), config.Engine.GetWrittenBytes(purpose))
 	}
 }

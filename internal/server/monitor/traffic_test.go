@@ -1,4 +1,4 @@
-package server
+package monitor
 
 import (
 	"testing"
@@ -27,7 +27,7 @@ func TestTrafficCoversRecentIntervals(t *testing.T) {
 	for range 3 {
 		meter.writeLatency.Observe(2)
 	}
-	for range trafficWindowIntervals {
+	for range trafficIntervalCount {
 		meter.takeSample()
 	}
 	traffic := meter.recent.Load()
@@ -41,6 +41,6 @@ func TestTrafficCoversRecentIntervals(t *testing.T) {
 
 	meter.takeSample()
 	if traffic := meter.recent.Load(); traffic.GetFollowerReadsPerSecond() != 0 || traffic.GetWriteLatencyP99() != nil {
-		t.Errorf("after an idle window the traffic is %v, expected none", traffic)
+		t.Errorf("after idle intervals the traffic is %v, expected none", traffic)
 	}
 }

@@ -1,4 +1,4 @@
-package server
+package monitor
 
 import (
 	"context"
@@ -9,16 +9,12 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/eventloop"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/store"
-	"github.com/tidemark-db/tidemark/internal/storage/datadir"
 )
 
 // copyCheck keeps a started node unready until other nodes can rely on its copies. Operators and Kubernetes take
 // its readiness for the permission to stop the next node, so no timeout ends this wait.
 type copyCheck struct {
-	monitor   *monitor
-	directory *datadir.Directory
-	// findWaitingNode is discovery.Service.FindWaitingNode.
-	findWaitingNode func(context.Context) (address string, hasAbsentSeed bool)
+	monitor *Monitor
 
 	// reason is never nil. It is empty from the moment at which the check has passed.
 	reason atomic.Pointer[string]
@@ -27,8 +23,8 @@ type copyCheck struct {
 	hasLaggingRanges bool
 }
 
-func newCopyCheck(m *monitor, directory *datadir.Directory) *copyCheck {
-	c := &copyCheck{monitor: m, directory: directory}
+func newCopyCheck(m *Monitor) *copyCheck {
+	c := &copyCheck{monitor: m}
 	c.reason.Store(new("is starting"))
 	return c
 }
@@ -46,8 +42,8 @@ func (c *copyCheck) updateReason(ctx context.Context) {
 		reason = c.explainLag(ctx)
 	}
 	if reason == "" {
-		if err := c.directory.FinishJoining(); err != nil {
-			c.monitor.logger.Warn("cannot record that the node has its copies", "error", err)
+		if err := c.monitor.config.Directory.FinishJoining(); err != nil {
+			c.monitor.config.Logger.Warn("cannot record that the node has its copies", "error", err)
 		}
 	}
 	c.reason.Store(&reason)
@@ -55,7 +51,7 @@ func (c *copyCheck) updateReason(ctx context.Context) {
 
 // explainMissingCopies returns what a new node has yet to receive, or "".
 func (c *copyCheck) explainMissingCopies(ctx context.Context) string {
-	node, nodeID := c.monitor.running.node, c.monitor.running.id
+	node, nodeID := c.monitor.config.Node, c.monitor.config.NodeID
 	self, _ := node.GetView().GetNode(nodeID)
 	others := slices.DeleteFunc(slices.Clone(node.GetView().Nodes), func(record meta.NodeRecord) bool {
 		return record.ID == nodeID || record.Membership == meta.MembershipRemoved
@@ -67,7 +63,7 @@ func (c *copyCheck) explainMissingCopies(ctx context.Context) string {
 	}
 	if node.GetRedundancy() == meta.RedundancyWaived && len(others) > 0 {
 		// The node that an operator starts last can be admitted as the second, and is still expected to complete the cluster.
-		address, hasAbsentSeed := c.findWaitingNode(ctx)
+		address, hasAbsentSeed := c.monitor.config.FindWaitingNode(ctx)
 		if hasAbsentSeed && !c.hasEveryRange() {
 			return "is waiting for its copy of every range"
 		}
@@ -84,13 +80,13 @@ func (c *copyCheck) explainMissingCopies(ctx context.Context) string {
 
 // hasEveryRange is for a cluster of two nodes, both of which have the directory.
 func (c *copyCheck) hasEveryRange() bool {
-	running := c.monitor.running
-	snapshot, hasEveryRange := running.node.Member.GetDirectory()
+	config := &c.monitor.config
+	snapshot, hasEveryRange := config.Node.Member.GetDirectory()
 	if !hasEveryRange || snapshot.CountRanges() == 0 {
 		return false
 	}
 	snapshot.VisitRanges(nil, func(info meta.RangeInfo) bool {
-		replica, isMember := info.Descriptor.FindNode(running.id)
+		replica, isMember := info.Descriptor.FindNode(config.NodeID)
 		hasEveryRange = isMember && info.Descriptor.IsOldVoter(replica)
 		return hasEveryRange
 	})
@@ -99,8 +95,8 @@ func (c *copyCheck) hasEveryRange() bool {
 
 // explainLag needs each replica to have caught up once, and not all of them at the same time, which a busy node may never see.
 func (c *copyCheck) explainLag(ctx context.Context) string {
-	running := c.monitor.running
-	status, err := eventloop.Query(ctx, running.storeLoop, func() store.CatchUpStatus { return running.node.Store.GetCatchUpStatus(c.monitor.maxLag) })
+	config := &c.monitor.config
+	status, err := eventloop.Query(ctx, config.StoreLoop, func() store.CatchUpStatus { return config.Node.Store.GetCatchUpStatus(config.MaxLag) })
 	if err != nil {
 		return "is stopping"
 	}

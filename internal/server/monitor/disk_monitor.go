@@ -1,4 +1,4 @@
-package server
+package monitor
 
 import (
 	"context"
@@ -9,7 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/storage/datadir"
 )
 
-// minReservedBytes is the disk space for a checkpoint, a merge and the log that deletes append.
+// minReservedBytes is the disk space for a checkpoint, a merge of sorted runs and the log that deletes append.
 const minReservedBytes = 1 << 30
 
 // diskMonitor decides when the disk is low. It is safe for concurrent use.
@@ -26,6 +26,23 @@ type diskMonitor struct {
 	isLow, isFull bool
 	// A disk that has been low is scarce below twice the reserve, so that the replicas that have left it do not fill it again.
 	hasBeenLow, isBelowReserve bool
+}
+
+// newDiskMonitor returns a monitor that reports to the store and the engine of config.
+func newDiskMonitor(config Config) *diskMonitor {
+	localStore, loop := config.Node.Store, config.StoreLoop
+	return &diskMonitor{
+		measureSpace:    config.Directory.MeasureSpace,
+		isFullSimulated: config.IsDiskFullSimulated,
+		ballastBytes:    uint64(config.Files.GetBallastBytes()),
+		logger:          config.Logger,
+		setLow: func(isLow bool) {
+			config.Engine.SetDiskLow(isLow)
+			loop.Post(func() { localStore.SetDiskLow(isLow) })
+		},
+		setBelowReserve: func(isBelowReserve bool) { loop.Post(func() { localStore.SetBelowPlacementReserve(isBelowReserve) }) },
+		setFull:         func(isFull bool) { loop.Post(func() { localStore.SetDiskFull(isFull) }) },
+	}
 }
 
 // getReservedBytes returns the free space below which the disk is low: 1% of the disk,
@@ -106,13 +123,13 @@ func (m *diskMonitor) getSpace() datadir.Space {
 }
 
 // listSetAsideWarnings names the former stores while the disk takes no replicas. It may have no space for both.
-func (m *monitor) listSetAsideWarnings() (warnings []string) {
+func (m *Monitor) listSetAsideWarnings() (warnings []string) {
 	if status := m.lastStatus.Load(); !status.IsBelowPlacementReserve && !status.IsDiskLow {
 		return nil
 	}
-	paths, err := m.listSetAsideDirectories()
+	paths, err := m.config.Directory.ListSetAsideDirectories()
 	if err != nil {
-		m.logger.Warn("cannot list the data directory", "error", err)
+		m.config.Logger.Warn("cannot list the data directory", "error", err)
 	}
 	for _, path := range paths {
 		warnings = append(warnings, fmt.Sprintf("%s holds the data of a former node ID. Delete it to free space, once no range is unavailable.", path))
@@ -121,10 +138,10 @@ func (m *monitor) listSetAsideWarnings() (warnings []string) {
 }
 
 // reportSpace aims at the placement reserve, which is a little above the end of the low state.
-func (m *monitor) reportSpace(space datadir.Space) {
+func (m *Monitor) reportSpace(space datadir.Space) {
 	minFreeBytes := int64(getPlacementReserveBytes(space.TotalBytes))
-	m.running.storeLoop.Post(func() {
-		m.running.node.Store.SetMinFreeBytes(minFreeBytes)
-		m.running.node.Store.SetMissingBytes(minFreeBytes - int64(space.AvailableBytes))
+	m.config.StoreLoop.Post(func() {
+		m.config.Node.Store.SetMinFreeBytes(minFreeBytes)
+		m.config.Node.Store.SetMissingBytes(minFreeBytes - int64(space.AvailableBytes))
 	})
 }

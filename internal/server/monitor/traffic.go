@@ -1,4 +1,4 @@
-package server
+package monitor
 
 import (
 	"math/rand/v2"
@@ -22,8 +22,8 @@ const (
 	writeLatencyMetric = "tidemark_write_duration_seconds"
 	// One in readSamplingRatio reads is timed, because two clock readings are a noticeable part of a cached read.
 	readSamplingRatio = 64
-	// trafficWindowIntervals is how many intervals between samples a report covers.
-	trafficWindowIntervals = 3
+	// trafficIntervalCount is how many intervals between samples a report covers.
+	trafficIntervalCount = 3
 )
 
 // trafficMeter derives recent rates and latencies from the metrics of the data service.
@@ -75,7 +75,7 @@ func (m *trafficMeter) takeSample() {
 			}
 		}
 	}
-	m.samples = append(m.samples[max(len(m.samples)-trafficWindowIntervals, 0):], sample)
+	m.samples = append(m.samples[max(len(m.samples)-trafficIntervalCount, 0):], sample)
 	first := m.samples[0]
 	if seconds := sample.takenAt.Sub(first.takenAt).Seconds(); seconds > 0 {
 		m.recent.Store(&tidemarkv1.Traffic{
