@@ -48,6 +48,9 @@ var systemLayers = [][]string{
 // protocolComponents take time, randomness, disks and networks as dependencies, so that the simulation can replay them.
 var protocolComponents = []string{"cluster/recovery", "server/node", "kv/store", "kv/nodelog", "kv/peers", "kv/reader", "cluster/system", "kv/replica", "kv/raftdriver", "kv/closedts", "kv/election", "kv/routepolicy", "kv/retrypolicy", "kv/lease", "cluster/liveness", "cluster/clustertime", "cluster/directory", "cluster/placement", "kv/restartcheck", "kv/flowcontrol", "kv/peerhealth", "kv/snapshot", "kv/catchup", "storage/mvcc", "storage/history"}
 
+// serverParts are connected by package server alone, so none imports it or another part.
+var serverParts = []string{"server/frontend", "server/memory", "server/monitor", "server/startup"}
+
 var (
 	inputOutputPackages   = []string{"net", "os", "syscall", "crypto/rand", "google.golang.org/grpc"}
 	inputOutputComponents = []string{"base/cputime", "storage/datadir", "net/faults", "storage/raftlog", "net/security", "net/socket", "net/transport", "kv/router"}
@@ -143,6 +146,21 @@ func TestSystemGroupImportsPointDown(t *testing.T) {
 		}
 	}
 	requireMatches(t, "system group code", checkedCount)
+}
+
+func TestOnlyTheServerImportsItsParts(t *testing.T) {
+	importCount := 0
+	for name, file := range parseSources(t) {
+		for _, importPath := range listImports(file) {
+			if !slices.Contains(serverParts, getComponent(strings.TrimPrefix(importPath, modulePrefix))) {
+				continue
+			}
+			if importCount++; getComponent(name) != "server" {
+				t.Errorf("%s imports %s, which only package server may", name, importPath)
+			}
+		}
+	}
+	requireMatches(t, "imports of the server's parts", importCount)
 }
 
 func TestProtocolCodeIsDeterministic(t *testing.T) {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -87,7 +88,7 @@ type Config struct {
 	// readMemoryLimit, if not nil, replaces memorylimit.ReadBytes.
 	readMemoryLimit func() int64
 	// onMemoryPlan, if not nil, follows each change of the memory budget.
-	onMemoryPlan func(*frontend, *storage)
+	onMemoryPlan func(*servers, *runningNode, *storage)
 	// formationTimeout, if not zero, replaces the default of discovery.Config.FormationTimeout.
 	formationTimeout time.Duration
 }
@@ -154,6 +155,10 @@ func (c *Config) checkValues() (problems []error) {
 	require(c.MemoryBytes >= memory.MinBudgetBytes, "--memory %d is below %d bytes (128MiB)", c.MemoryBytes, memory.MinBudgetBytes)
 	require(c.ShutdownTimeout >= 0, "--shutdown-timeout %s is negative", c.ShutdownTimeout)
 	return append(problems, security.CheckAllowedOrigins(c.HTTPAllowedOrigins, c.CertsDirectory))
+}
+
+func (c *Config) getOldestVersion() clusterversion.Version {
+	return cmp.Or(c.oldestVersion, clusterversion.Oldest)
 }
 
 // getMaxLag returns how far a healthy follower's closed timestamp can be behind a reader's clock.

@@ -1,9 +1,13 @@
 package server
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"net"
 	"os"
+
+	"github.com/tidemark-db/tidemark/internal/cluster/system"
 )
 
 // boundSockets keeps the ports open between two frontends, which can take long while the storage closes.
@@ -37,4 +41,45 @@ func (s *boundSockets) refuseConnections(keepsSharedPort bool) {
 	if _ = s.httpListener.Close(); !keepsSharedPort {
 		_ = s.sharedListener.Close()
 	}
+}
+
+func (p *process) describeSelf() system.JoinRequest {
+	return system.JoinRequest{
+		StoreID: p.directory.GetIdentity().StoreID, Region: p.config.Region, Address: p.config.AdvertiseAddress, HTTPAddress: p.getAdvertisedHTTPAddress(),
+		Zone: p.config.Zone,
+	}
+}
+
+// bindListeners replaces the configured addresses with the bound ones, so that a new identity keeps the ports.
+func (p *process) bindListeners() (listener, httpListener net.Listener, err error) {
+	config := &p.config
+	if listener, err = net.Listen("tcp", config.ListenAddress); err != nil {
+		return nil, nil, fmt.Errorf("--listen %s: %w", config.ListenAddress, err)
+	}
+	if httpListener, err = net.Listen("tcp", config.HTTPAddress); err != nil {
+		_ = listener.Close()
+		return nil, nil, fmt.Errorf("--http %s: %w", config.HTTPAddress, err)
+	}
+	config.ListenAddress, config.HTTPAddress = getBoundAddress(config.ListenAddress, listener), getBoundAddress(config.HTTPAddress, httpListener)
+	config.AdvertiseAddress = cmp.Or(config.AdvertiseAddress, config.ListenAddress)
+	if config.OnListening != nil {
+		config.OnListening(config.ListenAddress, config.HTTPAddress)
+		config.OnListening = nil
+	}
+	return listener, httpListener, nil
+}
+
+func getBoundAddress(address string, listener net.Listener) string {
+	host, _, _ := net.SplitHostPort(address)
+	_, port, _ := net.SplitHostPort(listener.Addr().String())
+	return net.JoinHostPort(host, port)
+}
+
+// getAdvertisedHTTPAddress replaces a wildcard host of --http with the host of --advertise.
+func (p *process) getAdvertisedHTTPAddress() string {
+	host, port, _ := net.SplitHostPort(p.config.HTTPAddress)
+	if isWildcardHost(host) {
+		host, _, _ = net.SplitHostPort(p.config.AdvertiseAddress)
+	}
+	return net.JoinHostPort(host, port)
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // applyMemoryPlan resizes each part of a running node whose size is derived from the budget.
-func (p *process) applyMemoryPlan(plan memory.Plan, r *runningNode, front *frontend, disks *storage) {
+func (p *process) applyMemoryPlan(plan memory.Plan, r *runningNode, front *servers, disks *storage) {
 	disks.engine.LimitCache(plan.EngineBytes)
 	disks.engine.LimitIndexes(plan.IndexBytes)
 	r.storeLoop.Post(func() {
@@ -32,7 +32,7 @@ func (p *process) applyMemoryPlan(plan memory.Plan, r *runningNode, front *front
 	connections := memory.NewDescriptorPlan(p.descriptors.DescriptorCount, plan.TotalBytes).Connections
 	front.connections.SetLimits(connections.SlotCount, connections.BufferBytes)
 	if p.config.onMemoryPlan != nil {
-		p.config.onMemoryPlan(front, disks)
+		p.config.onMemoryPlan(front, r, disks)
 	}
 }
 

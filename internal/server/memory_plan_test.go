@@ -16,12 +16,13 @@ func TestPoolsAndBlockCacheFollowAChangedLimit(t *testing.T) {
 	t.Setenv("GOMEMLIMIT", "off") // As in TestClientLimits.
 	const initialBytes, descriptorCount, messageBytes, bytesPerConnection = 2 << 30, 1 << 20, 1 << 20, 256 << 10
 	var limitBytes atomic.Int64
-	var front *frontend
+	var front *servers
+	var running *runningNode
 	applied := make(chan *storage, 1)
 	n := limitedNode{testNode: newTestNode(t, func(config *Config) {
 		config.MemoryBytes, config.descriptorCount, config.readMemoryLimit = initialBytes, descriptorCount, limitBytes.Load
-		config.onMemoryPlan = func(resized *frontend, disks *storage) {
-			front = resized
+		config.onMemoryPlan = func(resized *servers, r *runningNode, disks *storage) {
+			front, running = resized, r
 			applied <- disks
 		}
 	}).startNode()}
@@ -46,7 +47,7 @@ func TestPoolsAndBlockCacheFollowAChangedLimit(t *testing.T) {
 		for _, message := range messages {
 			message.ReleaseBytes()
 		}
-		for _, pool := range []*budget.Pool{front.gatewayMemory, front.running.Load().data.GetMemory()} {
+		for _, pool := range []*budget.Pool{front.gatewayMemory, running.data.GetMemory()} {
 			for sizeBytes, isExpected := range map[int]bool{plan.ClientBytes / 2: true, plan.ClientBytes: false} {
 				request := pool.NewShare().NewReservation()
 				if isReserved := request.Reserve(sizeBytes); isReserved != isExpected {

@@ -201,7 +201,8 @@ func TestShutdownDrainsPipelines(t *testing.T) {
 		t.Errorf("the last reply is %v and the status %v, expected a timestamp and OK", reply, err)
 	}
 	// A call that arrives after the listeners have closed succeeds too, unless a stall has let the stream end first.
-	time.Sleep(4 * quietPeriod)
+	const lateCallDelay = 400 * time.Millisecond // The frontend closes them after 100 ms without an HTTP request.
+	time.Sleep(lateCallDelay)
 	_ = idle.Send(&v1.PipelineRequest{Calls: []*v1.Call{newPutCall(3, "a", "late", nil)}})
 	response, err := idle.Recv()
 	if err == nil {

@@ -11,12 +11,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/server/node"
 )
 
-// Results of runIdentity after which the process goes on.
-var (
-	errSuspended = errors.New("a recover command has suspended the node")
-	errRecovered = errors.New("the node has rebuilt its storage")
-)
-
 // newReporter returns a function that starts the reports of a node.
 func (p *process) newReporter(opened *node.Node) func() *recovery.Report {
 	stored := p.directory.GetIdentity()
@@ -48,24 +42,6 @@ func (r *runningNode) takeReport(ctx context.Context) (*recovery.Report, error) 
 	return report, errors.Join(storeErr, memberErr)
 }
 
-// runRecovery opens the storage without running the node. It serves the recover command until that commits
-// a plan, unless staged is committed already, and applies the plan. staged may be nil.
-func (p *process) runRecovery(ctx context.Context, front *frontend, view *system.View, staged *recovery.NodePlan) error {
-	p.hasReceivedPlan = false
-	return p.runOnStoppedNode(ctx, view, func(ctx context.Context, stopped *node.Node) (err error) {
-		if staged == nil || staged.Generation != p.directory.GetGeneration() {
-			if staged, err = p.waitForCommit(ctx, front, stopped, staged); err != nil {
-				return err
-			}
-		}
-		p.config.Logger.Warn("rebuilding the storage for a new cluster generation", "generation", staged.Generation, "replica_count", len(staged.Store.Ranges))
-		if err := p.directory.SetGeneration(staged.Generation, staged.Store.WriteLowerBound); err != nil {
-			return err
-		}
-		return staged.Apply(stopped, p.directory)
-	})
-}
-
 // runOnStoppedNode opens the storage for the duration of run, whose context ends if the engine fails.
 func (p *process) runOnStoppedNode(ctx context.Context, view *system.View, run func(context.Context, *node.Node) error) (err error) {
 	ctx, fail := context.WithCancelCause(ctx)
@@ -82,44 +58,6 @@ func (p *process) runOnStoppedNode(ctx context.Context, view *system.View, run f
 		return err
 	}
 	defer func() { err = errors.Join(err, stopped.Store.Close()) }()
-	p.restoreClock(stopped.Clock)
+	p.starter.RestoreClock(stopped.Clock)
 	return run(ctx, stopped)
-}
-
-func (p *process) takeStoppedReport(stopped *node.Node) (report *recovery.Report, err error) {
-	report = p.newReporter(stopped)()
-	report.Outcome, err = recovery.LoadOutcome(p.directory)
-	return report, errors.Join(err, report.TakeInventories(stopped))
-}
-
-func (p *process) waitForCommit(ctx context.Context, front *frontend, stopped *node.Node, staged *recovery.NodePlan) (*recovery.NodePlan, error) {
-	report, err := p.takeStoppedReport(stopped)
-	if err != nil {
-		return nil, err
-	}
-	p.config.Logger.Warn(explainSuspension(report))
-	suspended := recovery.NewSuspendedNode(report, p.directory, staged)
-	front.recovery.setSuspended(suspended)
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	getStagedClusterID := func() (clusterID string) {
-		_ = front.recovery.callSuspended(func(suspended *recovery.SuspendedNode) error { // It fails once the suspension has ended.
-			clusterID = suspended.GetStagedClusterID()
-			return nil
-		})
-		return clusterID
-	}
-	go func() { cancel(front.discovery.WaitForRemoval(ctx, report.NodeID, report.View, getStagedClusterID)) }()
-	if report.IsCopy {
-		go front.retireCopy(ctx, report, cancel)
-	} else {
-		go front.discovery.AnnounceMove(ctx, report.NodeID, report.View)
-	}
-	select {
-	case <-front.recovery.committed:
-		p.hasReceivedPlan = suspended.HasReceivedPlan()
-		return recovery.LoadPlan(p.directory)
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	}
 }

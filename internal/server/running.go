@@ -6,12 +6,10 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/eventloop"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/discovery"
@@ -28,7 +26,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/server/memory"
 	"github.com/tidemark-db/tidemark/internal/server/monitor"
 	"github.com/tidemark-db/tidemark/internal/server/node"
-	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+	"github.com/tidemark-db/tidemark/internal/server/startup"
 )
 
 const peerIdleTimeout = time.Minute
@@ -37,8 +35,6 @@ const peerIdleTimeout = time.Minute
 type runningNode struct {
 	id                    meta.NodeID
 	logger                *slog.Logger
-	versions              *clusterversion.Tracker
-	clusterID             string
 	node                  *node.Node
 	storeLoop, systemLoop *eventloop.Loop
 	transport             *transport.Transport
@@ -53,17 +49,15 @@ type runningNode struct {
 	backup    *backupservice.Service
 	data      *dataservice.Service
 	gateway   *router.Client
-	kv        tidemarkv1.KVServer
-	httpAPI   *http.ServeMux
 }
 
 // runNode opens the node and serves until ctx ends, which is a graceful shutdown, or until the node fails.
-func (p *process) runNode(ctx context.Context, front *frontend, view *system.View) (err error) {
+func (p *process) runNode(ctx context.Context, front *servers, view *system.View) (err error) {
 	nodeCtx, stopNode := context.WithCancelCause(context.Background())
 	defer stopNode(nil)
 	restoreGCPercent := memory.RaiseGCPercent()
 	defer restoreGCPercent()
-	markers, closeMarkers := p.openBootMarkers()
+	markers, closeMarkers := p.starter.OpenBootMarkers()
 	defer closeMarkers()
 	disks, err := p.openStorage(stopNode)
 	if err != nil {
@@ -75,10 +69,10 @@ func (p *process) runNode(ctx context.Context, front *frontend, view *system.Vie
 		return err
 	}
 	r.monitor = p.newMonitor(r, front, disks, restoreGCPercent)
-	p.restoreClock(r.node.Clock)
+	p.starter.RestoreClock(r.node.Clock)
 	p.createServices(r, front)
-	if p.unknownNodeID != 0 {
-		r.systemLoop.Post(func() { r.node.Member.AdmitSender(p.unknownNodeID) })
+	if nodeID := p.starter.GetState().UnknownNodeID; nodeID != 0 {
+		r.systemLoop.Post(func() { r.node.Member.AdmitSender(nodeID) })
 	}
 
 	var tasks sync.WaitGroup
@@ -95,7 +89,7 @@ func (p *process) runNode(ctx context.Context, front *frontend, view *system.Vie
 			return announced
 		})
 	})
-	tasks.Go(func() { p.confirmAdvertisedAddress(nodeCtx, r) })
+	tasks.Go(func() { p.starter.ConfirmAdvertisedAddress(nodeCtx, r.node) })
 	tasks.Go(func() { r.keepStandbyConnections(nodeCtx) })
 	tasks.Go(func() { r.monitor.RunChecks(nodeCtx) })
 	tasks.Go(func() {
@@ -104,27 +98,27 @@ func (p *process) runNode(ctx context.Context, front *frontend, view *system.Vie
 	tasks.Go(func() { r.cache.loadAndSave(nodeCtx, r) })
 	tasks.Go(func() { r.indexAbsentKeys(nodeCtx) })
 	tasks.Go(func() { p.saveAgeLogPeriodically(nodeCtx, r) })
-	tasks.Go(func() { p.maintainTimeAnchor(nodeCtx, r.node.Clock) })
+	tasks.Go(func() { p.starter.MaintainTimeAnchor(nodeCtx, r.node.Clock) })
 	if p.config.ScalesProcessors {
 		tasks.Go(func() { p.scaler.followLoad(nodeCtx) })
 	}
-	front.setRunning(r)
+	p.attachNode(front, r)
 
 	select {
 	case <-nodeCtx.Done():
 		err = context.Cause(nodeCtx)
-	case <-front.recovery.suspensionRequests:
-		err = errSuspended
+	case <-front.recovery.GetSuspensionRequests():
+		err = startup.ErrSuspended
 	case <-ctx.Done():
 		// The store's loop waits for a running checkpoint, which takes minutes on a slow disk. The log still has its writes.
 		defer time.AfterFunc(p.config.ShutdownTimeout, disks.engine.CancelCheckpoints).Stop()
-		p.shutDown(nodeCtx, front, r)
+		p.shutDown(nodeCtx, front.Frontend, r)
 	}
 	stopNode(nil)
 	r.transport.Close()
 	r.forwarder.Close()
 	r.gateway.Close()
-	front.stopServers()
+	front.StopServers()
 	r.data.Close()
 	// The loops wait for their background tasks, which an injected stall would hold forever.
 	p.disk.SetFaults(faults.DiskFaults{})
@@ -133,7 +127,7 @@ func (p *process) runNode(ctx context.Context, front *frontend, view *system.Vie
 	tasks.Wait()
 	p.saveAgeLog(r.node.EncodeAgeLog())
 	if errors.Is(err, system.ErrDiverged) {
-		err = p.reportDivergence(ctx, front.discovery, r, err)
+		err = p.starter.ReportDivergence(ctx, front.discovery, r.transport.ListAddresses(), err)
 	}
 	if errors.Is(err, system.ErrLogEndLost) {
 		err = fmt.Errorf("newest segment in %s: %w", p.directory.GetLogPath(), err)
@@ -148,10 +142,10 @@ func (r *runningNode) isLivenessConfirmed() bool {
 	return r.node.IsLive() && (!view.IsSoleMember(r.id) || !slices.ContainsFunc(discovery.ListPeers(view, r.id), isMissing))
 }
 
-func (p *process) openNode(front *frontend, disks *storage, markers node.BootMarkers, view *system.View, stopNode func(error)) (*runningNode, error) {
-	identity := p.directory.GetIdentity()
+func (p *process) openNode(front *servers, disks *storage, markers node.BootMarkers, view *system.View, stopNode func(error)) (*runningNode, error) {
+	identity, state := p.directory.GetIdentity(), p.starter.GetState()
 	logger := p.config.Logger.With("local_node", identity.NodeID)
-	r := &runningNode{id: identity.NodeID, logger: logger, versions: p.versions, storeLoop: eventloop.New(p.time), systemLoop: eventloop.New(p.time)}
+	r := &runningNode{id: identity.NodeID, logger: logger, storeLoop: eventloop.New(p.time), systemLoop: eventloop.New(p.time)}
 	r.transport = transport.New(transport.Config{
 		ClusterID:         identity.ClusterID,
 		Generation:        identity.Generation,
@@ -180,7 +174,7 @@ func (p *process) openNode(front *frontend, disks *storage, markers node.BootMar
 		StoreLog:        disks.storeLog,
 		SystemLog:       disks.systemLog,
 		BootMarkers:     markers,
-		IsGenerationNew: p.isRecovered && p.hasReceivedPlan,
+		IsGenerationNew: state.IsRecovered && state.HasReceivedPlan,
 		Network:         r.transport,
 		IsPortClosed:    r.transport.IsPortClosed,
 		StoreExecutor:   r.storeLoop,

@@ -1,31 +1,28 @@
 // Package server runs one node as a process: it connects package node to real disks, sockets and
 // clocks, brings the node into a cluster, and serves the gRPC and HTTP interfaces.
 //
-// The frontend listens from the start, and refuses most requests until it is given a runningNode.
+// It only connects its parts, none of which imports another: memory, frontend, startup and monitor. See README.md.
 package server
 
 import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"io/fs"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/memorylimit"
-	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/recovery"
-	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/net/faults"
 	"github.com/tidemark-db/tidemark/internal/net/security"
 	"github.com/tidemark-db/tidemark/internal/net/socket"
 	"github.com/tidemark-db/tidemark/internal/server/hotspots"
 	"github.com/tidemark-db/tidemark/internal/server/httpapi"
 	"github.com/tidemark-db/tidemark/internal/server/memory"
+	"github.com/tidemark-db/tidemark/internal/server/node"
+	"github.com/tidemark-db/tidemark/internal/server/startup"
 	"github.com/tidemark-db/tidemark/internal/storage/datadir"
 	"github.com/tidemark-db/tidemark/internal/storage/diskspace"
 )
@@ -45,16 +42,7 @@ type process struct {
 	limiter     *memory.Limiter
 	scaler      *processorScaler
 	sockets     boundSockets
-	// unknownNodeID is a node that the --join addresses know and the data directory does not, or zero. See announceRestart.
-	unknownNodeID meta.NodeID
-	// isSuspended is true from a recover command's request until the node has rebuilt its storage.
-	isSuspended bool
-	// isRecovered is true for the start that follows that rebuild.
-	isRecovered bool
-	// hasReceivedPlan is recovery.SuspendedNode.HasReceivedPlan for that rebuild.
-	hasReceivedPlan bool
-	// earlierCommitsEnd is as in router.GatewayConfig. A commit can be ahead of the cluster time by the clock bound.
-	earlierCommitsEnd hlc.Instant
+	starter     *startup.Starter
 	// fs is guardedFS, behind disk if fault injection is on.
 	fs        vfs.FS
 	guardedFS *diskspace.FS
@@ -70,7 +58,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer p.directory.Close()
-	if err := p.checkClusterID(); err != nil {
+	if err := p.starter.CheckClusterID(); err != nil {
 		return err
 	}
 	defer p.sockets.closeSockets()
@@ -83,7 +71,7 @@ func Run(ctx context.Context, config Config) error {
 		if err == nil || ctx.Err() != nil && errors.Is(err, ctx.Err()) {
 			return nil
 		}
-		if err := p.prepareRestart(err); p.isInterruptedSpaceWait(err) {
+		if err := p.starter.PrepareRestart(err); p.isInterruptedSpaceWait(err) {
 			config.Logger.Warn("the shutdown has ended a wait for disk space", "error", err)
 			return nil
 		} else if err != nil {
@@ -131,7 +119,7 @@ func newProcess(config Config) (*process, error) {
 	}
 	p.plan = p.plan.FitToDisk(space.TotalBytes)
 	p.guardFiles()
-	p.versions = p.newVersionTracker()
+	p.versions, p.starter = p.newVersionTracker(), p.newStarter()
 	if config.HasFaultInjection {
 		p.fs = p.disk.WrapFS(p.fs)
 	}
@@ -142,66 +130,45 @@ func newProcess(config Config) (*process, error) {
 
 // runIdentity serves under the data directory's current identity, and joins a cluster first if it has no node ID.
 func (p *process) runIdentity(ctx context.Context) error {
-	view, err := p.readView()
+	view, err := p.starter.CheckDirectory()
 	if err != nil {
 		return err
 	}
-	if p.directory.GetIdentity().Seal.Inode != 0 {
-		p.config.Logger.Warn("the file system of --data-dir has no birth times, so a copy may go undetected; delete the seal file of any restored directory")
-	}
-	if err := p.checkDivergence(); err != nil {
-		return err
-	}
-	front, err := p.startFrontend(p.listSeeds(view))
+	front, err := p.startServers(p.starter.ListSeeds(view))
 	if err != nil {
 		return err
 	}
-	defer front.stopServers()
-	if err := p.convertDirectory(ctx, front); err != nil {
-		return err
-	}
-	if staged, err := recovery.LoadPlan(p.directory); err != nil {
-		return err
-	} else if staged != nil || p.isSuspended || p.directory.IsCopy() {
-		return cmp.Or(p.runRecovery(ctx, front, view, staged), errRecovered)
-	}
-	front.names.waitForFirstLookups(ctx)
-	if p.directory.GetIdentity().NodeID == 0 {
-		view, err = p.joinCluster(ctx, front.discovery)
-	} else {
-		p.earlierCommitsEnd = p.time.ReadMonotonic().Add(p.config.MaxClockOffset)
-		view, err = p.announceRestart(ctx, front, view)
-	}
-	if err != nil {
+	defer front.StopServers()
+	services := startup.Services{Discovery: front.discovery, Recovery: front.recovery, WaitForFirstLookups: front.WaitForFirstLookups}
+	if view, err = p.starter.PrepareNode(ctx, services, view); err != nil {
 		return err
 	}
 	return p.runNode(ctx, front, view)
 }
 
-// readView returns nil if the directory has never had a node ID.
-func (p *process) readView() (*system.View, error) {
-	encoded, err := p.directory.ReadNodes()
-	if errors.Is(err, fs.ErrNotExist) && p.directory.GetIdentity().NodeID == 0 {
-		return nil, nil
-	} else if err != nil {
-		return nil, fmt.Errorf("read the node records, which any other node's data directory can supply: %w", err)
-	}
-	return system.DecodeView(encoded)
+func (p *process) newVersionTracker() *clusterversion.Tracker {
+	versions := clusterversion.Range{Min: max(p.directory.GetVersion(), p.config.getOldestVersion()), Max: clusterversion.Latest}
+	return clusterversion.NewTracker(versions, func(version clusterversion.Version) error {
+		p.config.Logger.Info("storing a finalized cluster version", "cluster_version", version)
+		return p.directory.RaiseVersion(version)
+	})
 }
 
-// listSeeds returns --join, and for a node that has given up its ID also the system group's last known members.
-// A copy on a machine that the cluster does not know joins it only through --join.
-func (p *process) listSeeds(view *system.View) []string {
-	seeds := slices.Clone(p.config.JoinAddresses)
-	isOwn := func(record meta.NodeRecord) bool {
-		return record.Address == cmp.Or(p.config.AdvertiseAddress, p.config.ListenAddress)
-	}
-	if identity := p.directory.GetIdentity(); view != nil && identity.NodeID == 0 && identity.ClusterID != "" && slices.ContainsFunc(view.Nodes, isOwn) {
-		for _, record := range view.Nodes {
-			if record.IsSystemMember && !slices.Contains(seeds, record.Address) {
-				seeds = append(seeds, record.Address)
-			}
-		}
-	}
-	return seeds
+func (p *process) newStarter() *startup.Starter {
+	return startup.New(startup.Config{
+		Directory:         p.directory,
+		Time:              p.time,
+		Logger:            p.config.Logger,
+		Region:            p.config.Region,
+		JoinAddresses:     p.config.JoinAddresses,
+		ClusterID:         p.config.ClusterID,
+		MaxClockOffset:    p.config.MaxClockOffset,
+		GetAddress:        func() string { return cmp.Or(p.config.AdvertiseAddress, p.config.ListenAddress) },
+		OldestVersion:     p.config.getOldestVersion(),
+		MarkerDirectory:   p.config.markerDirectory,
+		CreateSystemGroup: p.createSystemGroup,
+		CreateStorage:     p.createStorage,
+		RunOnStoppedNode:  p.runOnStoppedNode,
+		StartReport:       func(opened *node.Node) *recovery.Report { return p.newReporter(opened)() },
+	})
 }

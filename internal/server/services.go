@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"net"
-	"net/http"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -12,18 +11,15 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/router"
 	"github.com/tidemark-db/tidemark/internal/server/admin"
 	"github.com/tidemark-db/tidemark/internal/server/backupservice"
-	"github.com/tidemark-db/tidemark/internal/server/console"
 	"github.com/tidemark-db/tidemark/internal/server/dataservice"
 	"github.com/tidemark-db/tidemark/internal/server/forward"
-	"github.com/tidemark-db/tidemark/internal/server/httpapi"
 	"github.com/tidemark-db/tidemark/internal/server/memory"
 	"github.com/tidemark-db/tidemark/internal/server/monitor"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
-func (p *process) createServices(r *runningNode, front *frontend) {
+func (p *process) createServices(r *runningNode, front *servers) {
 	clusterID := p.directory.GetIdentity().ClusterID
-	r.clusterID = clusterID
 	r.forwarder = forward.New(forward.Config{
 		NodeID: r.id, GetView: r.node.GetView, GetLeader: r.node.Member.GetLeader,
 		Dial: func(ctx context.Context, nodeID meta.NodeID) (net.Conn, error) {
@@ -47,7 +43,7 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 		FindAddress:          r.transport.FindAddress,
 		DescribeProcess: func(status *tidemarkv1.NodeStatus) {
 			r.monitor.DescribeProcess(status)
-			status.Warnings = front.names.appendWarning(status.GetWarnings())
+			status.Warnings = front.AppendDNSWarning(status.GetWarnings())
 		},
 		DescribeVersionMismatch: r.describeVersionMismatch,
 		FetchStoreStatus:        r.monitor.FetchStoreStatus,
@@ -69,7 +65,7 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 		GetRestarts:        getRestarts,
 		Versions:           p.versions,
 		GetTimeOfDayOffset: r.node.Clock.GetTimeOfDayOffset, GetExcessClockOffset: getExcessClockOffset,
-		EarlierCommitsEnd: p.earlierCommitsEnd,
+		EarlierCommitsEnd: p.starter.GetState().EarlierCommitsEnd,
 		Local:             r.data,
 		Feed:              r.node.Store.GetFeed(),
 		MaxWatchCount:     p.plan.WatchCount,
@@ -83,27 +79,14 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 		},
 	})
 	monitor.RegisterWatchMetrics(front.registry, r.gateway, r.node.Store.GetFeed())
-	r.kv = dataservice.NewKVServer(r.gateway)
 	r.backup = backupservice.New(backupservice.Config{
 		ClusterID: clusterID, Generation: p.directory.GetGeneration(), NodeID: r.id, MemoryBytes: p.config.MemoryBytes,
 		Replicas: r.node.Store, Gateway: r.gateway, Member: r.node.Member, Forwarder: r.forwarder,
 	})
-	r.httpAPI = http.NewServeMux()
-	httpapi.Register(r.httpAPI, r.gateway, httpHolds{front, r.admin}.callMethod)
-	r.admin.RegisterHTTP(r.httpAPI)
-	console.RegisterRelay(r.httpAPI, console.RelayConfig{
-		ClusterID: clusterID, NodeID: r.id, GetView: r.node.GetView, TLS: p.guard.NewPeerTLSConfig(),
-	})
-	r.httpAPI.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
-		httpapi.WriteError(writer, meta.NewError(meta.CodeInvalidArgument, "there is no endpoint %.16s %.100s", request.Method, request.URL.Path))
-	})
-	injector := &faultInjector{process: p, running: r}
-	r.httpAPI.Handle("GET /v1/faults", injector)
-	r.httpAPI.Handle("POST /v1/faults", injector)
 }
 
 // newMonitor must precede the store's thread. onStarted is that of monitor.Config.
-func (p *process) newMonitor(r *runningNode, front *frontend, disks *storage, onStarted func()) *monitor.Monitor {
+func (p *process) newMonitor(r *runningNode, front *servers, disks *storage, onStarted func()) *monitor.Monitor {
 	return monitor.New(monitor.Config{
 		NodeID: r.id, Node: r.node, StoreLoop: r.storeLoop, Time: p.time, Logger: r.logger, Registerer: front.registry,
 		Directory: p.directory, Files: p.guardedFS, Engine: disks.engine, StoreLog: disks.storeLog, SystemLog: disks.systemLog,
@@ -120,7 +103,7 @@ func (p *process) newMonitor(r *runningNode, front *frontend, disks *storage, on
 		FindWaitingNode:         front.discovery.FindWaitingNode,
 		// r.admin is created after the monitor.
 		GetBackupStatus: func(summary *system.Summary) *tidemarkv1.BackupStatus { return r.admin.GetBackupStatus(summary) },
-		SetServing:      front.setServing,
+		SetServing:      front.SetServing,
 		OnStarted:       onStarted,
 		OnSample:        p.limiter.StartSecond,
 		OnStartedSample: memory.NewTrimmer(p.scaler.expandProcessors).TakeSample,
@@ -129,4 +112,12 @@ func (p *process) newMonitor(r *runningNode, front *frontend, disks *storage, on
 
 func (r *runningNode) describeVersionMismatch() string {
 	return admin.VersionMismatches(r.transport.ListVersionMismatches()).Describe()
+}
+
+// measureExcessClockOffset returns the wall clock minus the cluster time, or zero if that is within the clock bound.
+func measureExcessClockOffset(clock *hlc.ClusterClock) time.Duration {
+	if offset, isWithinBound := clock.MeasureWallOffset(); !isWithinBound {
+		return offset
+	}
+	return 0
 }

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"log/slog"
 	"math"
 	"slices"
 	"sync"
@@ -11,6 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/eventloop"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/retry"
+	"github.com/tidemark-db/tidemark/internal/server/frontend"
 )
 
 const (
@@ -19,31 +19,26 @@ const (
 	handoverStallTimeout = 3 * time.Second
 	// requestGracePeriod outlasts a request with the default timeout. It ends streams that would stay open forever.
 	requestGracePeriod = 6 * time.Second
-	// Idle HTTP connections are closed after quietPeriod without a request, or after maxQuietPeriodCount of those periods.
-	quietPeriod         = 100 * time.Millisecond
-	maxQuietPeriodCount = 10
 )
 
 // shutDown moves the node's work elsewhere. It returns early if ctx ends.
-func (p *process) shutDown(ctx context.Context, front *frontend, r *runningNode) {
+func (p *process) shutDown(ctx context.Context, front *frontend.Frontend, r *runningNode) {
 	ctx, cancel := context.WithTimeout(ctx, p.config.ShutdownTimeout)
 	defer cancel()
 	r.logger.Info("stopping")
 	r.monitor.MarkStopping()
-	front.health.Shutdown()
-	front.checkers.recordStop(time.Now())
+	front.FailHealthChecks()
 	r.node.StartDraining()
 	drainContext, cancel := context.WithTimeout(ctx, max(p.config.ShutdownTimeout-requestGracePeriod, p.config.ShutdownTimeout/2))
 	defer cancel()
 	// Pipelines end only when the node refuses connections, because a load balancer could send their replacements here again.
-	drainPipelines := sync.OnceFunc(front.services.pipelines.StartDraining)
+	drainPipelines := sync.OnceFunc(front.DrainPipelines)
 	context.AfterFunc(drainContext, drainPipelines) // The handover can outlast drainContext.
 	isHandedOver := r.waitForHandover(ctx)
-	front.waitForLoadBalancers(drainContext, r.logger)
+	front.WaitForLoadBalancers(drainContext, r.logger)
 	p.sockets.refuseConnections(!isHandedOver || !r.tryDisableLeading(ctx))
 	drainPipelines()
-	front.watches.endWatches()
-	front.endKeepAlives(drainContext)
+	front.EndWatchesAndKeepAlives(drainContext)
 
 	graceContext, cancel := context.WithTimeout(ctx, requestGracePeriod)
 	defer cancel()
@@ -51,33 +46,13 @@ func (p *process) shutDown(ctx context.Context, front *frontend, r *runningNode)
 	defer group.Wait()
 	group.Go(func() { r.cache.saveWorkingSet(graceContext, 0) })
 	group.Go(func() { r.shortenReplay(graceContext) })
-	context.AfterFunc(graceContext, func() { close(front.streamsEnded) })
-	front.finishRequests(ctx)
-	front.waitForInlineGets(ctx)
+	context.AfterFunc(graceContext, front.EndStreams)
+	front.FinishRequests(ctx)
 
 	// The data service ends last, because the gateway reaches this node's replicas through it.
 	ctx, cancel = context.WithTimeout(ctx, requestGracePeriod)
 	defer cancel()
 	r.data.Shutdown(ctx)
-}
-
-// waitForLoadBalancers returns when those that check the node's health have removed it.
-func (f *frontend) waitForLoadBalancers(ctx context.Context, logger *slog.Logger) {
-	logWait := sync.OnceFunc(func() { logger.Info("serving until load balancers have seen their health checks fail") })
-	for f.checkers.hasPendingChecker(time.Now()) && retry.SleepFor(ctx, handoverPollInterval) == nil {
-		logWait()
-	}
-}
-
-// endKeepAlives closes each busy HTTP connection with its next response. Closing one between two requests
-// would race with the next, whose sender could not know whether it has run.
-func (f *frontend) endKeepAlives(ctx context.Context) {
-	f.isClosing.Store(true)
-	for range maxQuietPeriodCount {
-		if retry.SleepFor(ctx, quietPeriod) != nil || f.closingRequestCount.Swap(0) == 0 {
-			return
-		}
-	}
 }
 
 // waitForHandover returns true when the node has no lease and does not lead the system group, or false when that cannot happen.

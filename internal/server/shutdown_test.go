@@ -12,6 +12,7 @@ import (
 	reflectionv1 "google.golang.org/grpc/reflection/grpc_reflection_v1"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/server/frontend"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 	v1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -61,7 +62,7 @@ func TestRequestsWaitForARestartingNode(t *testing.T) {
 	stopNodes(n)
 	startedAt := time.Now()
 	status, reply := n.startNode().callHTTP("/v1/put?timeout=3m", `{"key": "a", "value": "booked"}`)
-	if status != http.StatusOK && time.Since(startedAt) < maxStartupWait {
+	if status != http.StatusOK && time.Since(startedAt) < frontend.MaxStartupWait {
 		t.Errorf("a put failed without waiting: %s", reply)
 	}
 }

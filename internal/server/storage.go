@@ -8,7 +8,6 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/eventloop"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/cluster/discovery"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/cluster/system/member"
 	"github.com/tidemark-db/tidemark/internal/kv/store"
@@ -85,28 +84,6 @@ func (p *process) exitAfterEngineFailure(err error) {
 
 func (s *storage) closeFiles() error {
 	return errors.Join(s.storeLog.Close(), s.systemLog.Close(), s.engine.Close())
-}
-
-// joinCluster obtains a node ID, and creates the node's storage.
-func (p *process) joinCluster(ctx context.Context, service *discovery.Service) (*system.View, error) {
-	p.config.Logger.Info("waiting for init, or for a cluster to admit this node", "address", p.config.AdvertiseAddress, "join", p.config.JoinAddresses)
-	result, err := service.JoinCluster(ctx, p.createSystemGroup)
-	if err != nil {
-		return nil, err
-	}
-	if err := p.createStorage(result); err != nil {
-		return nil, fmt.Errorf("create the storage of node %d: %w", result.NodeID, err)
-	}
-	if err := p.directory.WriteNodes(result.View.Encode()); err != nil {
-		return nil, err
-	}
-	if err := p.directory.SetGeneration(service.GetGeneration(), service.GetGenerationStart()); err != nil {
-		return nil, err
-	}
-	if err := p.directory.SetHasAlwaysHadPeers(len(result.View.Nodes) > 1); err != nil {
-		return nil, err
-	}
-	return result.View, p.directory.CommitJoin(result.ClusterID, result.NodeID, p.config.Region)
 }
 
 func (p *process) createSystemGroup(request system.InitRequest) (system.JoinResult, error) {

@@ -5,12 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/server/startup"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 func skipWithoutBootClock(t *testing.T) {
 	t.Helper()
-	if bootID, _ := readBootClock(); bootID == "" {
+	if bootID, _ := startup.ReadBootClock(); bootID == "" {
 		testkit.SkipOutsideCI(t, "the operating system has no boot clock")
 	}
 }

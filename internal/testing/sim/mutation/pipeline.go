@@ -9,5 +9,5 @@ var pipelineMutations = []Mutation{
 	newMutation("A write's timeout omits its wait behind unread replies", inPackage("server", "TestWriteTimeoutCoversTheWaitBehindUnreadReplies"),
 		newEdit("server/dataservice/pipeline.go", "p.admission.GetReceiveTime()", "time.Now()")),
 	newMutation("A shutdown fails the last calls of a pipeline", inPackage("server", "TestShutdownDrainsPipelines"),
-		newEdit("server/shutdown.go", "front.finishRequests(ctx)", "r.data.Shutdown(ctx); front.finishRequests(ctx)")),
+		newEdit("server/shutdown.go", "front.FinishRequests(ctx)", "r.data.Shutdown(ctx); front.FinishRequests(ctx)")),
 }

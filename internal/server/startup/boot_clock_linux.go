@@ -1,4 +1,4 @@
-package server
+package startup
 
 import (
 	"os"
@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// readBootClock returns a clock that never steps and outlives the process. bootID is empty if there is none.
-func readBootClock() (bootID string, sinceBoot time.Duration) {
+// ReadBootClock returns a clock that never steps and outlives the process. bootID is empty if there is none.
+func ReadBootClock() (bootID string, sinceBoot time.Duration) {
 	var reading unix.Timespec
 	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err != nil || unix.ClockGettime(unix.CLOCK_BOOTTIME, &reading) != nil {

@@ -1,4 +1,4 @@
-package server
+package frontend
 
 import (
 	"fmt"
@@ -17,9 +17,9 @@ import (
 func TestKnownIssueRequestFailsWhileARestartingNodeOpensItsStore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		logger := slog.New(slog.DiscardHandler)
-		f := &frontend{
-			restartEnded: make(chan struct{}), recovery: &recoveryService{},
-			discovery: discovery.NewService(discovery.Config{ClusterID: "cluster", Logger: logger}),
+		f := &Frontend{
+			restartEnded:       make(chan struct{}),
+			newNotRunningError: discovery.NewService(discovery.Config{ClusterID: "cluster", Logger: logger}).NewNotRunningError,
 		}
 		f.names = f.newNameMonitor(nil, nil, logger)
 		response, startedAt := httptest.NewRecorder(), time.Now()

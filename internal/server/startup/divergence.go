@@ -1,7 +1,6 @@
-package server
+package startup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,14 +19,14 @@ const divergenceAdvice = "its data is intact: to export it, start it without --j
 	"to add this machine to the cluster again, start it with --join on an empty data directory"
 
 // announceRestart returns the view with which a node that has an ID starts.
-func (p *process) announceRestart(ctx context.Context, front *frontend, stored *system.View) (*system.View, error) {
-	if err := p.checkJoinAddresses(ctx, front.discovery, stored); err != nil {
+func (s *Starter) announceRestart(ctx context.Context, services Services, stored *system.View) (*system.View, error) {
+	if err := s.checkJoinAddresses(ctx, services.Discovery, stored); err != nil {
 		return nil, err
 	}
-	identity := p.directory.GetIdentity()
-	announced, err := p.announceUnlessSuspended(ctx, front, stored)
+	identity := s.config.Directory.GetIdentity()
+	announced, err := s.announceUnlessSuspended(ctx, services, stored)
 	if err == nil {
-		err = p.recordAdvertisedAddress(stored, announced.View)
+		err = s.recordAdvertisedAddress(stored, announced.View)
 	}
 	switch lastNodeID := meta.NodeID(len(announced.View.Nodes)); {
 	case err != nil:
@@ -35,29 +34,29 @@ func (p *process) announceRestart(ctx context.Context, front *frontend, stored *
 	case identity.HasRestartedAlone && stored.IsUnknownToSoleNode(identity.NodeID, lastNodeID):
 		// With the newer view, the node would answer as a verifier from diverged logs. The stored view may only be outdated,
 		// so the system log decides, as it does for a message from that node.
-		p.unknownNodeID = lastNodeID
+		s.state.UnknownNodeID = lastNodeID
 		return stored, nil
 	case !identity.HasRestartedAlone && announced.View.IsFirstRequiredMember(identity.NodeID):
-		err = p.directory.MarkRestartedAlone()
+		err = s.config.Directory.MarkRestartedAlone()
 	}
 	return announced.View, err
 }
 
-// reportDivergence follows the stop of a node with cause, which is a system.ErrDiverged. It returns the error of the process.
-func (p *process) reportDivergence(ctx context.Context, service *discovery.Service, r *runningNode, cause error) error {
-	err := p.directory.MarkDiverged(p.config.AdvertiseAddress)
-	service.AnnounceDivergence(ctx, r.id, slices.Collect(maps.Values(r.transport.ListAddresses())))
+// ReportDivergence follows the stop of a node with cause, which is a system.ErrDiverged. It returns the error of the process.
+func (s *Starter) ReportDivergence(ctx context.Context, service *discovery.Service, peerAddresses map[meta.NodeID]string, cause error) error {
+	err := s.config.Directory.MarkDiverged(s.config.GetAddress())
+	service.AnnounceDivergence(ctx, s.config.Directory.GetIdentity().NodeID, slices.Collect(maps.Values(peerAddresses)))
 	return errors.Join(fmt.Errorf("%w; %s", cause, divergenceAdvice), err)
 }
 
 // checkDivergence refuses to serve a diverged directory where the cluster or its clients would find it.
-func (p *process) checkDivergence() error {
-	switch address := p.directory.GetIdentity().DivergedAddress; {
+func (s *Starter) checkDivergence() error {
+	switch address := s.config.Directory.GetIdentity().DivergedAddress; {
 	case address == "":
-	case address == cmp.Or(p.config.AdvertiseAddress, p.config.ListenAddress) || len(p.config.JoinAddresses) > 0:
+	case address == s.config.GetAddress() || len(s.config.JoinAddresses) > 0:
 		return fmt.Errorf("%w at %s; %s", system.ErrDiverged, address, divergenceAdvice)
 	default:
-		p.config.Logger.Warn("serving a data directory that has diverged from its cluster", "former_address", address)
+		s.config.Logger.Warn("serving a data directory that has diverged from its cluster", "former_address", address)
 	}
 	return nil
 }

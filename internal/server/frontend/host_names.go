@@ -1,4 +1,4 @@
-package server
+package frontend
 
 import (
 	"context"
@@ -27,10 +27,10 @@ type nameMonitor struct {
 	logger  *slog.Logger
 }
 
-func (f *frontend) newNameMonitor(seedAddresses []string, storedView *system.View, logger *slog.Logger) *nameMonitor {
+func (f *Frontend) newNameMonitor(seedAddresses []string, storedView *system.View, logger *slog.Logger) *nameMonitor {
 	return &nameMonitor{seedAddresses: seedAddresses, logger: logger, getView: func() *system.View {
 		if running := f.running.Load(); running != nil {
-			return running.node.GetView()
+			return running.GetView()
 		}
 		return storedView
 	}}
@@ -48,11 +48,11 @@ func (m *nameMonitor) listAddresses() []string {
 	return addresses
 }
 
-// waitForFirstLookups precedes the checks of a start, whose short timeouts would take a slow lookup for an absent node.
-func (m *nameMonitor) waitForFirstLookups(ctx context.Context) {
+// WaitForFirstLookups precedes the checks of a start, whose short timeouts would take a slow lookup for an absent node.
+func (f *Frontend) WaitForFirstLookups(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, firstLookupTimeout)
 	defer cancel()
-	resolver.WaitForAll(ctx, m.listAddresses())
+	resolver.WaitForAll(ctx, f.names.listAddresses())
 }
 
 // refreshNames runs until ctx ends, and logs the start and the end of each failure.
@@ -79,8 +79,9 @@ func (m *nameMonitor) addCause(requestErr *meta.Error) *meta.Error {
 	return requestErr
 }
 
-func (m *nameMonitor) appendWarning(warnings []string) []string {
-	if failure := m.describeFailures(); failure != "" {
+// AppendDNSWarning appends to warnings the current failure of DNS, if there is one.
+func (f *Frontend) AppendDNSWarning(warnings []string) []string {
+	if failure := f.names.describeFailures(); failure != "" {
 		return append(warnings, "Repair DNS before you restart or decommission a node: "+failure+".")
 	}
 	return warnings

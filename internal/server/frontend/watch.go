@@ -1,4 +1,4 @@
-package server
+package frontend
 
 import (
 	"context"
@@ -26,13 +26,13 @@ var errShuttingDown = meta.NewError(meta.CodeUnavailable, "the node is shutting 
 // watchService is the gRPC Changes service. The interceptors keep calls away from it until the node runs.
 type watchService struct {
 	tidemarkv1.UnimplementedChangesServer
-	frontend *frontend
+	frontend *Frontend
 	// lifetime ends in a shutdown, which would otherwise wait for the watches.
 	lifetime   context.Context
 	endWatches context.CancelFunc
 }
 
-func (f *frontend) registerWatchService() {
+func (f *Frontend) registerWatchService() {
 	f.watches = &watchService{frontend: f}
 	f.watches.lifetime, f.watches.endWatches = context.WithCancel(context.Background())
 	tidemarkv1.RegisterChangesServer(f.grpcServer, f.watches)
@@ -69,7 +69,7 @@ func (s *watchService) Watch(request *tidemarkv1.WatchRequest, stream tidemarkv1
 		Prefix: request.GetPrefix(), Start: request.GetStart(), End: request.GetEnd(),
 		Timestamp: router.Timestamp(request.GetTimestamp()), Cursor: request.GetCursor(), Snapshot: request.GetSnapshot(),
 	}
-	return apiconvert.ToStatus(gateway.New(s.frontend.running.Load().gateway).ServeWatch(ctx, decoded, func(batch router.WatchBatch) error {
+	return apiconvert.ToStatus(gateway.New(s.frontend.running.Load().Gateway).ServeWatch(ctx, decoded, func(batch router.WatchBatch) error {
 		return sender.sendMessage(&tidemarkv1.WatchResponse{
 			Changes: apiconvert.EncodeChanges(batch.Changes), ResolvedTimestamp: int64(batch.ResolvedTimestamp), Cursor: batch.Cursor, IsSnapshot: batch.IsSnapshot,
 		})
@@ -80,7 +80,7 @@ func (s *watchService) Subscribe(request *tidemarkv1.SubscribeRequest, stream ti
 	ctx, sender, cancel := s.beginCall(stream)
 	defer cancel()
 	send := func(response *tidemarkv1.SubscribeResponse) error { return sender.sendMessage(response) }
-	if err := s.frontend.running.Load().gateway.ServeSubscription(ctx, request, send); err != nil {
+	if err := s.frontend.running.Load().Gateway.ServeSubscription(ctx, request, send); err != nil {
 		return apiconvert.ToStatus(err)
 	}
 	return nil

@@ -1,4 +1,4 @@
-package server
+package frontend
 
 import (
 	"context"
@@ -19,7 +19,7 @@ import (
 
 // httpHolds gives the holds of the HTTP API the owners and the audit of the gRPC methods.
 type httpHolds struct {
-	frontend *frontend
+	frontend *Frontend
 	service  *admin.Service
 }
 
@@ -45,7 +45,7 @@ func (h httpHolds) callMethod(ctx context.Context, httpRequest *http.Request, re
 }
 
 // applyHoldOwner starts the label of a reader's or writer's hold with its name, and denies it the release of any other hold.
-func (f *frontend) applyHoldOwner(ctx context.Context, request any, authorize func() (security.Caller, *meta.Error)) error {
+func (f *Frontend) applyHoldOwner(ctx context.Context, request any, authorize func() (security.Caller, *meta.Error)) error {
 	creation, isCreation := request.(*tidemarkv1.CreateHoldRequest)
 	release, isRelease := request.(*tidemarkv1.ReleaseHoldRequest)
 	if !isCreation && !isRelease {
@@ -70,7 +70,7 @@ func formatOwnedLabel(owner, label string) string {
 }
 
 // checkHoldOwner may precede the release by any time, because a label never changes.
-func (f *frontend) checkHoldOwner(ctx context.Context, caller *security.Caller, holdID uint64) error {
+func (f *Frontend) checkHoldOwner(ctx context.Context, caller *security.Caller, holdID uint64) error {
 	denyRelease := func() error {
 		return caller.DenyRequest("hold %d does not belong to %s, so its release needs the role admin", holdID, caller.Name)
 	}
@@ -80,10 +80,10 @@ func (f *frontend) checkHoldOwner(ctx context.Context, caller *security.Caller, 
 		return denyRelease()
 	case running == nil:
 		return meta.NewError(meta.CodeUnavailable, "the node cannot look up hold %d before it has joined a cluster", holdID)
-	case !running.versions.IsActive(clusterversion.HoldOwners):
+	case !running.Versions.IsActive(clusterversion.HoldOwners):
 		return nil
 	}
-	response, err := running.admin.ListHolds(ctx, &tidemarkv1.ListHoldsRequest{})
+	response, err := running.Admin.ListHolds(ctx, &tidemarkv1.ListHoldsRequest{})
 	for _, hold := range response.GetHolds() {
 		if hold.GetId() == holdID && !strings.HasPrefix(hold.GetLabel(), formatOwnedLabel(caller.Name, "")) {
 			return denyRelease()

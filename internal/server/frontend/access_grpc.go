@@ -1,4 +1,4 @@
-package server
+package frontend
 
 import (
 	"context"
@@ -56,7 +56,7 @@ func isAdministrativeAction(method string, request any) bool {
 
 // auditCall is the interceptor that logs an administrative action on the node that its client has called.
 // An administrator's release of a hold is one, although its method needs only the reader role.
-func (f *frontend) auditCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+func (f *Frontend) auditCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 	authorize := func() (security.Caller, *meta.Error) {
 		return f.guard.AuthorizeContext(ctx, grpcPolicy, info.FullMethod)
 	}

@@ -1,7 +1,6 @@
-package server
+package frontend
 
 import (
-	"context"
 	"crypto/tls"
 	"fmt"
 	"log/slog"
@@ -11,10 +10,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/base/retry"
 	"github.com/tidemark-db/tidemark/internal/net/admission"
 	"github.com/tidemark-db/tidemark/internal/net/security"
 	"github.com/tidemark-db/tidemark/internal/net/socket"
@@ -51,11 +50,11 @@ var httpPolicy = httpapi.AddRoles(security.Policy{
 	"/v1/nodes/{id}/faults":     security.RoleAdmin,
 })
 
-func (f *frontend) createHTTPServer(logger *slog.Logger) {
+func (f *Frontend) createHTTPServer(metrics prometheus.Gatherer, logger *slog.Logger) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(writer, "ok") })
 	mux.HandleFunc("GET /readyz", f.serveReadiness)
-	mux.Handle("GET /metrics", promhttp.HandlerFor(f.registry, promhttp.HandlerOpts{DisableCompression: true}))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{DisableCompression: true}))
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
@@ -83,8 +82,24 @@ func (f *frontend) createHTTPServer(logger *slog.Logger) {
 	httpapi.EnableAdmission(f.httpServer)
 }
 
+// newAPIHandler returns the handler of the paths below /v1/.
+func (f *Frontend) newAPIHandler(node Node) *http.ServeMux {
+	mux := http.NewServeMux()
+	httpapi.Register(mux, node.Gateway, httpHolds{f, node.Admin}.callMethod)
+	node.Admin.RegisterHTTP(mux)
+	console.RegisterRelay(mux, console.RelayConfig{
+		ClusterID: node.ClusterID, NodeID: node.ID, GetView: node.GetView, TLS: f.guard.NewPeerTLSConfig(),
+	})
+	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+		httpapi.WriteError(writer, meta.NewError(meta.CodeInvalidArgument, "there is no endpoint %.16s %.100s", request.Method, request.URL.Path))
+	})
+	mux.Handle("GET /v1/faults", node.Faults)
+	mux.Handle("POST /v1/faults", node.Faults)
+	return mux
+}
+
 // trackRequests keeps requests, those for metrics included, away from a node whose storage is being closed.
-func (f *frontend) trackRequests(next http.Handler) http.Handler {
+func (f *Frontend) trackRequests(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		f.httpRequests.RLock()
 		defer f.httpRequests.RUnlock()
@@ -98,20 +113,10 @@ func (f *frontend) trackRequests(next http.Handler) http.Handler {
 	})
 }
 
-// waitForInlineGets follows http.Server.Shutdown, which does not see the gets that httpapi serves inline.
-func (f *frontend) waitForInlineGets(ctx context.Context) {
-	for !f.httpRequests.TryLock() {
-		if retry.SleepFor(ctx, handoverPollInterval) != nil {
-			return
-		}
-	}
-	f.httpRequests.Unlock()
-}
-
 // httpListener subjects the connections of --http to the node's limits.
 type httpListener struct {
 	net.Listener
-	frontend *frontend
+	frontend *Frontend
 	// tlsConfig is nil without TLS.
 	tlsConfig *tls.Config
 }
@@ -125,15 +130,15 @@ func (l httpListener) Accept() (net.Conn, error) {
 	return httpapi.NewConn(l.frontend.connections.AddConn(conn), l.tlsConfig, l.frontend.gatewayMemory), nil
 }
 
-func (f *frontend) serveHTTP(listener net.Listener) {
+func (f *Frontend) serveHTTP(listener net.Listener) {
 	_ = f.httpServer.Serve(httpListener{listener, f, admission.QueueHandshakes(f.guard.NewServerTLSConfig("http/1.1"))})
 }
 
-func (f *frontend) serveReadiness(writer http.ResponseWriter, request *http.Request) {
+func (f *Frontend) serveReadiness(writer http.ResponseWriter, request *http.Request) {
 	f.checkers.recordCheck(request.RemoteAddr, request.UserAgent(), time.Now())
 	requestErr := f.newNotRunningError()
 	if running := f.running.Load(); running != nil {
-		requestErr = running.monitor.CheckReady()
+		requestErr = running.CheckReady()
 	}
 	if requestErr != nil {
 		httpapi.WriteError(writer, f.names.addCause(requestErr))
@@ -142,7 +147,7 @@ func (f *frontend) serveReadiness(writer http.ResponseWriter, request *http.Requ
 	_, _ = fmt.Fprintln(writer, "ok")
 }
 
-func (f *frontend) serveAPI(writer http.ResponseWriter, request *http.Request) {
+func (f *Frontend) serveAPI(writer http.ResponseWriter, request *http.Request) {
 	if running := f.findRunningNode(request); running != nil && request.URL.Path == httpapi.WatchPath {
 		f.watches.serveHTTP(writer, request, running.httpAPI)
 	} else if running != nil {

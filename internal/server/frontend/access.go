@@ -1,4 +1,4 @@
-package server
+package frontend
 
 import (
 	"bytes"
@@ -15,7 +15,7 @@ import (
 const maxLoggedRequestBytes = 1 << 10
 
 // auditRequests logs the HTTP requests that can change the cluster, other than those for data.
-func (f *frontend) auditRequests(next http.Handler) http.Handler {
+func (f *Frontend) auditRequests(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodGet || !strings.HasPrefix(request.URL.Path, "/v1/admin/") && !strings.HasSuffix(request.URL.Path, "/faults") {
 			next.ServeHTTP(writer, request)

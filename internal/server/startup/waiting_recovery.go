@@ -1,4 +1,4 @@
-package server
+package startup
 
 import (
 	"context"
@@ -9,15 +9,15 @@ import (
 )
 
 // announceUnlessSuspended is AnnounceSelf, whose wait for the --join addresses a recover command can end.
-func (p *process) announceUnlessSuspended(ctx context.Context, front *frontend, view *system.View) (discovery.AnnounceResult, error) {
+func (s *Starter) announceUnlessSuspended(ctx context.Context, services Services, view *system.View) (discovery.AnnounceResult, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	served := make(chan error)
 	go func() {
-		err := p.serveRecoveryWhileWaiting(ctx, front.recovery, view)
+		err := s.serveRecoveryWhileWaiting(ctx, services.Recovery, view)
 		cancel()
 		served <- err
 	}()
-	announced, err := front.discovery.AnnounceSelf(ctx, p.directory.GetIdentity().NodeID, view)
+	announced, err := services.Discovery.AnnounceSelf(ctx, s.config.Directory.GetIdentity().NodeID, view)
 	cancel()
 	if serveErr := <-served; serveErr != nil {
 		return announced, serveErr
@@ -26,15 +26,15 @@ func (p *process) announceUnlessSuspended(ctx context.Context, front *frontend, 
 }
 
 // serveRecoveryWhileWaiting returns nil when ctx ends. It opens the storage only for a report, so that a preview does not end the wait.
-func (p *process) serveRecoveryWhileWaiting(ctx context.Context, service *recoveryService, view *system.View) error {
+func (s *Starter) serveRecoveryWhileWaiting(ctx context.Context, service *RecoveryService, view *system.View) error {
 	defer service.waitingReport.Store(nil)
 	select {
 	case <-ctx.Done():
 		return nil
 	case <-service.reportRequests:
 	}
-	if err := p.runOnStoppedNode(ctx, view, func(_ context.Context, stopped *node.Node) error {
-		report, err := p.takeStoppedReport(stopped)
+	if err := s.config.RunOnStoppedNode(ctx, view, func(_ context.Context, stopped *node.Node) error {
+		report, err := s.takeStoppedReport(stopped)
 		if report.IsSuspended = true; err == nil {
 			service.waitingReport.Store(report)
 		}
@@ -46,6 +46,6 @@ func (p *process) serveRecoveryWhileWaiting(ctx context.Context, service *recove
 	case <-ctx.Done():
 		return nil
 	case <-service.suspensionRequests:
-		return errSuspended
+		return ErrSuspended
 	}
 }

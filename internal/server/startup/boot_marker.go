@@ -1,4 +1,4 @@
-package server
+package startup
 
 import (
 	"cmp"
@@ -14,12 +14,12 @@ import (
 // markerCurrentBit is above the counter in a slot of a datadir.MarkerFile.
 const markerCurrentBit = 1 << 63
 
-// openBootMarkers returns nil markers on a machine without a usable /dev/shm. closeMarkers follows the closing of the logs.
-func (p *process) openBootMarkers() (_ node.BootMarkers, closeMarkers func()) {
-	bootID, _ := readBootClock()
-	file, err := p.directory.OpenMarkerFile(cmp.Or(p.config.markerDirectory, fmt.Sprint("/dev/shm/tidemark-", os.Geteuid())), bootID)
+// OpenBootMarkers returns nil markers on a machine without a usable /dev/shm. closeMarkers follows the closing of the logs.
+func (s *Starter) OpenBootMarkers() (_ node.BootMarkers, closeMarkers func()) {
+	bootID, _ := ReadBootClock()
+	file, err := s.config.Directory.OpenMarkerFile(cmp.Or(s.config.MarkerDirectory, fmt.Sprint("/dev/shm/tidemark-", os.Geteuid())), bootID)
 	if err != nil {
-		p.config.Logger.Warn("cannot keep a boot marker, so each restart waits for the node's peers", "error", err)
+		s.config.Logger.Warn("cannot keep a boot marker, so each restart waits for the node's peers", "error", err)
 		return node.BootMarkers{}, func() {}
 	}
 	loadMarker := func(slot datadir.MarkerSlot) *restartcheck.BootMarker {

@@ -1,4 +1,4 @@
-package server
+package frontend
 
 import (
 	"context"
@@ -31,7 +31,7 @@ import (
 )
 
 const (
-	// Static windows turn off gRPC's bandwidth probes, which cost a round of pings per lone request.
+	// Static HTTP/2 flow control windows turn off gRPC's bandwidth probes, which cost a round of pings per lone request.
 	streamWindowBytes     = 1 << 20
 	connectionWindowBytes = 4 << 20
 	maxConcurrentStreams  = 1024
@@ -46,6 +46,7 @@ const (
 	kvService        = "/tidemark.v1.KV/"
 	directoryService = "/tidemark.v1.Directory/"
 	clusterService   = "/tidemark.v1.Cluster/"
+	recoveryService  = "/tidemark.v1.Recovery/"
 )
 
 var grpcPolicy = security.Policy{
@@ -69,7 +70,7 @@ var grpcPolicy = security.Policy{
 	tidemarkv1.Changes_Subscribe_FullMethodName:      security.RoleNode,
 	clusterService:                                   security.RoleNode,
 	"/tidemark.control.v1.Backup/":                   security.RoleAdmin,
-	recoveryServicePrefix:                            security.RoleAdmin,
+	recoveryService:                                  security.RoleAdmin,
 }
 
 // grpcServices is registered before the node exists, because a gRPC server takes no service once it runs.
@@ -84,12 +85,12 @@ type grpcServices struct {
 }
 
 func (s *grpcServices) setRunning(running *runningNode, guard *security.Guard) {
-	s.KVServer, s.DirectoryServer, s.AdminServer = running.kv, running.admin, running.admin
-	s.BackupServer = running.backup
+	s.KVServer, s.DirectoryServer, s.AdminServer = dataservice.NewKVServer(running.Gateway), running.Admin, running.Admin
+	s.BackupServer = running.Backup
 	authorize := func(ctx context.Context, method string) (security.Caller, *meta.Error) {
 		return guard.AuthorizeContext(ctx, grpcPolicy, method)
 	}
-	s.pipelines = dataservice.NewPipelineServer(running.gateway, running.admin, running.versions, authorize)
+	s.pipelines = dataservice.NewPipelineServer(running.Gateway, running.Admin, running.Versions, authorize)
 }
 
 func (s *grpcServices) Pipeline(stream tidemarkv1.KV_PipelineServer) error {
@@ -101,7 +102,7 @@ func (s *grpcServices) Init(ctx context.Context, request *tidemarkv1.InitRequest
 	return s.discovery.Init(ctx, request)
 }
 
-func (f *frontend) createGRPCServer() {
+func (f *Frontend) createGRPCServer(recovery tidemarkv1.RecoveryServer) {
 	f.grpcServer = grpc.NewServer(append(f.guard.NewServerOptions(grpcPolicy),
 		grpc.Creds(dispatcherCredentials{insecure.NewCredentials(), f}),
 		grpc.ChainUnaryInterceptor(f.auditCall, f.interceptUnary, applyScope),
@@ -120,20 +121,20 @@ func (f *frontend) createGRPCServer() {
 	)...)
 	f.services.discovery, f.streamsEnded = f.discovery, make(chan struct{})
 	f.health = health.NewServer()
-	f.setServing(false)
+	f.SetServing(false)
 	dataservice.RegisterKVServer(f.grpcServer, &f.services)
 	tidemarkv1.RegisterDirectoryServer(f.grpcServer, &f.services)
 	tidemarkv1.RegisterAdminServer(f.grpcServer, &f.services)
 	controlv1.RegisterBackupServer(f.grpcServer, &f.services)
 	tidemarkv1.RegisterClusterServer(f.grpcServer, f.discovery)
-	tidemarkv1.RegisterRecoveryServer(f.grpcServer, f.recovery)
+	tidemarkv1.RegisterRecoveryServer(f.grpcServer, recovery)
 	f.registerWatchService()
 	healthv1.RegisterHealthServer(f.grpcServer, f.health)
 	reflection.Register(f.grpcServer)
 }
 
-// setServing sets the gRPC health of the server and of the KV service.
-func (f *frontend) setServing(isServing bool) {
+// SetServing sets the gRPC health of the server and of the KV service.
+func (f *Frontend) SetServing(isServing bool) {
 	status := healthv1.HealthCheckResponse_NOT_SERVING
 	if isServing {
 		status = healthv1.HealthCheckResponse_SERVING
@@ -143,17 +144,17 @@ func (f *frontend) setServing(isServing bool) {
 }
 
 // checkRunning refuses the methods that need the node while there is none.
-func (f *frontend) checkRunning(method string) error {
+func (f *Frontend) checkRunning(method string) error {
 	if f.running.Load() != nil || method == tidemarkv1.Admin_Init_FullMethodName ||
-		strings.HasPrefix(method, "/grpc.") || strings.HasPrefix(method, recoveryServicePrefix) || strings.HasPrefix(method, clusterService) {
+		strings.HasPrefix(method, "/grpc.") || strings.HasPrefix(method, recoveryService) || strings.HasPrefix(method, clusterService) {
 		return nil
 	}
 	return apiconvert.ToStatus(f.names.addCause(f.newNotRunningError()))
 }
 
-func (f *frontend) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+func (f *Frontend) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 	if strings.HasPrefix(info.FullMethod, kvService) || apiconvert.HasSendTimestamp(ctx) {
-		f.waitForStartup(ctx, maxStartupWait)
+		f.waitForStartup(ctx, MaxStartupWait)
 	}
 	if err := f.checkRunning(info.FullMethod); err != nil {
 		return nil, err
@@ -164,14 +165,14 @@ func (f *frontend) interceptUnary(ctx context.Context, request any, info *grpc.U
 	}
 	running := f.running.Load()
 	if running != nil {
-		if err := apiconvert.CheckClusterID(ctx, running.clusterID); err != nil {
+		if err := apiconvert.CheckClusterID(ctx, running.ClusterID); err != nil {
 			return nil, err
 		}
 	}
 	if strings.HasPrefix(info.FullMethod, kvService) && !isRead(info.FullMethod) {
 		sendTimestamp, requestErr := apiconvert.ParseSendTimestamp(ctx)
 		if requestErr == nil {
-			ctx, requestErr = dataservice.AdmitWrite(ctx, running.gateway, inlinegrpc.GetCall(ctx).GetReceiveTime(), sendTimestamp)
+			ctx, requestErr = dataservice.AdmitWrite(ctx, running.Gateway, inlinegrpc.GetCall(ctx).GetReceiveTime(), sendTimestamp)
 		}
 		if requestErr != nil {
 			return nil, apiconvert.ToStatus(requestErr)
@@ -186,7 +187,7 @@ func (f *frontend) interceptUnary(ctx context.Context, request any, info *grpc.U
 	response, err := handler(ctx, request)
 	if reply, isTopology := response.(*tidemarkv1.GetTopologyResponse); isTopology && err == nil && apiconvert.HasSendTimestamp(ctx) {
 		// The clock becomes the send timestamp of a write, so it must be the one that AdmitWrite reads.
-		present, requestErr := running.gateway.WaitForClusterTime(ctx)
+		present, requestErr := running.Gateway.WaitForClusterTime(ctx)
 		if requestErr != nil {
 			return nil, apiconvert.ToStatus(requestErr)
 		}
@@ -217,7 +218,7 @@ func isRead(method string) bool {
 }
 
 // checkMessage runs before a message of messageBytes is received. The interceptors authorize the small ones.
-func (f *frontend) checkMessage(origin security.Origin, client *admission.Conn, method, authorization string, messageBytes int) *meta.Error {
+func (f *Frontend) checkMessage(origin security.Origin, client *admission.Conn, method, authorization string, messageBytes int) *meta.Error {
 	maxBytes := forward.MaxMessageBytes
 	if strings.HasPrefix(method, kvService) || method == tidemarkv1.Changes_Watch_FullMethodName {
 		if requestErr := client.ClaimSlot(); requestErr != nil {
@@ -235,12 +236,12 @@ func (f *frontend) checkMessage(origin security.Origin, client *admission.Conn, 
 	return nil
 }
 
-func (f *frontend) interceptStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+func (f *Frontend) interceptStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 	if err := f.checkRunning(info.FullMethod); err != nil {
 		return err
 	}
 	if running := f.running.Load(); running != nil {
-		if err := apiconvert.CheckClusterID(stream.Context(), running.clusterID); err != nil {
+		if err := apiconvert.CheckClusterID(stream.Context(), running.ClusterID); err != nil {
 			return err
 		}
 	}
@@ -276,7 +277,7 @@ func (s reauthorizedStream) RecvMsg(message any) error {
 }
 
 // newInlineGetHandler returns the handler of one connection. It repeats the checks of the interceptors.
-func (f *frontend) newInlineGetHandler(origin security.Origin, client *admission.Conn) inlinegrpc.Handler {
+func (f *Frontend) newInlineGetHandler(origin security.Origin, client *admission.Conn) inlinegrpc.Handler {
 	var getter *dataservice.InlineGetter
 	return func(reply, request []byte, authorization string) ([]byte, inlinegrpc.DeferFunc) {
 		running := f.running.Load()
@@ -288,7 +289,7 @@ func (f *frontend) newInlineGetHandler(origin security.Origin, client *admission
 			return nil, nil
 		}
 		if getter == nil {
-			getter = running.data.NewInlineGetter(running.gateway)
+			getter = running.Data.NewInlineGetter(running.Gateway)
 		}
 		return getter.AppendResponse(reply, request, &caller)
 	}
@@ -298,7 +299,7 @@ func (f *frontend) newInlineGetHandler(origin security.Origin, client *admission
 // and puts the inline path for gets between the connection and gRPC.
 type dispatcherCredentials struct {
 	credentials.TransportCredentials
-	frontend *frontend
+	frontend *Frontend
 }
 
 func (c dispatcherCredentials) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
