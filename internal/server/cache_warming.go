@@ -49,7 +49,7 @@ func (p *process) newCacheKeeper(r *runningNode, logger *slog.Logger) *cacheKeep
 func (k *cacheKeeper) loadAndSave(ctx context.Context, r *runningNode) {
 	startTime := time.Now()
 	rangeStarts, err := eventloop.Query(ctx, r.storeLoop, func() (starts [][]byte) {
-		r.node.Store.VisitViews(func(info meta.RangeInfo, _, _ hlc.Timestamp) { starts = append(starts, info.Descriptor.Span.Start) })
+		r.node.Store.VisitReadableReplicas(func(info meta.RangeInfo, _, _ hlc.Timestamp) { starts = append(starts, info.Descriptor.Span.Start) })
 		return starts
 	})
 	if err == nil {

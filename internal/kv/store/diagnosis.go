@@ -45,7 +45,7 @@ func (s *Store) GetStatus() Status {
 func (dg *diagnostics) describeStore() Status {
 	status := dg.counts
 	merges := dg.merges.maintainer.GetCounts()
-	status.ExpiryCount, status.JoinCount, status.NoSpaceCount = merges.ExpiryCount, merges.JoinCount, merges.NoSpaceCount
+	status.ExpiryCount, status.RunMergeCount, status.NoSpaceCount = merges.ExpiryCount, merges.JoinCount, merges.NoSpaceCount
 	status.ReplicaCount, status.PendingBytes = dg.replicas.GetCount(), dg.admission.GetPendingBytes()
 	status.IsVerified = dg.health.isVerified()
 	status.PendingClockStep = dg.deps.Time.GetPendingStep().Lead
@@ -111,8 +111,8 @@ func (s *Store) VisitReplicas(visit func(ReplicaStatus)) {
 	})
 }
 
-// VisitViews shows what a concurrent reader would find now, in key order.
-func (s *Store) VisitViews(visit func(info meta.RangeInfo, closed, threshold hlc.Timestamp)) {
+// VisitReadableReplicas shows what a concurrent reader would find now, in key order.
+func (s *Store) VisitReadableReplicas(visit func(info meta.RangeInfo, closed, threshold hlc.Timestamp)) {
 	s.replicas.visitAll(func(r *localReplica) {
 		if v, closed := r.view.LoadWithClosed(); v != nil {
 			visit(v.Info, closed, v.Threshold)

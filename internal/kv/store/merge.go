@@ -140,7 +140,7 @@ func (rm *rangeMerger) superviseMerge(r *localReplica) {
 	case pending != nil && pending.Phase == replica.PhaseBegun:
 		if attempt := own.attempt; attempt == nil || attempt.id != pending.MergeID || !rm.advanceAttempt(r, attempt) {
 			own.attempt = nil
-			rm.counts.AbortedMergeCount++
+			rm.counts.AbortedRangeMergeCount++
 			rm.proposeStep(r, &replica.Merge{Step: replica.MergeAbort, ID: pending.MergeID})
 		}
 	case pending != nil && pending.Phase == replica.PhaseAborted:

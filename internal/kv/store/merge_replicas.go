@@ -79,7 +79,7 @@ func (lf *lifecycle) handleMerge(left *localReplica, id replica.MergeID) {
 	left.sizeAccuracy, left.splitOffSearch, left.sampler = sizeEstimated, nil, nil
 	left.requestsDeletedAt = left.state.LastWrite
 	if left.leader != nil {
-		lf.counts.MergeCount++
+		lf.counts.RangeMergeCount++
 	}
 	lf.storage.commitBatch()
 	lf.views.publishView(left)

@@ -60,10 +60,11 @@ type Status struct {
 	CatchUpEntryCount uint64
 	// DelayedAppendCount counts how often the entries of a range have had to wait for the credit of a peer.
 	DelayedAppendCount uint64
-	// MergeCount and AbortedMergeCount count the merges of ranges that the node has committed and aborted as leaseholder.
-	MergeCount, AbortedMergeCount uint64
-	// ExpiryCount and JoinCount count the merges that have finished, and NoSpaceCount those that have found no disk space.
-	ExpiryCount, JoinCount, NoSpaceCount uint64
+	// RangeMergeCount and AbortedRangeMergeCount count the merges of ranges that the node has committed and aborted as leaseholder.
+	RangeMergeCount, AbortedRangeMergeCount uint64
+	// ExpiryCount counts the finished merges of sorted runs into the base, RunMergeCount those into another sorted run,
+	// and NoSpaceCount those that have found no disk space.
+	ExpiryCount, RunMergeCount, NoSpaceCount uint64
 	// TransactionRecoveryCount counts the attempts that the node has begun to decide without their coordinator.
 	TransactionRecoveryCount uint64
 }

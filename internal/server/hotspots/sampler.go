@@ -93,8 +93,8 @@ func (s *Sampler) AddSample(name []byte, readCount, writeCount int) {
 	}
 }
 
-// AdvanceWindow must be called about once a second, or the weight would stay high after the load has fallen.
-func (s *Sampler) AdvanceWindow() {
+// AdvanceBuckets must be called about once a second, or the weight would stay high after the load has fallen.
+func (s *Sampler) AdvanceBuckets() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.advanceLocked(time.Since(s.createdAt))

@@ -15,7 +15,7 @@ func TestSamplerFollowsTheLoad(t *testing.T) {
 		// runLoad sends half of the requests to the key "hot", and each other one to a new key.
 		runLoad := func(seconds, rate int) (sampleCount int) {
 			for range seconds {
-				sampler.AdvanceWindow()
+				sampler.AdvanceBuckets()
 				for i := range rate {
 					if weight := sampler.DrawWeight(); weight > 0 && i%2 == 0 {
 						sampler.AddSample([]byte("hot"), 0, weight)

@@ -93,7 +93,7 @@ func (m *Monitor) RunChecks(ctx context.Context) {
 		}
 		m.traffic.takeSample()
 		for _, sampler := range []*hotspots.Sampler{m.config.KeyLoad, m.config.ClientLoad} {
-			sampler.AdvanceWindow()
+			sampler.AdvanceBuckets()
 		}
 		readLatency := m.traffic.measureReadLatency()
 		m.config.StoreLoop.Post(func() { m.config.Node.Store.RecordReadLatency(readLatency) })

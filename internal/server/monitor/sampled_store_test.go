@@ -49,7 +49,7 @@ func checkSampledAnswers(t *testing.T) {
 			step.Part.Writes = []meta.Mutation{{Key: []byte("commit")}}
 			store.ExecuteStep(1, &step, func(meta.Vote, *meta.Error) { answerCount++ })
 		}
-		store.keys.AdvanceWindow()
+		store.keys.AdvanceBuckets()
 		if loads := store.keys.GetLoads(); len(loads) != expectedKeyCount || answerCount != 3*requestCount {
 			t.Errorf("%d answers with error %v give the loads %v, expected %d answers and %d keys", answerCount, answer, loads, 3*requestCount, expectedKeyCount)
 		}

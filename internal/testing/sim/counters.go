@@ -60,7 +60,7 @@ func (p *process) collectCounts() {
 	p.machine.simulation.counts.Add(Counts{
 		CounterElection: status.ElectionCount, CounterTakeover: status.TakeoverCount, CounterTransfer: status.TransferCount,
 		CounterSplit: status.SplitCount, CounterSnapshot: status.SnapshotCount, CounterFullUpdate: status.FullUpdateCount,
-		CounterMerge: status.MergeCount, CounterAbortedMerge: status.AbortedMergeCount, CounterDelayedAppend: status.DelayedAppendCount, CounterStreamedEntry: status.CatchUpEntryCount,
+		CounterMerge: status.RangeMergeCount, CounterAbortedMerge: status.AbortedRangeMergeCount, CounterDelayedAppend: status.DelayedAppendCount, CounterStreamedEntry: status.CatchUpEntryCount,
 		CounterPartRecovery: status.TransactionRecoveryCount, CounterCheckpoint: min(p.machine.disk.storeLog.GetOldestSegment(), 1),
 	})
 }

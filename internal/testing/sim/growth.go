@@ -115,7 +115,7 @@ func (s *simulation) waitForLostMajority() bool {
 	isNeeded := (lostNodeID == 1 || isOneOfTwoVoters) && s.findSystemLeader() == nil ||
 		slices.ContainsFunc(s.listRanges(), func(r rangeState) bool { return s.needsLostNode(r.Descriptor) })
 	for _, p := range s.listProcesses() {
-		p.getStore().VisitViews(func(info meta.RangeInfo, _, _ hlc.Timestamp) { isNeeded = isNeeded || s.needsLostNode(info.Descriptor) })
+		p.getStore().VisitReadableReplicas(func(info meta.RangeInfo, _, _ hlc.Timestamp) { isNeeded = isNeeded || s.needsLostNode(info.Descriptor) })
 	}
 	return isNeeded
 }

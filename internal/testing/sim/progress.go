@@ -166,7 +166,7 @@ func (s *simulation) checkDirectory(r rangeState) error {
 // checkFollowerReads checks that each replica of the node belongs to its range, and serves all its keys within followerReadAge.
 func (p *process) checkFollowerReads() (err error) {
 	s := p.machine.simulation
-	p.getStore().VisitViews(func(info meta.RangeInfo, _, _ hlc.Timestamp) {
+	p.getStore().VisitReadableReplicas(func(info meta.RangeInfo, _, _ hlc.Timestamp) {
 		key, _ := s.model.ListKeys(info.Descriptor.Span)
 		read := meta.Read{
 			Mode: meta.ReadBounded, Timestamp: s.readClusterTime().Add(-followerReadAge),

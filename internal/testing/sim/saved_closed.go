@@ -24,7 +24,7 @@ type closedSample map[replicaIdentity]hlc.Timestamp
 
 func (p *process) sampleClosedTimestamps() closedSample {
 	sample := closedSample{}
-	p.getStore().VisitViews(func(info meta.RangeInfo, closed, _ hlc.Timestamp) {
+	p.getStore().VisitReadableReplicas(func(info meta.RangeInfo, closed, _ hlc.Timestamp) {
 		if member, isMember := info.Descriptor.FindNode(p.nodeID); isMember {
 			sample[replicaIdentity{info.Descriptor.RangeID, member.ID}] = closed
 		}

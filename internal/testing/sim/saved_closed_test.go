@@ -104,7 +104,7 @@ func TestRangeWithoutAMajorityCollectsNothing(t *testing.T) {
 		}
 		s.runFor(30 * time.Second)
 		oracle.Require(s.holder.process.node.IsLive(), "%v has lost its liveness", s.holder)
-		s.holder.getStore().VisitViews(func(_ meta.RangeInfo, _, threshold hlc.Timestamp) {
+		s.holder.getStore().VisitReadableReplicas(func(_ meta.RangeInfo, _, threshold hlc.Timestamp) {
 			oracle.Require(threshold < lostAt.Add(-time.Second), "%v collects up to %v after the loss", s.holder, threshold.Sub(lostAt))
 		})
 	})

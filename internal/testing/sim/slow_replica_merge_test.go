@@ -23,7 +23,7 @@ func TestSlowReplicaFreezesNoRange(t *testing.T) {
 		}
 		var abortCount uint64
 		for _, m := range s.machines {
-			abortCount += m.getStoreStatus().AbortedMergeCount
+			abortCount += m.getStoreStatus().AbortedRangeMergeCount
 		}
 		oracle.Require(abortCount > 0 && abortCount <= maxAbortCount, "%d merges were aborted, expected 1 to %d", abortCount, maxAbortCount)
 		s.requireRangeCount(2*time.Minute, 1)

@@ -66,7 +66,7 @@ type storeInspection interface {
 	TakeInventory() (store.Inventory, error)
 	ObserveDegradedNodes(observe func([]meta.NodeID))
 	VisitReplicas(visit func(store.ReplicaStatus))
-	VisitViews(visit func(info meta.RangeInfo, closed, threshold hlc.Timestamp))
+	VisitReadableReplicas(visit func(info meta.RangeInfo, closed, threshold hlc.Timestamp))
 }
 
 // forwardingStore adds the forwarding methods.

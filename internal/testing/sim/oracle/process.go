@@ -16,7 +16,7 @@ const AllKeys = ^KeySet(0)
 
 // ViewSource enumerates what a node's readers can see: each replica's range, closed timestamp and collection threshold.
 type ViewSource interface {
-	VisitViews(visit func(info meta.RangeInfo, closed, threshold hlc.Timestamp))
+	VisitReadableReplicas(visit func(info meta.RangeInfo, closed, threshold hlc.Timestamp))
 	GetHistory() *history.Store
 }
 
@@ -87,7 +87,7 @@ func (c *ProcessChecker) ObserveCommit(changed KeySet) {
 // It costs O(keys), and reads the engine only for keys that have changed.
 func (c *ProcessChecker) CheckViews(source ViewSource) {
 	c.source, c.visitedCount, c.visitedKeys, c.hasChangedRange = source, 0, 0, false
-	source.VisitViews(c.visitView)
+	source.VisitReadableReplicas(c.visitView)
 	c.ranges, c.readable = c.ranges[:c.visitedCount], c.visitedKeys
 	if c.hasChangedRange {
 		for _, attempt := range c.attempts {
