@@ -51,7 +51,8 @@ type Destination interface {
 type Receiver struct {
 	Environment
 	Destination Destination
-	Versions    *history.Store
+	Stager      history.Stager
+	Unversioned history.Unversioned
 	MemoryBytes int64
 	Logger      *slog.Logger
 
@@ -118,7 +119,7 @@ func (r *Receiver) addChunk(t *incoming, m *Message) {
 	}
 	t.deadline = r.GetTime().Add(progressTimeout)
 	if t.stager == nil && int64(len(t.encoded)) > r.getStagingBytes(t) {
-		t.startStaging(r.Versions)
+		t.startStaging(r.Stager, r.Unversioned)
 	}
 	switch {
 	case t.stager != nil:

@@ -28,7 +28,7 @@ type stager struct {
 }
 
 // startStaging sets stager, unless the head of the snapshot is incomplete.
-func (t *incoming) startStaging(versions *history.Store) {
+func (t *incoming) startStaging(stages history.Stager, unversioned history.Unversioned) {
 	encoded := t.encoded
 	decoder := wire.NewDecoder(encoded)
 	head := decodeHead(decoder)
@@ -38,13 +38,13 @@ func (t *incoming) startStaging(versions *history.Store) {
 	blocks := decoder.ReadRest()
 	s := &stager{head: bytes.Clone(encoded[:len(encoded)-len(blocks)]), span: head.State.Descriptor.Span, mayHaveRequests: true}
 	if t.createsReplica {
-		s.stage = versions.NewBaseStage(s.span, t.offer.Closed)
+		s.stage = stages.NewBaseStage(s.span, t.offer.Closed)
 		s.checkVacancy = func() error {
-			key, err := requeststore.New(versions.GetUnversioned()).FindFirstKey(s.span)
+			key, err := requeststore.New(unversioned).FindFirstKey(s.span)
 			s.mayHaveRequests = key != nil
 			return cmp.Or(err, s.stage.CheckVacancy())
 		}
-	} else if s.stage = versions.NewStage(); t.after == 0 {
+	} else if s.stage = stages.NewStage(); t.after == 0 {
 		s.stage.ClearSpan(s.span)
 	}
 	t.stager, t.encoded, t.unstaged = s, nil, [][]byte{blocks}

@@ -30,7 +30,7 @@ type pair struct {
 	t              *testing.T
 	sender         Sender
 	receiver       Receiver
-	source         *history.Store
+	source, target *history.Store
 	versionCount   int
 	bytesPerSecond int64
 	after          hlc.Timestamp
@@ -58,13 +58,16 @@ func openHistory(t *testing.T) *history.Store {
 
 func newPair(t *testing.T, versionCount int, bytesPerSecond, memoryBytes int64) *pair {
 	t.Helper()
-	p := &pair{t: t, source: openHistory(t), versionCount: versionCount, bytesPerSecond: bytesPerSecond}
+	p := &pair{t: t, source: openHistory(t), target: openHistory(t), versionCount: versionCount, bytesPerSecond: bytesPerSecond}
 	environment := Environment{GetTime: func() hlc.Instant { return p.now }, Send: p.sendPayload, RunInBackground: func(_ string, work func() error, finish func()) {
 		p.tasks = append(p.tasks, func() { testkit.RequireNoError(t, work()); finish() })
 	}}
 	versions := clusterversion.NewTracker(clusterversion.Range{Min: clusterversion.First, Max: clusterversion.Latest}, func(clusterversion.Version) error { return nil })
 	p.sender = Sender{Environment: environment, Source: p, MaxChunkBytes: 1 << 20, ClusterVersions: versions}
-	p.receiver = Receiver{Environment: environment, Destination: p, Versions: openHistory(t), MemoryBytes: memoryBytes, Logger: slog.New(slog.DiscardHandler)}
+	p.receiver = Receiver{
+		Environment: environment, Destination: p, Stager: p.target.GetStager(), Unversioned: p.target.GetUnversioned(),
+		MemoryBytes: memoryBytes, Logger: slog.New(slog.DiscardHandler),
+	}
 	p.sender.Throttle, p.receiver.Throttle = &Throttle{MinBytesPerSecond: 32 << 20}, &Throttle{}
 	return p
 }
@@ -192,10 +195,10 @@ func (p *pair) requireStagedVersions() {
 	if len(p.received) != 1 || !p.received[0].IsStaged || p.received[0].After != after {
 		t.Fatalf("%d snapshots arrived, expected one that is staged and follows timestamp %d", len(p.received), after)
 	}
-	batch := p.receiver.Versions.SealStages(p.received[0].Stage)
+	batch := p.receiver.Stager.SealStages(p.received[0].Stage)
 	testkit.RequireNoError(t, batch.Commit())
 	p.received[0].Stage.Publish()
-	c, err := p.receiver.Versions.OpenCursor(meta.Span{})
+	c, err := p.target.GetReader().OpenCursor(meta.Span{})
 	testkit.RequireNoError(t, err)
 	expected := hlc.Timestamp(p.versionCount)
 	for c.SeekKey(nil); c.IsValid && c.Timestamp == expected && bytes.Equal(c.Value, makeValue(expected)); c.MoveToNextVersion() {

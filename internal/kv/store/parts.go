@@ -72,7 +72,8 @@ func (s *Store) initializeTransfers() {
 	}
 	s.incoming = snapshot.Receiver{
 		Environment: environment, Destination: &s.destination,
-		Versions: s.storage.versions, MemoryBytes: s.config.IncomingSnapshotBytes, Logger: s.deps.Logger,
+		Stager: s.storage.versions.GetStager(), Unversioned: s.storage.versions.GetUnversioned(),
+		MemoryBytes: s.config.IncomingSnapshotBytes, Logger: s.deps.Logger,
 	}
 	s.queues = catchup.Sender{
 		Environment: environment, Source: &s.queueSource, Disk: s.deps.Engine, Logger: s.deps.Logger,

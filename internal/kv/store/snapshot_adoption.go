@@ -51,7 +51,7 @@ func (cp *checkpointer) finishAdoptions(done func()) {
 	for i, a := range adoptions {
 		stages[i], states[i] = a.snapshot.Stage, &a.snapshot.State
 	}
-	batch := cp.storage.versions.SealStages(stages...)
+	batch := cp.storage.versions.GetStager().SealStages(stages...)
 	cp.runInBackground("adopting a snapshot", func() error {
 		localstate.WriteAdoptions(batch.NewUnversionedWriter(), states)
 		return batch.Commit()

@@ -34,7 +34,7 @@ func TestSnapshotWaitsForMergesBeforeTheWritesOfALeaseholderDo(t *testing.T) {
 		return isNeeded
 	}
 	s.counts.LeaseCount, s.deps.Versions = 1, clusterversion.NewVolatileTracker()
-	testkit.RequireNoError(t, s.storage.versions.SealStages().Commit())
+	testkit.RequireNoError(t, s.storage.versions.GetStager().SealStages().Commit())
 	for timestamp := hlc.Timestamp(1); isOfferTaken(); timestamp++ {
 		if s.storage.versions.IsOverloaded() {
 			t.Fatalf("a snapshot is taken at %d sorted runs, at which writes wait", s.storage.versions.GetStats().SortedRunCount)

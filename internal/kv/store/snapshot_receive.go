@@ -166,7 +166,7 @@ func (sd *snapshotDestination) AcceptSnapshot(from meta.NodeID, header *snapshot
 // mustYieldToWrites reports whether the adoption of a snapshot must wait for merges, so that it is not the writes of
 // this node's leases that wait for them. A node without leases, and a range without a quorum, have nothing to gain.
 func (sd *snapshotDestination) mustYieldToWrites(header *snapshot.Offer) bool {
-	return sd.counts.LeaseCount > 0 && !header.IsNeededForQuorum && !sd.storage.versions.CanAdoptMoreStages(sd.checkpoints.visitPendingStages)
+	return sd.counts.LeaseCount > 0 && !header.IsNeededForQuorum && !sd.storage.versions.GetStager().CanAdoptMoreStages(sd.checkpoints.visitPendingStages)
 }
 
 // offerToRaft returns the Ready in which Raft restores the snapshot, or nil if it does not.

@@ -105,7 +105,7 @@ func (lm *lockManager) startValidation(r *localReplica, lock *rangeLock, part *m
 	reads, result := part.CloneReads(), &validation{}
 	queue.addJobIf(lm.environment, func() bool { return lock.Owner.state == lockValidating }, func() func() {
 		verdict, err := lm.validatePart(&reads, at, transaction.Rows{
-			Get: data.Get, Scan: data.Scan, ReadChanges: lm.storage.versions.ReadChanges, VisitExpiryCandidates: lm.storage.versions.VisitExpiryCandidates,
+			Get: data.Get, Scan: data.Scan, ReadChanges: lm.storage.versions.GetReader().ReadChanges, VisitExpiryCandidates: lm.storage.versions.GetReader().VisitExpiryCandidates,
 		})
 		return func() {
 			lm.recordFatalError(err)

@@ -19,7 +19,7 @@ func (s *Store) GetFeed() *watch.Feed { return s.views.feed }
 // connectFeed precedes the first view and the first applied entry.
 func (s *Store) connectFeed() {
 	feed := watch.NewFeed(watch.Config{
-		Versions: watch.LimitScans(s.storage.versions), ListReplicas: s.replicas.listWatchedReplicas, Time: s.deps.Time,
+		Versions: watch.LimitScans(s.storage.versions.GetReader()), ListReplicas: s.replicas.listWatchedReplicas, Time: s.deps.Time,
 		GetUndecidedThrough: s.deps.Time.GetUndecidedThrough,
 		MemoryBytes:         int(s.config.BufferBytes), BatchBytes: min(int(s.config.BufferBytes/watchBatchShareDivisor)+1, maxWatchBatchBytes),
 	})

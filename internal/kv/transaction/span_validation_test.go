@@ -31,7 +31,7 @@ func openStoredRows(t rapid.TB, fillerCount int) *storedRows {
 	testkit.RequireNoError(t, err)
 	data := mvcc.NewStore(versions)
 	s := &storedRows{versions: versions, batch: data.NewBatch()}
-	s.Rows = Rows{Get: data.Get, ReadChanges: versions.ReadChanges, VisitExpiryCandidates: versions.VisitExpiryCandidates}
+	s.Rows = Rows{Get: data.Get, ReadChanges: versions.GetReader().ReadChanges, VisitExpiryCandidates: versions.GetReader().VisitExpiryCandidates}
 	s.Scan = func(span meta.Span, at hlc.Timestamp, rowLimit, byteLimit int, rows meta.RowWriter) ([]byte, error) {
 		resumeKey, rowCount, err := data.ReadSpan(&meta.Read{Span: span, RowLimit: rowLimit, ByteLimit: byteLimit}, at, rows)
 		s.scannedRowCount += rowCount
@@ -134,7 +134,7 @@ func TestValidationSkipsDeletedKeysAndFindsAChangeOnALaterPage(t *testing.T) {
 	pageCount := 0
 	s.ReadChanges = func(query meta.ChangeQuery) (meta.ChangePage, error) {
 		pageCount++
-		return s.versions.ReadChanges(query)
+		return s.versions.GetReader().ReadChanges(query)
 	}
 	verdict, err := Validate(&meta.Transaction{ReadTimestamp: 3, ReadSpans: []meta.Span{{}}}, 5, s.Rows)
 	if err != nil || verdict.Failure == nil || verdict.Failure.Timestamp != 4 || pageCount != 3 {

@@ -13,7 +13,7 @@ import (
 // changePageBytes lets one page of changes pass hundreds of unchanged keys.
 const changePageBytes = 4 << 10
 
-// Rows reads a range's versions, with the methods of an mvcc.Store and a history.Store.
+// Rows reads a range's versions, with the methods of an mvcc.Store and a history.Reader.
 type Rows struct {
 	Get  func(keys [][]byte, at hlc.Timestamp, rows meta.RowWriter) error
 	Scan func(span meta.Span, at hlc.Timestamp, rowLimit, byteLimit int, rows meta.RowWriter) (resumeKey []byte, err error)

@@ -30,7 +30,7 @@ const (
 	maxCoalescingAge      = 350 * time.Millisecond
 )
 
-// Storage is a history.Store. The Go client imports this package, and must not link the storage engine.
+// Storage is a history.Reader. The Go client imports this package, and must not link the storage engine.
 type Storage interface {
 	ReadChanges(query meta.ChangeQuery) (meta.ChangePage, error)
 	VisitExpiryCandidates(span meta.Span, after, through hlc.Timestamp, visit func(key []byte, expiresAt hlc.Timestamp) hlc.Timestamp) error

@@ -33,7 +33,7 @@ func newTestNode(t rapid.TB, memoryBytes, batchBytes int) *testNode {
 	var err error
 	n.versions, err = history.Open(n, history.Config{BufferBytes: 1 << 16, MaxSortedRunCount: 1000})
 	testkit.RequireNoError(t, err)
-	n.feed = NewFeed(Config{Versions: n.versions, ListReplicas: n.listReplicas, Time: n, MemoryBytes: memoryBytes, BatchBytes: batchBytes})
+	n.feed = NewFeed(Config{Versions: n.versions.GetReader(), ListReplicas: n.listReplicas, Time: n, MemoryBytes: memoryBytes, BatchBytes: batchBytes})
 	return n
 }
 

@@ -67,7 +67,7 @@ func (s *countingStorage) VisitExpiryCandidates(span meta.Span, after, through h
 func TestIdleSubscriptionsLeaveMemoryForTheExpirationsOfAnother(t *testing.T) {
 	const rowCount, idleCount, maxSearchCount = 500, 500, 5
 	n := newTestNode(t, 1<<18, 1<<20)
-	storage := &countingStorage{Storage: n.versions}
+	storage := &countingStorage{Storage: n.versions.GetReader()}
 	n.feed.config.Versions = storage
 	for i := range rowCount {
 		n.applyChange(meta.Change{Kind: meta.ChangePut, Key: fmt.Appendf(nil, "a%03d", i), ExpiresAt: hlc.Timestamp(2*rowCount + i)})
@@ -91,7 +91,7 @@ func TestIdleSubscriptionsLeaveMemoryForTheExpirationsOfAnother(t *testing.T) {
 func TestKnownIssueManyWatchesOfAMassExpiryRepeatTheirSearches(t *testing.T) {
 	const rowCount, subscriptionCount, maxSearchCount = 500, 200, 5
 	n := newTestNode(t, 1<<18, 1<<20)
-	storage := &countingStorage{Storage: n.versions}
+	storage := &countingStorage{Storage: n.versions.GetReader()}
 	n.feed.config.Versions = storage
 	for i := range rowCount {
 		n.applyChange(meta.Change{Kind: meta.ChangePut, Key: fmt.Appendf(nil, "a%03d", i), ExpiresAt: hlc.Timestamp(2*rowCount + i)})

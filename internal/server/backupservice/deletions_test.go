@@ -75,7 +75,7 @@ func (singleReplica) FindRange([]byte) (meta.RangeInfo, bool) {
 }
 
 func (r singleReplica) ReadChanges(query meta.ChangeQuery) (meta.ChangePage, *meta.Error) {
-	page, err := r.store.ReadChanges(query)
+	page, err := r.store.GetReader().ReadChanges(query)
 	if err != nil {
 		return page, meta.NewError(meta.CodeUnavailable, "%v", err)
 	}

@@ -7,12 +7,12 @@ import "iter"
 //
 // It never stays false: each complete merge permits one stage, whatever backlog the writes keep up,
 // and merges that lack space are not waited for.
-func (s *Store) CanAdoptMoreStages(pending iter.Seq[*Stage]) bool {
-	sortedRunCount, hasTurn := s.layers.Load().weightedRunCount, !s.hasAdoptedSinceMerge
+func (st Stager) CanAdoptMoreStages(pending iter.Seq[*Stage]) bool {
+	sortedRunCount, hasTurn := st.store.layers.Load().weightedRunCount, !st.store.hasAdoptedSinceMerge
 	for stage := range pending {
 		if hasTurn = false; stage.hasOwnSortedRun() {
 			sortedRunCount++
 		}
 	}
-	return hasTurn || !s.isMergeBacklog(sortedRunCount) || s.areMergesBlocked.Load()
+	return hasTurn || !st.store.isMergeBacklog(sortedRunCount) || st.store.areMergesBlocked.Load()
 }

@@ -99,7 +99,7 @@ func BenchmarkLookup(b *testing.B) {
 	}
 	testkit.RequireNoError(b, s.FlushNow())
 	for b.Loop() {
-		c, err := s.OpenCursor(meta.Span{})
+		c, err := s.GetReader().OpenCursor(meta.Span{})
 		testkit.RequireNoError(b, err)
 		requireEqual(b, c.SeekVersion(formatKey(rand.N(keyCount)), 1), true)
 		testkit.RequireNoError(b, c.Close())
@@ -128,7 +128,7 @@ func BenchmarkScanOfLongHistory(b *testing.B) {
 	}
 	startedAt := cputime.ReadTotal()
 	for b.Loop() {
-		c, err := s.OpenScanCursor(meta.Span{}, flushCount*writesPerFlush/2)
+		c, err := s.GetReader().OpenScanCursor(meta.Span{}, flushCount*writesPerFlush/2)
 		testkit.RequireNoError(b, err)
 		c.RestrictToTimestamp()
 		c.SeekKey(formatEventKey(rand.N(keyCount - rowCount)))

@@ -20,8 +20,8 @@ func (skippedLayer) openSource(*view, meta.Span) source { return nil }
 
 // OpenChangeCursor is OpenStoredCursor without the layers that have no version in (after, through].
 // It may still show other versions. after must be at least the collection threshold of span.
-func (s *Store) OpenChangeCursor(span meta.Span, after, through hlc.Timestamp) (*Cursor, error) {
-	c, skipUnchangedLayers, err := s.OpenRestrictableCursor(span)
+func (r Reader) OpenChangeCursor(span meta.Span, after, through hlc.Timestamp) (*Cursor, error) {
+	c, skipUnchangedLayers, err := r.OpenRestrictableCursor(span)
 	if err == nil {
 		skipUnchangedLayers(after, through)
 	}
@@ -30,9 +30,9 @@ func (s *Store) OpenChangeCursor(span meta.Span, after, through hlc.Timestamp) (
 
 // OpenRestrictableCursor is OpenStoredCursor for a caller that learns the arguments of OpenChangeCursor later, before its first move.
 // The collection threshold that bounds after is that at the time of this call.
-func (s *Store) OpenRestrictableCursor(span meta.Span) (_ *Cursor, skipUnchangedLayers func(after, through hlc.Timestamp), _ error) {
-	c, err := s.OpenStoredCursor(span)
-	newestWrite, base := s.GetNewestWrite(), s.getBaseTimestamps()
+func (r Reader) OpenRestrictableCursor(span meta.Span) (_ *Cursor, skipUnchangedLayers func(after, through hlc.Timestamp), _ error) {
+	c, err := r.OpenStoredCursor(span)
+	newestWrite, base := r.GetNewestWrite(), r.store.getBaseTimestamps()
 	return c, func(after, through hlc.Timestamp) {
 		for index, l := range c.layers {
 			var hasChanges bool
@@ -51,8 +51,8 @@ func (s *Store) OpenRestrictableCursor(span meta.Span) (_ *Cursor, skipUnchanged
 	}, err
 }
 
-// ReadChanges returns one page of query, whose After is at least the collection threshold. It is safe for concurrent use.
-func (s *Store) ReadChanges(query meta.ChangeQuery) (page meta.ChangePage, err error) {
+// ReadChanges returns one page of query, whose After is at least the collection threshold.
+func (r Reader) ReadChanges(query meta.ChangeQuery) (page meta.ChangePage, err error) {
 	if bytes.Compare(query.Position.Key, query.Span.Start) < 0 {
 		query.Position = meta.ChangePosition{Key: query.Span.Start}
 	}
@@ -64,7 +64,7 @@ func (s *Store) ReadChanges(query meta.ChangeQuery) (page meta.ChangePage, err e
 	if after > query.After {
 		covered.End = getNextKey(covered.Start)
 	}
-	c, err := s.OpenChangeCursor(covered, after, through)
+	c, err := r.OpenChangeCursor(covered, after, through)
 	if err != nil {
 		return page, err
 	}
@@ -84,13 +84,13 @@ func (s *Store) ReadChanges(query meta.ChangeQuery) (page meta.ChangePage, err e
 	if err := c.Close(); err != nil || page.IsLast || page.Next.Timestamp != 0 || !query.MayOmitAbsentKeys {
 		return page, err
 	}
-	page.Next.Key, page.IsLast, err = s.skipAbsentKeys(meta.Span{Start: page.Next.Key, End: query.Span.End}, query.After)
+	page.Next.Key, page.IsLast, err = r.store.skipAbsentKeys(meta.Span{Start: page.Next.Key, End: query.Span.End}, query.After)
 	return page, err
 }
 
 // skipAbsentKeys returns the first key of span that may have a row at or above at. It uses and fills the gap cache.
 func (s *Store) skipAbsentKeys(span meta.Span, at hlc.Timestamp) (key []byte, isAtEnd bool, _ error) {
-	c, err := s.OpenScanCursor(span, at)
+	c, err := s.GetReader().OpenScanCursor(span, at)
 	if err != nil {
 		return nil, false, err
 	}

@@ -19,7 +19,7 @@ func TestRangeTombstonesCountTowardAPageOfChanges(t *testing.T) {
 	s.Commit()
 	query, changeCount := meta.ChangeQuery{After: 1, Through: hlc.MaxTimestamp, MaxBytes: 4 << 10}, 0
 	for isLast := false; !isLast; {
-		page, err := s.ReadChanges(query)
+		page, err := s.GetReader().ReadChanges(query)
 		if testkit.RequireNoError(t, err); len(page.Changes) > 100 {
 			t.Fatalf("a page of %d bytes has %d changes", query.MaxBytes, len(page.Changes))
 		}
@@ -35,7 +35,7 @@ func TestEarlierRangeTombstonesCostAPageOfChangesNothing(t *testing.T) {
 	}
 	s.Commit()
 	allocationCount := testing.AllocsPerRun(1, func() {
-		page, err := s.ReadChanges(meta.ChangeQuery{After: 8 + deletionCount, Through: hlc.MaxTimestamp, MaxBytes: 4 << 10})
+		page, err := s.GetReader().ReadChanges(meta.ChangeQuery{After: 8 + deletionCount, Through: hlc.MaxTimestamp, MaxBytes: 4 << 10})
 		testkit.RequireNoError(t, err)
 		requireEqual(t, len(page.Changes), 1)
 	})
@@ -63,7 +63,7 @@ func countChangePages(t *testing.T, s *Store, mayOmitAbsentKeys bool) (pageCount
 	t.Helper()
 	query := meta.ChangeQuery{After: 2, Through: hlc.MaxTimestamp, MaxBytes: 512 * skippedKeyBytes, MayOmitAbsentKeys: mayOmitAbsentKeys}
 	for isLast := false; !isLast; pageCount++ {
-		page, err := s.ReadChanges(query)
+		page, err := s.GetReader().ReadChanges(query)
 		testkit.RequireNoError(t, err)
 		query.Position, isLast, changeCount = page.Next, page.IsLast, changeCount+len(page.Changes)
 	}
@@ -72,7 +72,7 @@ func countChangePages(t *testing.T, s *Store, mayOmitAbsentKeys bool) (pageCount
 
 func TestChangesSkipTheOlderRunsOfAWriteBuffer(t *testing.T) {
 	s := openStoreWithDeletedKeys(t)
-	_, err := s.FindGaps(nil, 2) // The scan sorts the buffer.
+	_, err := s.GetReader().FindGaps(nil, 2) // The scan sorts the buffer.
 	testkit.RequireNoError(t, err)
 	s.AddVersion([]byte("a05000"), Version{Timestamp: 3})
 	s.Commit()

@@ -44,7 +44,7 @@ func (e *recordingEngine) RemoveFiles(ids []engine.FileID) error {
 // listVersionsFrom returns the versions that reads at or above threshold can find.
 func listVersionsFrom(t *testing.T, s *Store, threshold hlc.Timestamp) string {
 	t.Helper()
-	c, err := s.OpenCursor(meta.Span{})
+	c, err := s.GetReader().OpenCursor(meta.Span{})
 	testkit.RequireNoError(t, err)
 	var versions []byte
 	for c.SeekKey(nil); c.IsValid; {

@@ -16,7 +16,7 @@ func TestCursorIgnoresRecordsThatALaterCursorHasSorted(t *testing.T) {
 	commitAndOpen := func(key string, at hlc.Timestamp) *Cursor {
 		s.AddVersion([]byte(key), Version{Timestamp: at})
 		s.Commit()
-		c, err := s.OpenCursor(meta.Span{})
+		c, err := s.GetReader().OpenCursor(meta.Span{})
 		testkit.RequireNoError(t, err)
 		return c
 	}

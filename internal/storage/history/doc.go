@@ -9,7 +9,7 @@
 //   - Once sorted runs have expired, a Merge moves the newest version of each key into the base, which has one
 //     entry per key, and removes them, one slice of the key space at a time.
 //
-// A Stage adds the versions of a snapshot as tables, and in a span that holds nothing writes most of them to the base.
+// A Stage, from a Stager, adds the versions of a snapshot as tables. In a span that holds nothing, it writes most of them to the base.
 //
 // Clearing a span sets a fence, which hides the span in all older layers at every timestamp. A RangeTombstone hides it
 // only from its own timestamp on. It passes through the layers like a version, and its Merge clears the span in the base.
@@ -20,6 +20,6 @@
 //
 // A Maintainer decides when merges, sweeps and prunes run, and runs them.
 //
-// One thread writes, and publishes the results of background work. Cursors are safe to open from any goroutine.
+// One thread writes, and publishes the results of background work. A Reader opens cursors from any goroutine.
 // journal/history-storage.md has the measurements.
 package history

@@ -10,14 +10,14 @@ import (
 
 // VisitExpiryCandidates visits at least the versions in span whose ExpiresAt is in (after, through], in any order and
 // possibly twice. SelectExpirations tells which of them are expirations. visit returns the next value of through, which may not rise.
-// key is valid during its visit. It is safe for concurrent use.
-func (s *Store) VisitExpiryCandidates(span meta.Span, after, through hlc.Timestamp, visit func(key []byte, expiresAt hlc.Timestamp) hlc.Timestamp) error {
-	c, err := s.OpenStoredCursor(span)
+// key is valid during its visit.
+func (r Reader) VisitExpiryCandidates(span meta.Span, after, through hlc.Timestamp, visit func(key []byte, expiresAt hlc.Timestamp) hlc.Timestamp) error {
+	c, err := r.OpenStoredCursor(span)
 	if err != nil {
 		return err
 	}
-	if s.getNextExpiry() <= through {
-		err = s.visitIndex(encodeIndexKey(after+1, nil), func(entry indexChange) bool {
+	if r.store.getNextExpiry() <= through {
+		err = r.store.visitIndex(encodeIndexKey(after+1, nil), func(entry indexChange) bool {
 			if entry.getExpiresAt() <= through && span.ContainsKey(entry.getKey()) {
 				through = visit(entry.getKey(), entry.getExpiresAt())
 			}
@@ -47,9 +47,9 @@ func (s *Store) VisitExpiryCandidates(span meta.Span, after, through hlc.Timesta
 	return cmp.Or(c.Close(), err)
 }
 
-// SelectExpirations removes, in place, the candidates whose key has no row that expires at their timestamp. It is safe for concurrent use.
-func (s *Store) SelectExpirations(candidates []meta.Change) ([]meta.Change, error) {
-	c, err := s.OpenCursor(meta.Span{})
+// SelectExpirations removes, in place, the candidates whose key has no row that expires at their timestamp.
+func (r Reader) SelectExpirations(candidates []meta.Change) ([]meta.Change, error) {
+	c, err := r.OpenCursor(meta.Span{})
 	if err != nil {
 		return nil, err
 	}

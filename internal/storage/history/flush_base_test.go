@@ -39,7 +39,7 @@ func TestConcurrentSortedLoadsLeaveNoSortedRun(t *testing.T) {
 	store, err = Open(storage, config)
 	testkit.RequireNoError(t, err)
 	requireEqual(t, store.GetStats().SortedRunCount, 0)
-	c, err := store.OpenCursor(meta.Span{})
+	c, err := store.GetReader().OpenCursor(meta.Span{})
 	testkit.RequireNoError(t, err)
 	rowCount := 0
 	for c.SeekKey(nil); c.IsValid; c.MoveToNextVersion() {
@@ -73,7 +73,7 @@ func TestFlushKeepsAVersionAboveAnOlderOneInASortedRun(t *testing.T) {
 	if countEntries(t, storage, engine.PrefixBase) == 0 {
 		t.Fatal("the flush wrote no row to the base")
 	}
-	c, err := store.OpenCursor(meta.Span{})
+	c, err := store.GetReader().OpenCursor(meta.Span{})
 	testkit.RequireNoError(t, err)
 	for index := range rowCount {
 		if !c.SeekVersion(formatKey(index), 2) || c.Timestamp != 2 {

@@ -99,7 +99,7 @@ func (s *Store) estimateSpace(previous spaceEstimate, threshold hlc.Timestamp) (
 		return estimate, err
 	}
 	estimate.freedBytes = estimate.expiredBytes
-	c, err := s.OpenStoredCursor(meta.Span{})
+	c, err := s.GetReader().OpenStoredCursor(meta.Span{})
 	if err != nil {
 		return estimate, err
 	}

@@ -28,11 +28,11 @@ func TestPurgeFreesTheBaseRowsThatAStageHasReplaced(t *testing.T) {
 	last := addSortedRuns(t, s, 100, 1)
 	runMerge(t, s.newExpiry(last, nil))
 	for _, span := range []meta.Span{{End: []byte("0020")}, {Start: []byte("0050")}} {
-		stage := s.NewStage()
+		stage := s.GetStager().NewStage()
 		stage.ClearSpan(span)
 		stage.AddVersion(append(span.Start, '0'), Version{Timestamp: 1})
 		testkit.RequireNoError(t, stage.Finish())
-		testkit.RequireNoError(t, s.SealStages(stage).Commit())
+		testkit.RequireNoError(t, s.GetStager().SealStages(stage).Commit())
 		stage.Publish()
 	}
 	expected := listVersionsFrom(t, s, 0)

@@ -16,7 +16,7 @@ func TestGapOmitsAKeyThatWasPutDuringItsScan(t *testing.T) {
 			store.AddVersion([]byte{key}, Version{Timestamp: 1, IsTombstone: true})
 		}
 		store.Commit()
-		earlier, err := store.OpenScanCursor(meta.Span{}, 1)
+		earlier, err := store.GetReader().OpenScanCursor(meta.Span{}, 1)
 		if testkit.RequireNoError(t, err); isFlushed {
 			testkit.RequireNoError(t, store.FlushNow())
 		}
@@ -25,7 +25,7 @@ func TestGapOmitsAKeyThatWasPutDuringItsScan(t *testing.T) {
 		requireEqual(t, earlier.SeekKey(nil) && earlier.MoveToRow(), false)
 		testkit.RequireNoError(t, earlier.Close())
 
-		later, err := store.OpenScanCursor(meta.Span{}, 2)
+		later, err := store.GetReader().OpenScanCursor(meta.Span{}, 2)
 		testkit.RequireNoError(t, err)
 		requireEqual(t, later.SeekKey(nil) && later.MoveToRow(), true)
 		testkit.RequireNoError(t, later.Close())

@@ -55,7 +55,7 @@ func deletePrunedSpan(t *testing.T, s *Store) {
 // stagePrunedSpan commits the entries of the same rows again, but not their versions.
 func stagePrunedSpan(t *testing.T, s *Store) *Stage {
 	t.Helper()
-	stage := s.NewBaseStage(prunedSpan, 2)
+	stage := s.GetStager().NewBaseStage(prunedSpan, 2)
 	testkit.RequireNoError(t, stage.CheckVacancy())
 	for index := pruneKeptCount; index < pruneRowCount; index++ {
 		stage.AddVersion(formatPruneKey(index), makeExpiringVersion(index, 3))
@@ -121,7 +121,7 @@ func TestPruneKeepsTheEntriesOfAStage(t *testing.T) {
 		if !isStagedDuringStep {
 			testkit.RequireNoError(t, prune.findOrphans())
 		}
-		testkit.RequireNoError(t, s.SealStages(stage).Commit())
+		testkit.RequireNoError(t, s.GetStager().SealStages(stage).Commit())
 		stage.Publish()
 		testkit.RequireNoError(t, prune.finishStep(nil))
 		runPrune(t, s)

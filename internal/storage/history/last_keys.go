@@ -13,9 +13,8 @@ import (
 // or that were first written after it. hasNewerBlocks is true if the suffix may have a long series of the latter.
 //
 // A descending scan reads such suffixes in ascending order, one after the other. So the result affects only its cost.
-// It is safe for concurrent use.
-func (s *Store) FindLastKeys(span meta.Span, at hlc.Timestamp, keyCount, sizeBytes int) (start []byte, hasNewerBlocks bool, err error) {
-	c, err := s.OpenScanCursor(span, at)
+func (r Reader) FindLastKeys(span meta.Span, at hlc.Timestamp, keyCount, sizeBytes int) (start []byte, hasNewerBlocks bool, err error) {
+	c, err := r.OpenScanCursor(span, at)
 	if err != nil {
 		return nil, false, err
 	}

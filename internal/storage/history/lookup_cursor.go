@@ -23,10 +23,10 @@ type LookupCursor struct {
 	skippedCount int
 }
 
-// OpenLookupCursor is OpenCursor for a few lookups. It is safe for concurrent use.
-func (s *Store) OpenLookupCursor() (*LookupCursor, error) {
+// OpenLookupCursor is OpenCursor for a few lookups.
+func (r Reader) OpenLookupCursor() (*LookupCursor, error) {
 	c := lookupCursors.Get().(*LookupCursor)
-	if err := s.attachEngineView(&c.Cursor); err != nil {
+	if err := r.store.attachEngineView(&c.Cursor); err != nil {
 		return nil, err
 	}
 	c.expandsTombstones = true

@@ -24,7 +24,7 @@ func (m *storeMachine) ReplaceThroughBase(t *rapid.T) {
 	}
 	m.runBackgroundSteps(t)
 	// The sender's closed timestamp can be below this store's thresholds.
-	stage := m.store.NewBaseStage(span, hlc.Timestamp(rapid.Int64Range(0, int64(m.now)).Draw(t, "closed")))
+	stage := m.store.GetStager().NewBaseStage(span, hlc.Timestamp(rapid.Int64Range(0, int64(m.now)).Draw(t, "closed")))
 	m.runBackgroundSteps(t)
 	testkit.RequireNoError(t, stage.CheckVacancy())
 	if rapid.IntRange(0, 3).Draw(t, "transientReplica") == 3 {

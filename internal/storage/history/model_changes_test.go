@@ -24,7 +24,7 @@ func (m *storeMachine) checkChanges(t *rapid.T) {
 	query, actual := m.drawChangeQuery(t), map[string][]Version{}
 	query.MayOmitAbsentKeys = rapid.Bool().Draw(t, "mayOmitAbsentKeys")
 	for isLast := false; !isLast; {
-		page, err := m.store.ReadChanges(query)
+		page, err := m.store.GetReader().ReadChanges(query)
 		testkit.RequireNoError(t, err)
 		for _, change := range page.Changes {
 			v := Version{change.Timestamp, change.Value, change.ExpiresAt, change.Kind != meta.ChangePut}
@@ -61,8 +61,8 @@ func (m *storeMachine) checkChanges(t *rapid.T) {
 
 func (m *storeMachine) checkExpirations(t *rapid.T) {
 	query, actual, expected := m.drawChangeQuery(t), map[string]bool{}, map[string]bool{}
-	testkit.RequireNoError(t, m.store.VisitExpiryCandidates(query.Span, query.After, query.Through, func(key []byte, expiresAt hlc.Timestamp) hlc.Timestamp {
-		selected, err := m.store.SelectExpirations([]meta.Change{{Key: key, Timestamp: expiresAt}})
+	testkit.RequireNoError(t, m.store.GetReader().VisitExpiryCandidates(query.Span, query.After, query.Through, func(key []byte, expiresAt hlc.Timestamp) hlc.Timestamp {
+		selected, err := m.store.GetReader().SelectExpirations([]meta.Change{{Key: key, Timestamp: expiresAt}})
 		if testkit.RequireNoError(t, err); len(selected) > 0 {
 			actual[fmt.Sprintf("%q %d", key, expiresAt)] = true
 		}

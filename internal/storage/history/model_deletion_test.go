@@ -87,7 +87,7 @@ func isPresent(v Version, at hlc.Timestamp) bool {
 func (m *storeMachine) ScanRows(t *rapid.T) {
 	for _, span := range []meta.Span{drawSpan(t), {}} {
 		at := m.now - hlc.Timestamp(rapid.Int64Range(-20, int64(m.now-max(m.thresholds[0], m.thresholds[1]))).Draw(t, "age"))
-		c, err := m.store.OpenScanCursor(span, at)
+		c, err := m.store.GetReader().OpenScanCursor(span, at)
 		testkit.RequireNoError(t, err)
 		if rapid.Bool().Draw(t, "isRestricted") {
 			c.RestrictToTimestamp()

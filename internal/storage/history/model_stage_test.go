@@ -35,7 +35,7 @@ func (m *storeMachine) commitStages(t *rapid.T, stages ...*Stage) {
 			m.mergeStep(t)
 		}
 	}
-	batch := m.store.SealStages(stages...)
+	batch := m.store.GetStager().SealStages(stages...)
 	continueMerge()
 	testkit.RequireNoError(t, batch.Commit())
 	continueMerge()
@@ -55,9 +55,9 @@ func drawSortedKeys(t *rapid.T, maxCount int) [][]byte {
 func (m *storeMachine) writeStage(t *rapid.T, span meta.Span) (stage *Stage) {
 	kind := rapid.SampledFrom([]string{"base", "base", "whole", "increment"}).Draw(t, "stageKind")
 	if kind == "base" {
-		stage = m.store.NewBaseStage(span, m.now)
+		stage = m.store.GetStager().NewBaseStage(span, m.now)
 		testkit.RequireNoError(t, stage.CheckVacancy())
-	} else if stage = m.store.NewStage(); kind == "whole" {
+	} else if stage = m.store.GetStager().NewStage(); kind == "whole" {
 		stage.ClearSpan(span)
 	}
 	maps.DeleteFunc(m.pending.versions, func(key string, _ []Version) bool { return kind != "increment" && span.ContainsKey([]byte(key)) })

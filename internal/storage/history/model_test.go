@@ -309,7 +309,7 @@ func (m *storeMachine) ReadLater(t *rapid.T) {
 		return
 	}
 	var err error
-	m.openCursor, err = m.store.OpenCursor(drawSpan(t))
+	m.openCursor, err = m.store.GetReader().OpenCursor(drawSpan(t))
 	m.cursorModel = m.committed
 	testkit.RequireNoError(t, err)
 }
@@ -320,7 +320,7 @@ func (m *storeMachine) Check(t *rapid.T) {
 	if rapid.IntRange(0, 2).Draw(t, "checks") != 0 {
 		return
 	}
-	c, err := m.store.OpenCursor(meta.Span{})
+	c, err := m.store.GetReader().OpenCursor(meta.Span{})
 	testkit.RequireNoError(t, err)
 	m.checkCursor(t, c, m.committed)
 	m.ScanRows(t)

@@ -24,16 +24,16 @@ type ScanCursor struct {
 	skippedThrough hlc.Timestamp
 }
 
-// OpenScanCursor returns a cursor over span for reads from the timestamp at on. It is safe for concurrent use.
-func (s *Store) OpenScanCursor(span meta.Span, at hlc.Timestamp) (*ScanCursor, error) {
+// OpenScanCursor returns a cursor over span for reads from the timestamp at on.
+func (r Reader) OpenScanCursor(span meta.Span, at hlc.Timestamp) (*ScanCursor, error) {
 	for {
-		gaps := s.gaps.published.Load()
-		c, err := s.OpenCursor(span)
+		gaps := r.store.gaps.published.Load()
+		c, err := r.OpenCursor(span)
 		if err != nil {
 			return nil, err
 		}
-		if c.minReadTimestamp = at; s.gaps.published.Load() == gaps {
-			return &ScanCursor{Cursor: c, store: s, knownGaps: gaps}, nil
+		if c.minReadTimestamp = at; r.store.gaps.published.Load() == gaps {
+			return &ScanCursor{Cursor: c, store: r.store, knownGaps: gaps}, nil
 		}
 		if err := c.Close(); err != nil {
 			return nil, err
@@ -52,9 +52,9 @@ func (c *ScanCursor) RestrictToTimestamp() {
 }
 
 // HasSortedRunAbove reports whether a sorted run that may have keys in span has only versions above timestamp.
-// It reads no table, and is safe for concurrent use.
-func (s *Store) HasSortedRunAbove(span meta.Span, timestamp hlc.Timestamp) bool {
-	return slices.ContainsFunc(s.layers.Load().sortedRuns, func(g *sortedRun) bool { return g.oldest > timestamp && g.mayOverlap(span) })
+// It reads no table.
+func (r Reader) HasSortedRunAbove(span meta.Span, timestamp hlc.Timestamp) bool {
+	return slices.ContainsFunc(r.store.layers.Load().sortedRuns, func(g *sortedRun) bool { return g.oldest > timestamp && g.mayOverlap(span) })
 }
 
 // GetSkippedThrough returns a timestamp, at most the cursor's, from which all keys that it has omitted or skipped are absent.
@@ -156,9 +156,9 @@ func (c *ScanCursor) Close() error {
 }
 
 // FindGaps records the gaps, at the timestamp at, that start at key or continue the last gap before it.
-// It returns the spans that it has passed. It is safe for concurrent use.
-func (s *Store) FindGaps(key []byte, at hlc.Timestamp) (passed []meta.Span, err error) {
-	c, err := s.OpenScanCursor(meta.Span{}, at)
+// It returns the spans that it has passed.
+func (r Reader) FindGaps(key []byte, at hlc.Timestamp) (passed []meta.Span, err error) {
+	c, err := r.OpenScanCursor(meta.Span{}, at)
 	if err != nil {
 		return nil, err
 	}

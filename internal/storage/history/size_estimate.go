@@ -25,15 +25,15 @@ const (
 
 // EstimateSpan returns the size of the versions in span and a key near their middle, from the indexes of the base and a sample of its rows.
 // middleKey is nil if it has no estimate, because span is small or much of it has changed recently. It blocks.
-func (s *Store) EstimateSpan(span meta.Span) (sizeBytes int64, middleKey []byte, err error) {
-	e := sizeEstimator{storage: s.storage}
+func (r Reader) EstimateSpan(span meta.Span) (sizeBytes int64, middleKey []byte, err error) {
+	e := sizeEstimator{storage: r.store.storage}
 	lower, upper := baseFormat{}.encodeSpan(span)
 	e.origin = lower
 	start, end := e.locateKey(lower), e.locateKey(upper)
 	if e.maxSegmentBytes = end.offset / minSegmentCount; end.offset < minEstimatedBytes {
 		return 0, nil, e.err
 	}
-	c, err := s.OpenStoredCursor(span)
+	c, err := r.OpenStoredCursor(span)
 	if err != nil {
 		return 0, nil, err
 	}

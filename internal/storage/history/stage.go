@@ -41,10 +41,16 @@ type Stage struct {
 	err      error
 }
 
+// Stager creates stages, and orders them among the store's flushes. Its methods belong to the writer's thread.
+type Stager struct{ store *Store }
+
+// GetStager is safe for concurrent use.
+func (s *Store) GetStager() Stager { return Stager{s} }
+
 // NewStage returns an empty stage.
-func (s *Store) NewStage() *Stage {
-	s.lastID++
-	stage := &Stage{store: s, ingestion: s.storage.NewOptionalIngestion(), output: s.newSortedRunWriter(s.lastID)}
+func (st Stager) NewStage() *Stage {
+	st.store.lastID++
+	stage := &Stage{store: st.store, ingestion: st.store.storage.NewOptionalIngestion(), output: st.store.newSortedRunWriter(st.store.lastID)}
 	stage.ingestion.SetPurpose(engine.PurposeSnapshot)
 	stage.output.startOutput(stage.ingestion, unknownKeyCount)
 	return stage

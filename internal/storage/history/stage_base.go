@@ -32,14 +32,14 @@ type baseStage struct {
 
 // NewBaseStage returns a stage that replaces the versions of span, which nothing may read until the stage is published.
 // CheckVacancy must precede its changes. A version that expires at or below now does not go to the base.
-func (s *Store) NewBaseStage(span meta.Span, now hlc.Timestamp) *Stage {
-	stage := s.NewStage()
-	if stage.canShareSortedRun = true; s.hasFenceIn(span) {
+func (st Stager) NewBaseStage(span meta.Span, now hlc.Timestamp) *Stage {
+	stage := st.NewStage()
+	if stage.canShareSortedRun = true; st.store.hasFenceIn(span) {
 		stage.ClearSpan(span)
 		return stage
 	}
-	stage.base = &baseStage{span: span, tables: newTableWriter(stage.ingestion, baseFormat{}, fenceSet{}), sweepLimit: max(now, s.sweptThrough)}
-	s.sweepLimits.Store(stage, stage.base.sweepLimit)
+	stage.base = &baseStage{span: span, tables: newTableWriter(stage.ingestion, baseFormat{}, fenceSet{}), sweepLimit: max(now, st.store.sweptThrough)}
+	st.store.sweepLimits.Store(stage, stage.base.sweepLimit)
 	return stage
 }
 
@@ -55,7 +55,7 @@ func (s *Stage) CheckVacancy() error {
 	if s.base == nil {
 		return nil
 	}
-	c, err := s.store.OpenStoredCursor(s.base.span)
+	c, err := s.store.GetReader().OpenStoredCursor(s.base.span)
 	if err != nil {
 		return err
 	}

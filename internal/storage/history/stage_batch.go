@@ -12,7 +12,7 @@ import (
 
 // StageBatch adds finished stages to the store in one ingestion. Those of NewBaseStage that have few versions above the base share one sorted run.
 //
-// Its steps are Store.SealStages, Commit, and the Publish of each stage in order. From the first to the last, no flush runs,
+// Its steps are Stager.SealStages, Commit, and the Publish of each stage in order. From the first to the last, no flush runs,
 // and the write buffer holds none of the keys that a stage changes or clears.
 type StageBatch struct {
 	store     *Store
@@ -24,12 +24,12 @@ type StageBatch struct {
 }
 
 // SealStages orders stages after all flushes so far, and before all later ones. Their spans must not overlap, and none may be obsolete.
-func (s *Store) SealStages(stages ...*Stage) *StageBatch {
-	b := &StageBatch{store: s, stages: stages, ingestion: s.storage.NewIngestion()}
+func (st Stager) SealStages(stages ...*Stage) *StageBatch {
+	b := &StageBatch{store: st.store, stages: stages, ingestion: st.store.storage.NewIngestion()}
 	b.ingestion.SetPurpose(engine.PurposeSnapshot)
-	s.hasAdoptedSinceMerge = true
-	s.lastID++
-	shared := s.newSortedRunWriter(s.lastID)
+	st.store.hasAdoptedSinceMerge = true
+	st.store.lastID++
+	shared := st.store.newSortedRunWriter(st.store.lastID)
 	b.outputs = append(b.outputs, shared)
 	for _, stage := range stages {
 		if stage.IsObsolete() {
@@ -39,12 +39,12 @@ func (s *Store) SealStages(stages ...*Stage) *StageBatch {
 			stage.destination, b.outputs = stage.output, append(b.outputs, stage.output)
 		}
 		if stage.destination.rank == "" {
-			s.lastID++
-			stage.destination.rank = s.lastID.makeRank()
+			st.store.lastID++
+			stage.destination.rank = st.store.lastID.makeRank()
 		}
 	}
 	slices.SortFunc(b.outputs, func(a, b *sortedRunWriter) int { return cmp.Compare(a.id, b.id) })
-	b.baseBound = s.addBaseBounds(stages)
+	b.baseBound = st.store.addBaseBounds(stages)
 	return b
 }
 

@@ -38,7 +38,7 @@ func listStagedItems(spanIndex int) (items []item) {
 
 // checkStagedSpan accepts all items of the span, or none if mayBeEmpty is true.
 func checkStagedSpan(s *Store, spanIndex int, mayBeEmpty bool) error {
-	c, err := s.OpenCursor(getStagedSpan(spanIndex))
+	c, err := s.GetReader().OpenCursor(getStagedSpan(spanIndex))
 	if err != nil {
 		return err
 	}
@@ -70,7 +70,7 @@ func writeStagesConcurrently(t *testing.T, s *Store, spanIndexes []int) (stages 
 	var writers sync.WaitGroup
 	defer writers.Wait()
 	for _, spanIndex := range spanIndexes {
-		stage := s.NewBaseStage(getStagedSpan(spanIndex), 2)
+		stage := s.GetStager().NewBaseStage(getStagedSpan(spanIndex), 2)
 		stages = append(stages, stage)
 		writers.Go(func() {
 			err := stage.CheckVacancy()
@@ -115,7 +115,7 @@ func TestStagesOnPebbleSurviveConcurrentReadersAndPowerLosses(t *testing.T) {
 	for spanIndexes := range slices.Chunk(order, 3) {
 		stages := writeStagesConcurrently(t, s, spanIndexes)
 		disks = nil
-		testkit.RequireNoError(t, s.SealStages(stages...).Commit())
+		testkit.RequireNoError(t, s.GetStager().SealStages(stages...).Commit())
 		restarted := openStoreOn(t, disks[rand.IntN(len(disks))])
 		for position, spanIndex := range order {
 			testkit.RequireNoError(t, checkStagedSpan(restarted, spanIndex, int64(position) >= publishedCount.Load()))

@@ -52,7 +52,8 @@ type Observer interface {
 	ObserveChange(apply func())
 }
 
-// Store holds the layers. Its methods belong to the writer's thread, unless they say otherwise.
+// Store holds the layers, and takes changes and flushes. Reader, Stager, Unversioned and Maintainer are its other interfaces.
+// Its methods belong to the writer's thread, unless they say otherwise.
 type Store struct {
 	config  Config
 	storage engine.Engine
@@ -303,13 +304,10 @@ func (s *Store) commitVersions() {
 }
 
 func (s *Store) raiseNewestWrite(timestamp hlc.Timestamp) {
-	if timestamp > s.GetNewestWrite() {
+	if timestamp > s.GetReader().GetNewestWrite() {
 		s.newestWrite.Store(int64(timestamp))
 	}
 }
-
-// GetNewestWrite returns the highest timestamp that the layers above the base have held since Open, or zero. It is safe for concurrent use.
-func (s *Store) GetNewestWrite() hlc.Timestamp { return hlc.Timestamp(s.newestWrite.Load()) }
 
 func (s *Store) observeRemoval() {
 	if s.config.Observer != nil {
@@ -329,26 +327,6 @@ func (s *Store) applyChange(apply func()) {
 func (s *Store) publishLayers(buffers []*bufferPair, sortedRuns []*sortedRun) {
 	s.observeRemoval()
 	s.applyChange(func() { s.layers.Store(newLayerSet(buffers, sortedRuns)) })
-}
-
-// OpenCursor returns a cursor over the versions in span. A version that a range tombstone has ended
-// appears below a tombstone at that timestamp. It is safe for concurrent use.
-func (s *Store) OpenCursor(span meta.Span) (*Cursor, error) {
-	c, err := s.OpenStoredCursor(span)
-	if err == nil {
-		c.expandsTombstones = true
-	}
-	return c, err
-}
-
-// OpenStoredCursor is OpenCursor for a caller that copies or measures the versions. It shows range tombstones
-// only through ListRangeTombstones, so the newest version of a key may be deleted.
-func (s *Store) OpenStoredCursor(span meta.Span) (*Cursor, error) {
-	c, layers, err := s.openEngineView(span)
-	if err == nil {
-		c.setVersionLayers(layers)
-	}
-	return c, err
 }
 
 func (v *view) setVersionLayers(layers *layerSet) {

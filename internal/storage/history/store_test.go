@@ -142,7 +142,7 @@ func runSlice(t testing.TB, merge *Merge) {
 // countMoves returns how often read, which must find a version, moves an iterator of the engine.
 func countMoves(t *testing.T, s *Store, storage *countingEngine, span meta.Span, read func(*Cursor) bool) int {
 	t.Helper()
-	c, err := s.OpenCursor(span)
+	c, err := s.GetReader().OpenCursor(span)
 	testkit.RequireNoError(t, err)
 	storage.moveCount = 0
 	requireEqual(t, read(c), true)
@@ -262,7 +262,7 @@ func TestMigrationKeepsWhatTheSavedStatesInclude(t *testing.T) {
 		testkit.RequireNoError(t, s.Migrate(func() (limits, savedStates []Limit) {
 			return []Limit{{Span: meta.Span{End: []byte("c")}, Threshold: 2}}, []Limit{{Span: meta.Span{End: []byte("c")}, Threshold: 4}}
 		}))
-		c, err := s.OpenCursor(meta.Span{})
+		c, err := s.GetReader().OpenCursor(meta.Span{})
 		testkit.RequireNoError(t, err)
 		var actual []string
 		for c.SeekKey(nil); c.IsValid; c.MoveToNextVersion() {

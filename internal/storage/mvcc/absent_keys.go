@@ -81,7 +81,7 @@ func (s *Store) TakeAbsentKeys(at hlc.Timestamp) (keys [][]byte) {
 
 // IndexAbsentKeys passes the absent keys around one of TakeAbsentKeys, so that no scan has to. Call it in the background.
 func (s *Store) IndexAbsentKeys(key []byte, at hlc.Timestamp) error {
-	passed, err := s.versions.FindGaps(key, at)
+	passed, err := s.reader.FindGaps(key, at)
 	for _, span := range passed {
 		// A scan of the cache discards the runs that list mostly absent keys.
 		for s.cache != nil && span.EndsAfter(span.Start) {

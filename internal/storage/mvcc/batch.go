@@ -110,7 +110,7 @@ func (b *Batch) InvalidateSpan(span meta.Span) error {
 	b.finishCacheStage()
 	b.writes = slices.DeleteFunc(b.writes, func(w rowcache.Write) bool { return span.ContainsKey(w.Key) })
 	span = cloneSpan(span)
-	former, err := b.store.versions.OpenStoredCursor(span)
+	former, err := b.store.reader.OpenStoredCursor(span)
 	b.replaced = append(b.replaced, replacedSpan{span: span, former: former})
 	return err
 }

@@ -9,7 +9,7 @@ import (
 // MeasureExpiry returns the size of the versions in span that are collected at the threshold through, and not at after.
 // It reads the whole span, so call it in the background.
 func (s *Store) MeasureExpiry(span meta.Span, after, through hlc.Timestamp) (sizeBytes int64, err error) {
-	c, err := s.versions.OpenCursor(span)
+	c, err := s.reader.OpenCursor(span)
 	if err != nil {
 		return 0, err
 	}

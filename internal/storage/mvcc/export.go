@@ -42,7 +42,7 @@ type Exporter struct {
 
 // NewExporter opens a view of span. It reads nothing yet.
 func (s *Store) NewExporter(span meta.Span) (*Exporter, error) {
-	c, skipLayers, err := s.versions.OpenRestrictableCursor(span)
+	c, skipLayers, err := s.reader.OpenRestrictableCursor(span)
 	if err != nil {
 		return nil, err
 	}

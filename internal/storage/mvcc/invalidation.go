@@ -67,9 +67,9 @@ type invalidationQueue struct {
 func (s *Store) queueInvalidations(spans []replacedSpan) {
 	for i := range spans {
 		if replaced := &spans[i]; replaced.deletedAt != 0 {
-			replaced.deleted, replaced.err = s.versions.OpenScanCursor(replaced.span, replaced.deletedAt-1)
+			replaced.deleted, replaced.err = s.reader.OpenScanCursor(replaced.span, replaced.deletedAt-1)
 		} else {
-			replaced.current, replaced.err = s.versions.OpenStoredCursor(replaced.span)
+			replaced.current, replaced.err = s.reader.OpenStoredCursor(replaced.span)
 		}
 	}
 	queue := &s.invalidations

@@ -90,9 +90,9 @@ func (s *Store) loadRun(rows *rowcache.Rows, span meta.Span, at hlc.Timestamp, l
 	// A run that omits a key serves no read before its expiry, and a warm-up's timestamp is beyond every expiry.
 	skipAt := at
 	if at == warmUpTimestamp {
-		skipAt = s.versions.GetNewestWrite()
+		skipAt = s.reader.GetNewestWrite()
 	}
-	c, err := s.versions.OpenScanCursor(span, skipAt)
+	c, err := s.reader.OpenScanCursor(span, skipAt)
 	if err != nil {
 		return loaded, err
 	}

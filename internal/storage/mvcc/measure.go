@@ -25,7 +25,7 @@ type sizeSample struct {
 
 // EstimateSpan is MeasureSpan to within about an eighth. Of a large span with few recent changes, it reads only a sample.
 func (s *Store) EstimateSpan(span meta.Span) (size SpanSize, err error) {
-	if size.TotalBytes, size.MiddleKey, err = s.versions.EstimateSpan(span); size.MiddleKey != nil || err != nil {
+	if size.TotalBytes, size.MiddleKey, err = s.reader.EstimateSpan(span); size.MiddleKey != nil || err != nil {
 		return size, err
 	}
 	return s.MeasureSpan(span)
@@ -33,7 +33,7 @@ func (s *Store) EstimateSpan(span meta.Span) (size SpanSize, err error) {
 
 // MeasureSpan reads the whole span once, so call it in the background.
 func (s *Store) MeasureSpan(span meta.Span) (size SpanSize, err error) {
-	c, err := s.versions.OpenStoredCursor(span)
+	c, err := s.reader.OpenStoredCursor(span)
 	if err != nil {
 		return size, err
 	}
@@ -70,7 +70,7 @@ func findMiddleKey(c *history.Cursor, start sizeSample, totalBytes int64) (middl
 
 // SampleVersionSize returns the mean size of the first versions in span, of which it reads about maxBytes. isWholeSpan is true if there is no other.
 func (s *Store) SampleVersionSize(span meta.Span, maxBytes int64) (meanBytes int64, isWholeSpan bool, err error) {
-	c, err := s.versions.OpenStoredCursor(span)
+	c, err := s.reader.OpenStoredCursor(span)
 	if err != nil {
 		return 0, false, err
 	}

@@ -133,7 +133,7 @@ func (l *rowLoader) loadVersion(key []byte) history.Version {
 			l.rows = l.store.cache.AcquireRows(l.at)
 			l.rows.IsPopular = l.at == warmUpTimestamp
 		}
-		if l.cursor, l.err = l.store.versions.OpenLookupCursor(); l.err != nil {
+		if l.cursor, l.err = l.store.reader.OpenLookupCursor(); l.err != nil {
 			return history.Version{IsTombstone: true}
 		}
 		l.cursor.SetBlocks(l.blocks)

@@ -27,7 +27,7 @@ func (s *Store) scanReverse(span meta.Span, at hlc.Timestamp, output *rowcache.S
 				return nil
 			}
 		}
-		start, hasNewerBlocks, err := s.versions.FindLastKeys(span, at, keyCount, maxWindowBytes)
+		start, hasNewerBlocks, err := s.reader.FindLastKeys(span, at, keyCount, maxWindowBytes)
 		if err != nil {
 			return err
 		}

@@ -73,7 +73,7 @@ func (s *Store) scanCache(read *meta.Read, at hlc.Timestamp, output *rowcache.Sc
 }
 
 func (s *Store) scanEngine(span meta.Span, at hlc.Timestamp, output *rowcache.ScanOutput, blocks *blockio.Set) error {
-	c, err := s.versions.OpenScanCursor(span, at)
+	c, err := s.reader.OpenScanCursor(span, at)
 	if err != nil {
 		return err
 	}
@@ -148,7 +148,7 @@ func (s *fillingScan) isAdmitted() bool {
 func (s *fillingScan) tryRunFill() bool {
 	store, hasCapacity := s.store, s.store.cache.HasCapacity()
 	// A cached row starts at its newest version, and would not reach back to an old read.
-	if store.versions.HasSortedRunAbove(s.span, min(s.at, hlc.MaxTimestamp.Add(-maxFillAge)).Add(maxFillAge)) {
+	if store.reader.HasSortedRunAbove(s.span, min(s.at, hlc.MaxTimestamp.Add(-maxFillAge)).Add(maxFillAge)) {
 		return false
 	}
 	if hasCapacity && !s.hasFilledRun && s.blocks.IsFirstAttempt() {

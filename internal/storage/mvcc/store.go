@@ -19,6 +19,7 @@ import (
 // Store is a history.Store with a read cache. All writes of versions must go through it.
 type Store struct {
 	versions      *history.Store
+	reader        history.Reader
 	cache         *rowcache.Cache // nil if there is none
 	startTask     rowcache.StartTaskFunc
 	readAhead     readAheadQueue
@@ -32,7 +33,9 @@ type Store struct {
 }
 
 // NewStore returns a store that reads everything from versions.
-func NewStore(versions *history.Store) *Store { return &Store{versions: versions} }
+func NewStore(versions *history.Store) *Store {
+	return &Store{versions: versions, reader: versions.GetReader()}
+}
 
 // NewCachedStore returns a store that keeps recently read keys in up to cacheBytes of memory, which becomes resident
 // as it fills. Its answers are those of versions, except that it may still serve versions that were collected.
@@ -43,7 +46,7 @@ func NewCachedStore(versions *history.Store, cacheBytes int64, startTask rowcach
 		return nil, fmt.Errorf("create a read cache of %d bytes: %w", cacheBytes, err)
 	}
 	requests := make(chan readAheadRequest, maxReadAheadCount)
-	return &Store{versions: versions, cache: cache, startTask: startTask, readAhead: readAheadQueue{requests: requests}}, nil
+	return &Store{versions: versions, reader: versions.GetReader(), cache: cache, startTask: startTask, readAhead: readAheadQueue{requests: requests}}, nil
 }
 
 // RunWithoutCache must precede any other use of the store. The cache stays empty, so the changes of run need no invalidation.
@@ -79,7 +82,7 @@ func cloneKey(key []byte) []byte { return append([]byte{}, key...) }
 
 // FindFirstKey returns the lowest key in span that has a version, or nil.
 func (s *Store) FindFirstKey(span meta.Span) (key []byte, err error) {
-	c, err := s.versions.OpenStoredCursor(span)
+	c, err := s.reader.OpenStoredCursor(span)
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +105,7 @@ func (s *Store) FindSecondKey(span meta.Span) ([]byte, error) {
 // ListTimestamps returns those of the versions and range tombstones in span from oldest on.
 // It may omit those at or below the collection threshold. It blocks.
 func (s *Store) ListTimestamps(span meta.Span, oldest hlc.Timestamp) (timestamps []hlc.Timestamp, err error) {
-	c, err := s.versions.OpenChangeCursor(span, oldest-1, hlc.MaxTimestamp)
+	c, err := s.reader.OpenChangeCursor(span, oldest-1, hlc.MaxTimestamp)
 	if err != nil {
 		return nil, err
 	}

@@ -176,7 +176,7 @@ func (c *ProcessChecker) checkData(key KeyIndex) {
 
 // listStoredVersions returns timestamps in descending order, after checking their values.
 func (c *ProcessChecker) listStoredVersions(key KeyIndex) (timestamps []hlc.Timestamp) {
-	cursor, err := c.source.GetHistory().OpenCursor(meta.Span{})
+	cursor, err := c.source.GetHistory().GetReader().OpenCursor(meta.Span{})
 	if err != nil {
 		panic(err)
 	}
