@@ -15,6 +15,7 @@ const (
 	actionDecideAbort
 
 	actionClientRead // operand: request index
+	actionConfirm    // operand: part index
 	actionApply
 	actionClose
 	actionTakeOver // a lease transfer is actionTakeOver followed by actionSettle
@@ -29,7 +30,7 @@ const (
 )
 
 var actionNames = [...]string{
-	"CommitSingleRange", "Prepare", "RecordFailure", "DeleteVote", "Query", "DecideCommit", "DecideAbort", "ClientRead", "Apply",
+	"CommitSingleRange", "Prepare", "RecordFailure", "DeleteVote", "Query", "DecideCommit", "DecideAbort", "ClientRead", "Confirm", "Apply",
 	"Close", "TakeOver", "PredecessorClose", "Settle", "StallVoter", "Split", "Freeze", "CommitMerge", "AbortMerge", "Unfreeze",
 }
 
@@ -57,7 +58,7 @@ func (m *model) listActions(s *state) []action {
 		}
 	}
 	for index := range m.requests {
-		addAction(!s.clients[index].hasRead, actionClientRead, index, 0)
+		addAction(!s.clients[index].hasRead && (!m.requests[index].followsPrevious || m.canAcknowledge(s, index-1)), actionClientRead, index, 0)
 	}
 	for rangeIndex = range s.ranges {
 		r := &s.ranges[rangeIndex]
@@ -98,10 +99,12 @@ func (m *model) addEntryActions(s *state, r *rangeState, addAction addActionFunc
 		}
 		v, d := r.votes[index], m.computeDecision(&s.replies, p.attempt)
 		canWrite := canStamp && !m.hasLockConflict(&r.machine, p.reads, p.writes)
-		addAction(canWrite && v.state == voteNone && stamp <= m.expiration, actionPrepare, index, stamp)
+		aligned := m.alignStamp(p, stamp)
+		addAction(canStamp && v.state == voteNone && aligned <= m.expiration && !m.isBlocked(&r.machine, p), actionPrepare, index, aligned)
+		addAction(m.needsConfirmation(s, r, index), actionConfirm, index, s.commits[p.request])
 		addAction(canWrite && p.isHome && d.isConditionFailed && r.results[p.request] == resultNone, actionRecordFailure, index, stamp)
 		addAction(v.state == voteNone && r.lastWrite < m.expiration && !s.replies[index].isRefused, actionQuery, index, 0)
-		addAction(canDecide && v.state == votePrepared && d.commit != 0, actionDecideCommit, index, d.commit)
+		addAction(canDecide && v.state == votePrepared && d.commit != 0 && !m.hasPredecessor(s, r, index, d.commit), actionDecideCommit, index, d.commit)
 		addAction(canDecide && v.state == votePrepared && d.canAbort, actionDecideAbort, index, 0)
 		deletionStamp := max(stamp, m.expiration)
 		if m.bug == bugVoteDeletedBeforeExpiration {

@@ -40,13 +40,13 @@ func newModel(sc scenario, b bug) *model {
 }
 
 func (m *model) newInitialState() state {
-	initial := machine{versions: [keyCount]versionSet{1, 1, 1}}
+	initial := machine{versions: [keyCount]versionSet{1, 1, 1}, counters: m.initialCounters}
 	s := state{budget: m.budget, oracle: oracle{history: initial.versions}}
 	for index, keys := range m.initialRanges {
 		m.copyKeys(&s.ranges[index].machine, &initial, keys)
 	}
 	for index, r := range m.requests {
-		s.clients[index].hasRead = r.reads == 0
+		s.clients[index].hasRead = r.reads == 0 && !r.followsPrevious
 	}
 	return s
 }

@@ -18,6 +18,9 @@ const (
 	violationRecover
 	violationClosedDecreases
 	violationWriteBelowClosed
+	violationOverflow
+	violationRealTimeOrder
+	violationEqualTimestamps
 )
 
 func (v violation) String() string {
@@ -35,6 +38,9 @@ func (v violation) String() string {
 		"recover keeps a partial transaction or drops a version that a kept transaction has read",
 		"a replica's closed timestamp decreases",
 		"a replica applies a commit at or below its closed timestamp",
+		"a prepared addition overflows",
+		"a put commits below one that was acknowledged before its call",
+		"two requests commit one key at the same timestamp",
 	}[v]
 }
 
@@ -59,6 +65,7 @@ func (m *model) recordCommit(s *state, request int, commit timestamp) {
 	for key := range keyCount {
 		if m.requests[request].writes.containsKey(key) {
 			s.checkInvariant(commit > s.highestRead[key], violationCommitBelowRead)
+			s.checkInvariant(s.history[key]>>commit&1 == 0, violationEqualTimestamps)
 			s.history[key] |= 1 << commit
 		}
 	}
@@ -86,6 +93,7 @@ func (m *model) checkReads(s *state) {
 func (m *model) checkState(s *state) {
 	m.checkStrongReads(s)
 	m.checkSerializability(s)
+	m.checkRealTimeOrder(s)
 	m.checkReportedFailures(s)
 	m.checkLockRelease(s)
 	if m.budget.stalledVoters > 0 {

@@ -3,7 +3,7 @@
 //
 // Raft is one log per range, clocks are unsynchronized counters, and every message can be delivered at any time, any
 // number of times. machine.go is the replicated state machine, actions.go and cluster.go are the transitions,
-// invariants.go is the specification, and scenarios.go has the bounds and the planted bugs.
+// sharing.go adds shared write locks, invariants.go is the specification, and scenarios.go has the bounds and the planted bugs.
 package transactionmodel
 
 import "math/bits"
@@ -64,6 +64,11 @@ type machine struct {
 	results                     [maxRequests]requestResult
 	keys                        keySet
 	lastWrite, closed, frozenAt timestamp
+	// counters has the values that additions change. restartedCounters have expired, and have had an addition since.
+	counters          [keyCount]int8
+	restartedCounters keySet
+	// sharedParts has one bit per part whose lock the leaseholder may share. A new leaseholder shares none that it inherits.
+	sharedParts uint16
 }
 
 // getPromise returns the timestamp through which every write is applied or prepared. Lease changes use it.
@@ -153,7 +158,10 @@ func (m *model) applyEntry(s *state, r *machine, entry action) {
 		m.applySingleRange(s, r, p, entry.timestamp)
 	case actionPrepare:
 		if v.state == voteNone {
-			*v = m.evaluatePrepare(s, r, p, entry.timestamp)
+			hasReserve := m.hasReserve(r, p)
+			if *v = m.evaluatePrepare(s, r, p, entry.timestamp); v.state == votePrepared && m.hasSharedLocks && hasReserve {
+				r.sharedParts |= 1 << entry.operand
+			}
 		}
 	case actionQuery:
 		if v.state == voteNone && r.lastWrite < m.expiration {
@@ -167,7 +175,7 @@ func (m *model) applyEntry(s *state, r *machine, entry action) {
 		if v.state == votePrepared {
 			*v = vote{state: voteCommitted, timestamp: entry.timestamp}
 			s.checkInvariant(entry.timestamp > published, violationWriteBelowClosed)
-			writeVersions(s, r, p, entry.timestamp)
+			m.writeVersions(s, r, p, entry.timestamp)
 			if m.raisesWriteFloor(p) {
 				r.lastWrite = max(r.lastWrite, entry.timestamp)
 			}
@@ -196,11 +204,11 @@ func (m *model) evaluatePrepare(s *state, r *machine, p part, stamp timestamp) v
 	if isRepeat || p.keys&^r.keys != 0 {
 		return vote{state: voteRefused}
 	}
-	if m.hasLockConflict(r, p.reads, p.writes) {
+	if m.isBlocked(r, p) {
 		return vote{}
 	}
 	validUntil, isValid := m.validateReads(s, r, p, stamp)
-	if !isValid {
+	if !isValid || !m.canAdd(r, p, stamp) {
 		return vote{state: voteConditionFailed}
 	}
 	return vote{votePrepared, stamp, validUntil}
@@ -211,12 +219,12 @@ func (m *model) applySingleRange(s *state, r *machine, p part, stamp timestamp) 
 	if !m.canCommitSingleRange(r, p) {
 		return
 	}
-	if _, isValid := m.validateReads(s, r, p, stamp); !isValid {
+	if _, isValid := m.validateReads(s, r, p, stamp); !isValid || !m.canAdd(r, p, stamp) {
 		r.results[p.request] = resultFailed
 		return
 	}
 	m.recordCommit(s, p.request, stamp)
-	writeVersions(s, r, p, stamp)
+	m.writeVersions(s, r, p, stamp)
 }
 
 func (m *model) canCommitSingleRange(r *machine, p part) bool {
@@ -224,7 +232,10 @@ func (m *model) canCommitSingleRange(r *machine, p part) bool {
 	return r.results[p.request] == resultNone && p.keys&^r.keys == 0 && !isLocked
 }
 
-func writeVersions(s *state, r *machine, p part, commit timestamp) {
+func (m *model) writeVersions(s *state, r *machine, p part, commit timestamp) {
+	if m.requests[p.request].delta != 0 {
+		m.applyAdditions(s, r, p, commit)
+	}
 	for key := range keyCount {
 		if p.writes.containsKey(key) {
 			s.checkInvariant(commit > r.versions[key].getNewestTimestamp(), violationKeyOrder)
@@ -239,9 +250,10 @@ func writeVersions(s *state, r *machine, p part, commit timestamp) {
 // copyKeys adds keys to target, with their versions and the votes and request results that are stored under them.
 func (m *model) copyKeys(target, source *machine, keys keySet) {
 	target.keys |= keys
+	target.restartedCounters |= source.restartedCounters & keys
 	for key := range keyCount {
 		if keys.containsKey(key) {
-			target.versions[key] = source.versions[key]
+			target.versions[key], target.counters[key] = source.versions[key], source.counters[key]
 		}
 	}
 	for index, p := range m.parts {

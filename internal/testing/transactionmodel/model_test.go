@@ -28,7 +28,12 @@ var plantedBugs = map[string][]bug{
 		bugSplitDividesPart, bugFrozenRangeCloses, bugLeaseStartIsClosed, bugUnsettledLeaseFreezes, bugMergeStampBelowFreeze,
 		bugMergeInheritsPromises, bugMergeDropsVotes, bugUnfreezeOnTimeout,
 	},
-	"recover": {bugRecoverWithoutCutoff, bugRecoverCutsParticipantsOnly, bugVoteDeletionIgnoresMinority},
+	"recover":             {bugRecoverWithoutCutoff, bugRecoverCutsParticipantsOnly, bugVoteDeletionIgnoresMinority},
+	"shared_puts":         {bugPrepareNotAligned, bugDecisionsInArrivalOrder},
+	"shared_real_time":    {bugCommitNotConfirmed, bugNewLeaderShares},
+	"shared_repeats":      {bugEqualResiduesShare, bugRepeatSharesHomeKey},
+	"shared_additions":    {bugNoUpperReserve, bugReserveIgnoresExpiry},
+	"shared_subtractions": {bugNoLowerReserve},
 }
 
 func skipIfShort(t *testing.T) {

@@ -6,6 +6,10 @@ const keyA, keyB, keyC keySet = 1, 2, 4
 type request struct {
 	reads, writes keySet
 	attempts      [][]keySet
+	// delta, unless zero, makes each write an addition.
+	delta int8
+	// followsPrevious starts the call once the previous request is acknowledged.
+	followsPrevious bool
 }
 
 type scenario struct {
@@ -19,12 +23,28 @@ type scenario struct {
 	budget     budget
 	// hasPipeline separates the append of an entry from its commit. A takeover discards uncommitted entries.
 	hasPipeline, hasVoteDeletion bool
+	// hasSharedLocks lets blind puts share a lock with blind puts, and additions with additions.
+	hasSharedLocks bool
+	// initialCounters has the values that additions start from. They expire at counterExpiresAt, unless that is zero.
+	initialCounters  [keyCount]int8
+	counterExpiresAt timestamp
 }
 
 var twoRanges, threeRanges = []keySet{keyA | keyB, keyC}, []keySet{keyA, keyB, keyC}
 
 func newRequest(reads, writes keySet, attempts ...[]keySet) request {
-	return request{reads, writes, attempts}
+	return request{reads: reads, writes: writes, attempts: attempts}
+}
+
+// newBlindWrite returns a put, or an addition if delta is not zero, of two keys in different ranges.
+func newBlindWrite(first, second keySet, delta int8) request {
+	return request{writes: first | second, attempts: [][]keySet{{first, second}}, delta: delta}
+}
+
+func newSubsequentPut(first, second keySet) request {
+	put := newBlindWrite(first, second, 0)
+	put.followsPrevious = true
+	return put
 }
 
 func newPlainWrite(key keySet) request { return newRequest(0, key, []keySet{key}) }
@@ -54,12 +74,43 @@ var exhaustiveScenarios = []scenario{
 		name: "recover", initialRanges: threeRanges, expiration: 8, budget: budget{stalledVoters: 3}, hasVoteDeletion: true,
 		requests: []request{newRequest(0, keyA|keyB, []keySet{keyA, keyB}), newRequest(keyB, keyB|keyC, []keySet{keyB, keyC})},
 	},
+	{
+		name: "shared_puts", initialRanges: threeRanges, expiration: 12, budget: budget{closes: 1}, hasSharedLocks: true,
+		requests: []request{newBlindWrite(keyA, keyB, 0), newBlindWrite(keyA, keyC, 0), newRequest(keyA, keyA|keyB, []keySet{keyA, keyB})},
+	},
+	{
+		name: "shared_real_time", initialRanges: threeRanges, expiration: 12, budget: budget{closes: 2, takeovers: 1}, hasSharedLocks: true,
+		requests: []request{newBlindWrite(keyA, keyB, 0), newSubsequentPut(keyA, keyC)},
+	},
+	{
+		// The first and the fourth attempt have the same residue.
+		name: "shared_repeats", initialRanges: threeRanges, expiration: 6, budget: budget{closes: 1}, hasSharedLocks: true,
+		requests: []request{
+			newRequest(0, keyA|keyB, []keySet{keyA, keyB}, []keySet{keyA, keyB}), newPlainWrite(keyC), newBlindWrite(keyA, keyC, 0),
+		},
+	},
+	{
+		name: "shared_additions", initialRanges: threeRanges, expiration: 12, budget: budget{closes: 1}, hasSharedLocks: true,
+		requests:        []request{newBlindWrite(keyA, keyB, 3), newBlindWrite(keyA, keyC, 2), newBlindWrite(keyB, keyC, -4)},
+		initialCounters: [keyCount]int8{-2, 0, 0}, counterExpiresAt: 5,
+	},
+	{
+		name: "shared_subtractions", initialRanges: threeRanges, expiration: 12, budget: budget{takeovers: 1}, hasSharedLocks: true,
+		requests: []request{newBlindWrite(keyA, keyB, -1), newBlindWrite(keyA, keyC, -1)}, initialCounters: [keyCount]int8{-3, 0, 0},
+	},
 }
 
 var randomRequests = []request{
 	newRequest(keyA|keyB, keyB|keyC, twoRanges, threeRanges),
 	newRequest(keyC, keyA|keyB, twoRanges),
 	newRequest(keyB, keyA|keyB, []keySet{keyA | keyB}, []keySet{keyA, keyB}),
+	newPlainWrite(keyC),
+}
+
+var randomSharingRequests = []request{
+	newBlindWrite(keyA, keyC, 0),
+	newSubsequentPut(keyB, keyC),
+	newRequest(keyB, keyA|keyC, twoRanges, threeRanges),
 	newPlainWrite(keyC),
 }
 
@@ -71,6 +122,15 @@ var randomScenarios = []scenario{
 	{
 		name: "recover", initialRanges: threeRanges, requests: randomRequests, expiration: 24,
 		budget: budget{closes: 4, takeovers: 2, stalledVoters: 3}, hasPipeline: true, hasVoteDeletion: true,
+	},
+	{
+		name: "shared_puts", initialRanges: twoRanges, requests: randomSharingRequests, expiration: 36, hasSharedLocks: true,
+		budget: budget{closes: 4, takeovers: 2, splits: 1, merges: 2}, hasPipeline: true, hasVoteDeletion: true,
+	},
+	{
+		name: "shared_additions", initialRanges: twoRanges, expiration: 36, hasSharedLocks: true, counterExpiresAt: 9,
+		requests: []request{newBlindWrite(keyA, keyC, 1), newBlindWrite(keyB, keyC, 2), newBlindWrite(keyA, keyC, -3), newBlindWrite(keyB, keyC, 2)},
+		budget:   budget{closes: 4, takeovers: 2, splits: 1, merges: 2}, hasPipeline: true, hasVoteDeletion: true,
 	},
 }
 
@@ -108,4 +168,13 @@ const (
 	bugRecoverWithoutCutoff        bug = "recover_without_cutoff"
 	bugRecoverCutsParticipantsOnly bug = "recover_cuts_participants_only"
 	bugVoteDeletionIgnoresMinority bug = "vote_deletion_ignores_minority"
+	bugPrepareNotAligned           bug = "prepare_not_aligned"
+	bugEqualResiduesShare          bug = "equal_residues_share"
+	bugRepeatSharesHomeKey         bug = "repeat_shares_home_key"
+	bugDecisionsInArrivalOrder     bug = "decisions_in_arrival_order"
+	bugCommitNotConfirmed          bug = "commit_not_confirmed"
+	bugNewLeaderShares             bug = "new_leader_shares"
+	bugNoUpperReserve              bug = "no_upper_reserve"
+	bugNoLowerReserve              bug = "no_lower_reserve"
+	bugReserveIgnoresExpiry        bug = "reserve_ignores_expiry"
 )
