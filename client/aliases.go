@@ -102,7 +102,7 @@ type Code = router.Code
 //	}
 type CommitRequest = router.CommitRequest
 
-// CommitWrite is a put or delete in a commit.
+// CommitWrite is a put, a delete or an addition in a commit.
 //
 //	struct {
 //		Key, Value []byte
@@ -110,6 +110,9 @@ type CommitRequest = router.CommitRequest
 //		// TTL and ExpiresAt are those of WriteOptions.
 //		TTL       time.Duration
 //		ExpiresAt Timestamp
+//		// IsAddition adds Delta to the key's decimal int64, as an increment does. The fields above but Key must then be unset.
+//		IsAddition bool
+//		Delta      int64
 //	}
 type CommitWrite = router.CommitWrite
 

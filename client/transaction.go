@@ -84,3 +84,8 @@ func (t *Transaction) PutWithTTL(key, value []byte, ttl time.Duration) {
 
 // Delete removes a key when the transaction commits.
 func (t *Transaction) Delete(key []byte) { t.transaction.Delete(key) }
+
+// Add adds delta to the decimal int64 of key when the transaction commits. An absent key counts as 0.
+// It conflicts with nothing, unless the function also reads key, which then shows the sum.
+// If the value is no such number, or the sum overflows, Transact fails with ErrConditionFailed and writes nothing.
+func (t *Transaction) Add(key []byte, delta int64) { t.transaction.Add(key, delta) }

@@ -57,6 +57,8 @@ const (
 	BlockFiles Version = 9
 	// ConfirmedClockSteps lets a large step of the cluster time wait for an operator, while nodes refuse the rows that it would expire.
 	ConfirmedClockSteps Version = 9
+	// SharedWriteLocks lets a commit have additions, and ask for meta.LockSharing.
+	SharedWriteLocks Version = 9
 
 	// Oldest is the lowest version that this binary can write. It is at most the Latest of the previous release.
 	// A node opens the data of a lower version too, but not beside a node that still uses that version.

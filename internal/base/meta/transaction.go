@@ -32,13 +32,16 @@ type Transaction struct {
 	AbsentSince hlc.Timestamp
 }
 
-// Mutation is a put or a delete in a Transaction.
+// Mutation is a put, a delete or an addition in a Transaction.
 type Mutation struct {
 	Key, Value []byte
 	IsDelete   bool
 	// TTL is the time from the commit until the row expires, or zero. ExpiresAt is the alternative.
 	TTL       time.Duration
 	ExpiresAt hlc.Timestamp
+	// IsAddition adds Delta to the key as Write.IsIncrement does. It needs clusterversion.SharedWriteLocks.
+	IsAddition bool
+	Delta      int64
 }
 
 // Check requires that the version of Key is IfTimestamp. Zero requires that the key is absent.
@@ -92,7 +95,7 @@ func (t *Transaction) VisitValidatedKeys(yield func([]byte) bool) {
 	}
 }
 
-// NeedsValidation reports whether the transaction depends on the stored rows.
+// NeedsValidation reports whether the transaction has checks or reads.
 func (t *Transaction) NeedsValidation() bool {
 	return t.CountChecks()+len(t.ReadKeys)+len(t.ReadSpans) > 0
 }
@@ -101,6 +104,11 @@ func (t *Transaction) NeedsValidation() bool {
 func (t *Transaction) CloneReads() Transaction {
 	reads := *t
 	if reads.Writes = nil; !t.IsInsertion() {
+		for _, write := range t.Writes {
+			if write.IsAddition {
+				reads.Writes = append(reads.Writes, write)
+			}
+		}
 		return DecodeTransaction(wire.NewDecoder(reads.AppendTo(nil)))
 	}
 	reads.Writes = make([]Mutation, len(t.Writes))
@@ -217,7 +225,7 @@ func (t *Transaction) validateWrites() *Error {
 
 // ConvertToWrite returns the unconditional Write that has the same effect.
 func (m *Mutation) ConvertToWrite() Write {
-	return Write{Key: m.Key, Value: m.Value, IsDelete: m.IsDelete, TTL: m.TTL, ExpiresAt: m.ExpiresAt}
+	return Write{Key: m.Key, Value: m.Value, IsDelete: m.IsDelete, TTL: m.TTL, ExpiresAt: m.ExpiresAt, IsIncrement: m.IsAddition, Delta: m.Delta}
 }
 
 // AppendTo appends the transaction's encoding to buffer. Raft logs store it.
@@ -229,9 +237,7 @@ func (t *Transaction) AppendTo(buffer []byte) []byte {
 	}
 	buffer = wire.AppendInt(slices.Grow(buffer, sizeBytes), len(t.Writes))
 	for i := range t.Writes {
-		write := &t.Writes[i]
-		buffer = wire.AppendBytes(wire.AppendBytes(buffer, write.Key), write.Value)
-		buffer = wire.AppendInt(wire.AppendInt(wire.AppendBool(buffer, write.IsDelete), write.TTL), write.ExpiresAt)
+		buffer = t.Writes[i].appendTo(buffer)
 	}
 	buffer = wire.AppendInt(buffer, t.CountChecks())
 	for i := range t.CountChecks() {
@@ -253,10 +259,7 @@ func (t *Transaction) AppendTo(buffer []byte) []byte {
 func DecodeTransaction(decoder *wire.Decoder) (t Transaction) {
 	t.Writes = allocateList[Mutation](decoder, MaxRequestKeys)
 	for i := range t.Writes {
-		t.Writes[i] = Mutation{
-			Key: decoder.ReadBytes(), Value: decoder.ReadBytes(), IsDelete: decoder.ReadBool(), TTL: wire.ReadInt[time.Duration](decoder),
-			ExpiresAt: wire.ReadInt[hlc.Timestamp](decoder),
-		}
+		t.Writes[i] = decodeMutation(decoder)
 	}
 	t.Checks = allocateList[Check](decoder, MaxRequestKeys)
 	for i := range t.Checks {

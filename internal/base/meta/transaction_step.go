@@ -139,7 +139,7 @@ const (
 type Step struct {
 	Kind StepKind
 	ID   PartID
-	// CommitTimestamp is that of a StepDecide. Zero aborts the part.
+	// CommitTimestamp is that of a StepDecide. Zero aborts the part. A StepQuery has one if it IsConfirmation.
 	CommitTimestamp hlc.Timestamp
 
 	// Part and the following fields are for StepCommit and StepPrepare.
@@ -184,6 +184,9 @@ func DecodeStep(decoder *wire.Decoder) (s Step) {
 // HasPart reports whether the step is a StepCommit or a StepPrepare, which get a timestamp like a write.
 func (s *Step) HasPart() bool { return s.Kind <= StepPrepare }
 
+// IsConfirmation reports whether the step is a StepQuery that first moves the leaseholder's clock to CommitTimestamp.
+func (s *Step) IsConfirmation() bool { return s.Kind == StepQuery && s.CommitTimestamp != 0 }
+
 // GetStartDelay returns how long after present the step's attempt starts. If its parts arrive further apart than
 // MaxExtraRecoveryDelay covers, a coordinator lets it start after their upload, which is MaxAttemptLifetime before it expires.
 func (s *Step) GetStartDelay(present hlc.Timestamp) time.Duration {
@@ -199,6 +202,8 @@ type StepRequest struct {
 	// Only the home part, which has the transaction's lowest written key, carries a Nonce or a RequestID.
 	Header Write
 	Step
+	// Sharing is the same for all parts of an attempt. It is not logged.
+	Sharing LockSharing
 	// SenderActiveAt, unless nil, holds the hlc.Instant of the latest step on the request's connection. It is local to a node.
 	SenderActiveAt *atomic.Int64
 	// IsSenderDisconnected, unless nil, becomes true when the request's connection ends. It is local to a node.
@@ -218,10 +223,13 @@ func (r *StepRequest) AppendTo(buffer []byte) []byte {
 	if header.HasRequestID() {
 		buffer = header.RequestID.AppendTo(buffer)
 	}
+	if r.Sharing != SharingNone {
+		buffer = wire.AppendInt(buffer, r.Sharing)
+	}
 	return buffer
 }
 
-// DecodeStepRequest consumes a StepRequest, which aliases the decoder's buffer.
+// DecodeStepRequest consumes the rest of decoder as a StepRequest, which aliases the decoder's buffer.
 func DecodeStepRequest(decoder *wire.Decoder) (r StepRequest) {
 	header := &r.Header
 	if header.Key, r.Step = decoder.ReadBytes(), DecodeStep(decoder); !r.HasPart() {
@@ -231,6 +239,11 @@ func DecodeStepRequest(decoder *wire.Decoder) (r StepRequest) {
 	header.PreviousCommit, header.Expiration = wire.ReadInt[hlc.Timestamp](decoder), wire.ReadInt[hlc.Timestamp](decoder)
 	if header.Nonce, header.IsRetry = wire.ReadInt[Nonce](decoder), decoder.ReadBool(); decoder.ReadBool() {
 		header.RequestID = DecodeRequestID(decoder)
+	}
+	if decoder.HasMore() {
+		if r.Sharing = wire.ReadInt[LockSharing](decoder); r.Sharing == SharingNone || r.Sharing > SharingAllWrites {
+			decoder.Fail()
+		}
 	}
 	return r
 }

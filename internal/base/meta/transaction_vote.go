@@ -39,10 +39,19 @@ type Vote struct {
 	HasWaitedForLock bool
 	// Ranges updates the router's cache if the part did not fit its range, or is prepared with an outdated Participant.
 	Ranges []RangeInfo
+	// StampedThrough is zero unless the part shares the lock of a put. The leaseholder's later timestamps are then above it.
+	// A commit at a higher timestamp is acknowledged only after the answer to a Step that IsConfirmation.
+	StampedThrough hlc.Timestamp
 }
+
+// stampedThroughMarker precedes a Vote.StampedThrough other than zero, and that precedes the VoteKind.
+const stampedThroughMarker VoteKind = 64
 
 // AppendTo appends the vote's encoding to buffer.
 func (v *Vote) AppendTo(buffer []byte) []byte {
+	if v.StampedThrough != 0 {
+		buffer = wire.AppendInt(wire.AppendInt(buffer, stampedThroughMarker), v.StampedThrough)
+	}
 	buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, v.Kind), v.Timestamp), v.ValidUntil)
 	buffer = wire.AppendInt(wire.AppendBool(wire.AppendInt(v.Failure.appendTo(buffer), v.Generation), v.HasWaitedForLock), len(v.Ranges))
 	for _, info := range v.Ranges {
@@ -53,8 +62,12 @@ func (v *Vote) AppendTo(buffer []byte) []byte {
 
 // DecodeVote consumes a Vote, which does not alias the decoder's buffer.
 func DecodeVote(decoder *wire.Decoder) Vote {
+	kind, stampedThrough := wire.ReadInt[VoteKind](decoder), hlc.Timestamp(0)
+	if kind == stampedThroughMarker {
+		stampedThrough, kind = wire.ReadInt[hlc.Timestamp](decoder), wire.ReadInt[VoteKind](decoder)
+	}
 	v := Vote{
-		Kind: wire.ReadInt[VoteKind](decoder), Timestamp: wire.ReadInt[hlc.Timestamp](decoder), ValidUntil: wire.ReadInt[hlc.Timestamp](decoder),
+		Kind: kind, StampedThrough: stampedThrough, Timestamp: wire.ReadInt[hlc.Timestamp](decoder), ValidUntil: wire.ReadInt[hlc.Timestamp](decoder),
 		Failure: decodeFailure(decoder), Generation: wire.ReadInt[ClusterGeneration](decoder), HasWaitedForLock: decoder.ReadBool(),
 	}
 	if v.Kind > VoteFinal {
@@ -79,13 +92,15 @@ const (
 	FailureHistoryCollected
 	// FailureRequestIDExpired means that the results of request IDs up to Timestamp have been deleted.
 	FailureRequestIDExpired
+	// FailureAddition means that the key of an addition has no decimal int64, or that the sum overflows. Timestamp is its version.
+	FailureAddition
 )
 
 // Failure is a reason that no further attempt removes.
 type Failure struct {
 	Kind      FailureKind
 	Timestamp hlc.Timestamp
-	// Key is that of a FailureConflict. A recorded result keeps only KeyHash.
+	// Key is that of a FailureConflict or a FailureAddition. A recorded result keeps only KeyHash.
 	Key     []byte
 	KeyHash int64
 }
@@ -115,7 +130,7 @@ func decodeFailure(decoder *wire.Decoder) *Failure {
 	if kind == 0 {
 		return nil
 	}
-	if kind > FailureRequestIDExpired {
+	if kind > FailureAddition {
 		decoder.Fail()
 	}
 	return &Failure{Kind: kind, Timestamp: wire.ReadInt[hlc.Timestamp](decoder), Key: bytes.Clone(decoder.ReadBytes()), KeyHash: wire.ReadInt[int64](decoder)}

@@ -66,7 +66,11 @@ func (c *Command) decodeResolutions(body []byte) error {
 
 func (m *Machine) applyResolveCommand(command *Command, data Data, effect *Effect) error {
 	for i := range command.Resolutions {
-		effect.Results = append(effect.Results, m.applyResolution(&command.Resolutions[i], data))
+		result, err := m.applyResolution(&command.Resolutions[i], data)
+		if err != nil {
+			return err
+		}
+		effect.Results = append(effect.Results, result)
 	}
 	if command.VoteExpiry == nil {
 		return nil
@@ -75,18 +79,20 @@ func (m *Machine) applyResolveCommand(command *Command, data Data, effect *Effec
 }
 
 // applyResolution never changes a decided vote. An abort can reach a committed part once another part has deleted its vote.
-func (m *Machine) applyResolution(resolution *Resolution, data Data) Result {
+func (m *Machine) applyResolution(resolution *Resolution, data Data) (Result, error) {
 	if !m.State.Descriptor.Span.ContainsKey(resolution.Anchor) {
-		return Result{Outcome: OutcomeOutsideRange}
+		return Result{Outcome: OutcomeOutsideRange}, nil
 	}
 	if part := m.Transactions.FindPrepared(resolution.ID); part != nil && resolution.Decides(part.Timestamp) {
-		m.DecidePart(part, resolution.CommitTimestamp, data)
+		if err := m.DecidePart(part, resolution.CommitTimestamp, data); err != nil {
+			return Result{}, err
+		}
 	}
 	if vote, hasVote := m.FindVote(resolution.ID); hasVote {
-		return vote
+		return vote, nil
 	}
 	m.recordAbort(resolution.ID, resolution.Anchor)
-	return Result{Outcome: OutcomeAttemptAborted}
+	return Result{Outcome: OutcomeAttemptAborted}, nil
 }
 
 func (m *Machine) applyVoteExpiry(expiry *VoteExpiry) error {

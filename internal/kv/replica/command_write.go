@@ -57,9 +57,9 @@ func (w *StampedWrite) HasPut() bool {
 	return !w.IsDelete
 }
 
-// ReadsStorage reports whether applying the write reads Data.
+// ReadsStorage reports whether applying the write, or the decision of its part, reads Data.
 func (w *StampedWrite) ReadsStorage() bool {
-	return w.HasCondition || w.IsIncrement || w.HasRequestID()
+	return w.HasCondition || w.IsIncrement || w.HasRequestID() || w.Step != nil && w.Step.Part.HasAddition()
 }
 
 // Flags of an encoded write.
@@ -235,7 +235,7 @@ func (m *Machine) applyWrite(write *StampedWrite, data Data, result *Result) (er
 			return err
 		}
 	}
-	if err = m.evaluateWrite(write, data, result); err == nil && result.Outcome < OutcomePrepared {
+	if err = m.evaluateWrite(write, data, result); err == nil && result.Outcome.isStored() {
 		m.recordResult(write, result, write.Timestamp, data)
 	}
 	return err
@@ -262,8 +262,8 @@ func (m *Machine) recordResult(write *StampedWrite, result *Result, recordedAt h
 
 func (m *Machine) evaluateWrite(write *StampedWrite, data Data, result *Result) (err error) {
 	if write.Step != nil {
-		*result = m.evaluateCommit(write, data)
-		return nil
+		*result, err = m.evaluateCommit(write, data)
+		return err
 	}
 	result.Timestamp = write.Timestamp
 	if write.MaxTimestamp != 0 && write.Timestamp > write.MaxTimestamp {

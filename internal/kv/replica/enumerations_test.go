@@ -20,6 +20,9 @@ func TestGoldenEnumerations(t *testing.T) {
 			OutcomeRequestIDExpired, OutcomeHistoryCollected, OutcomeNotInteger, OutcomeOverflow, OutcomeSpanDivided,
 			OutcomePrepared, OutcomeAttemptCommitted, OutcomeAttemptAborted, OutcomeAttemptExpired,
 		},
+		[]Outcome{OutcomeAdditionRefused},
+		[]meta.FailureKind{meta.FailureAddition},
+		[]meta.LockSharing{meta.SharingNone, meta.SharingAdditions, meta.SharingAllWrites},
 		[]meta.ReplicaRole{meta.RoleVoter, meta.RoleLearner, meta.RoleNonVoter},
 		[]meta.StepKind{meta.StepCommit, meta.StepPrepare, meta.StepQuery, meta.StepDecide},
 		[]meta.VoteKind{meta.VoteNone, meta.VotePrepared, meta.VoteCommitted, meta.VoteAborted, meta.VoteExpired, meta.VoteFinal},
@@ -38,21 +41,32 @@ func TestGoldenEnumerations(t *testing.T) {
 	}
 }
 
+// removeAdditions leaves the writes that every cluster version has.
+func removeAdditions(part *meta.Transaction) {
+	for i := range part.Writes {
+		part.Writes[i].IsAddition = false
+	}
+}
+
 func TestGoldenStepsAndVotes(t *testing.T) {
 	f := golden.Open(t)
 	for kind := range meta.StepDecide + 1 {
 		golden.AddFormat(f, fmt.Sprintf("step %d", kind), func(step *meta.Step) []byte {
+			removeAdditions(&step.Part)
 			step.Kind, step.Part.AbsentSince = kind, 0 // AbsentSince would replace the checks.
 			return step.AppendTo(nil)
 		})
 	}
 	golden.AddFormat(f, "step with AbsentSince", func(step *meta.Step) []byte {
+		removeAdditions(&step.Part)
 		step.Kind = meta.StepCommit
 		return step.AppendTo(nil)
 	})
+	golden.AddFormat(f, "part with additions", func(part *meta.Transaction) []byte { return part.AppendTo(nil) })
+	golden.AddFormat(f, "vote with StampedThrough", func(vote *meta.Vote) []byte { return vote.AppendTo(nil) })
 	for kind := range meta.VoteFinal + 1 {
 		golden.AddFormat(f, fmt.Sprintf("vote %d", kind), func(vote *meta.Vote) []byte {
-			vote.Kind = kind
+			vote.Kind, vote.StampedThrough = kind, 0
 			return vote.AppendTo(nil)
 		})
 	}

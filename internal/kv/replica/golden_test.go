@@ -17,6 +17,9 @@ func TestGoldenFormats(t *testing.T) {
 				if c.Kind = kind; kind != CommandWrite {
 					c.Writes = nil // They would change the encoded kind.
 				}
+				for i := range c.Writes {
+					removeAdditions(&c.Writes[i].Step.Part)
+				}
 				return c.AppendTo(nil)
 			})
 		}

@@ -20,16 +20,37 @@ func (c *Counter) WriteRow(_, value []byte, timestamp, expiresAt hlc.Timestamp) 
 	*c = Counter{Timestamp: timestamp, ExpiresAt: expiresAt, Value: number, IsInvalid: !isValid}
 }
 
-func (m *Machine) evaluateIncrement(write *StampedWrite, data Data) (Result, error) {
-	counter, err := data.GetCounter(write.Key, write.Timestamp-1)
-	if counter.ExpiresAt != 0 && counter.ExpiresAt <= write.Timestamp {
+// readCounter returns the row to which a write at timestamp adds.
+func readCounter(key []byte, timestamp hlc.Timestamp, data Data) (Counter, error) {
+	counter, err := data.GetCounter(key, timestamp-1)
+	if counter.ExpiresAt != 0 && counter.ExpiresAt <= timestamp {
 		counter = Counter{}
 	}
-	sum := counter.Value + write.Delta
+	return counter, err
+}
+
+// findRefusedAddition returns the failure of the first addition of part that cannot take effect at timestamp, or nil.
+func findRefusedAddition(part *meta.Transaction, timestamp hlc.Timestamp, data Data) (*meta.Failure, error) {
+	for i := range part.Writes {
+		write := &part.Writes[i]
+		if !write.IsAddition {
+			continue
+		}
+		counter, err := readCounter(write.Key, timestamp, data)
+		if _, isInRange := meta.AddDelta(counter.Value, write.Delta); err != nil || counter.IsInvalid || !isInRange {
+			return meta.NewAdditionFailure(write.Key, counter.Timestamp), err
+		}
+	}
+	return nil, nil
+}
+
+func (m *Machine) evaluateIncrement(write *StampedWrite, data Data) (Result, error) {
+	counter, err := readCounter(write.Key, write.Timestamp, data)
+	sum, isInRange := meta.AddDelta(counter.Value, write.Delta)
 	switch {
 	case err != nil || counter.IsInvalid:
 		return Result{Outcome: OutcomeNotInteger, Timestamp: counter.Timestamp}, err
-	case (sum < counter.Value) != (write.Delta < 0):
+	case !isInRange:
 		return Result{Outcome: OutcomeOverflow, Timestamp: counter.Timestamp, Value: counter.Value}, nil
 	}
 	put := *write

@@ -58,7 +58,12 @@ const (
 	OutcomeRequestIDReused
 	// OutcomeSumUnverified answers an increment whose request ID has a record of a commit with neither a sum nor HasNoSum. It is not stored.
 	OutcomeSumUnverified
+
+	// OutcomeAdditionRefused is the meta.FailureAddition of a transaction. It is stored.
+	OutcomeAdditionRefused
 )
+
+func (o Outcome) isStored() bool { return o < OutcomePrepared || o == OutcomeAdditionRefused }
 
 // Result is the outcome of a write.
 type Result struct {

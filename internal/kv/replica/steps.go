@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -10,7 +11,7 @@ import (
 
 // ValidatedStep is a meta.StepCommit or meta.StepPrepare with the outcome of its validation.
 //
-// The leaseholder validates under its lock table, which orders all writes of the range, so no replica reads rows at apply.
+// The leaseholder validates under its lock table, which orders all writes of the range, so at apply a replica reads only the rows of additions.
 type ValidatedStep struct {
 	meta.Step
 	// ValidUntil is the lowest timestamp at which the validation may no longer hold, because a row expires.
@@ -26,6 +27,7 @@ var failureOutcomes = [...]Outcome{
 	meta.FailureTimestampBound:   OutcomeAboveMaxTimestamp,
 	meta.FailureHistoryCollected: OutcomeHistoryCollected,
 	meta.FailureRequestIDExpired: OutcomeRequestIDExpired,
+	meta.FailureAddition:         OutcomeAdditionRefused,
 }
 
 // ConvertToVote returns the answer to a step whose outcome is neither OutcomeOutsideRange nor OutcomeLeaseChanged.
@@ -53,25 +55,27 @@ func (r Result) ConvertToVote() meta.Vote {
 }
 
 // evaluateCommit applies a meta.StepCommit whose call has no result yet.
-func (m *Machine) evaluateCommit(write *StampedWrite, data Data) Result {
+func (m *Machine) evaluateCommit(write *StampedWrite, data Data) (Result, error) {
 	switch step := write.Step; {
 	case !step.Part.IsWithin(m.State.Descriptor.Span):
-		return Result{Outcome: OutcomePartDivided}
+		return Result{Outcome: OutcomePartDivided}, nil
 	case step.Failure != nil:
 		result := Result{Outcome: failureOutcomes[step.Failure.Kind], Timestamp: step.Failure.Timestamp, Value: step.Failure.KeyHash}
 		// A coordinator can send a Failure with a key of any length.
 		if step.RecordsConflictKey && len(step.Failure.Key) <= meta.MaxKeyBytes {
 			result.ConflictKey = string(step.Failure.Key)
 		}
-		return result
+		return result, nil
 	case write.Timestamp >= step.ValidUntil:
-		return Result{Outcome: OutcomeAttemptAborted}
+		return Result{Outcome: OutcomeAttemptAborted}, nil
 	}
-	m.writePart(write.Step, write.Timestamp, data)
-	return Result{Outcome: OutcomeCommitted, Timestamp: write.Timestamp}
+	if failure, err := findRefusedAddition(&write.Step.Part, write.Timestamp, data); failure != nil {
+		return Result{Outcome: OutcomeAdditionRefused, Timestamp: failure.Timestamp, Value: failure.KeyHash}, err
+	}
+	return Result{Outcome: OutcomeCommitted, Timestamp: write.Timestamp}, m.writePart(write.Step, write.Timestamp, data)
 }
 
-func (m *Machine) writePart(step *ValidatedStep, timestamp hlc.Timestamp, data Data) {
+func (m *Machine) writePart(step *ValidatedStep, timestamp hlc.Timestamp, data Data) error {
 	part := &step.Part
 	if len(part.Writes) > 1 || step.Kind == meta.StepPrepare {
 		bounds := &m.getOrCreateTransactions().bounds
@@ -79,9 +83,15 @@ func (m *Machine) writePart(step *ValidatedStep, timestamp hlc.Timestamp, data D
 	}
 	write := &StampedWrite{Timestamp: timestamp}
 	for i := range part.Writes {
-		write.Write = part.Writes[i].ConvertToWrite()
-		m.State.SizeBytes += data.WriteVersion(write)
+		if write.Write = part.Writes[i].ConvertToWrite(); !write.IsIncrement {
+			m.State.SizeBytes += data.WriteVersion(write)
+		} else if result, err := m.evaluateIncrement(write, data); err != nil {
+			return err
+		} else if result.Outcome != OutcomeCommitted {
+			return fmt.Errorf("the validated addition of %d to key %.64q at %d has the outcome %d", write.Delta, write.Key, timestamp, result.Outcome)
+		}
 	}
+	return nil
 }
 
 // applyPrepare gives the part a vote, unless it has one.
@@ -133,19 +143,23 @@ func (m *Machine) recordAbort(id meta.PartID, anchor []byte) {
 }
 
 // DecidePart commits a prepared part at commitTimestamp, or aborts it if that is zero.
-func (m *Machine) DecidePart(part *PreparedPart, commitTimestamp hlc.Timestamp, data Data) {
+// The parts that write one key must be committed in the order of their commit timestamps.
+func (m *Machine) DecidePart(part *PreparedPart, commitTimestamp hlc.Timestamp, data Data) error {
 	transactions, step := m.Transactions, part.Step
 	if transactions.removePrepared(part); commitTimestamp == 0 {
 		m.recordAbort(step.ID, part.Key)
-		return
+		return nil
 	}
 	// The shared locks of the part protect its reads through the commit timestamp, so all later writes must be above it.
 	m.State.LastWrite, transactions.maxCommit = max(m.State.LastWrite, commitTimestamp), max(transactions.maxCommit, commitTimestamp)
-	m.writePart(step, commitTimestamp, data)
+	if err := m.writePart(step, commitTimestamp, data); err != nil {
+		return err
+	}
 	m.recordResult(&part.StampedWrite, &Result{Outcome: OutcomeCommitted, Timestamp: commitTimestamp}, commitTimestamp, data)
 	var buffer [256]byte
 	encoded := bytes.Clone(meta.AppendParticipants(append(buffer[:0], part.Key...), step.Participants))
 	transactions.addVote(&DecidedPart{
 		ID: step.ID, Anchor: encoded[:len(part.Key)], CommitTimestamp: commitTimestamp, Index: m.State.AppliedIndex, participants: encoded[len(part.Key):],
 	})
+	return nil
 }

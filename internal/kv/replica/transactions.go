@@ -17,6 +17,8 @@ type Transactions struct {
 	votes        []*DecidedPart
 	preparedByID map[meta.PartID]*PreparedPart
 	votesByID    map[meta.PartID]*DecidedPart
+	// additionPartCount is the number of prepared parts that have an addition.
+	additionPartCount int
 	// maxCommit is at or above the commit timestamp of every decided part.
 	maxCommit hlc.Timestamp
 	bounds    CommitBounds
@@ -75,6 +77,9 @@ func (t *Transactions) ListVotes() []*DecidedPart {
 
 // HasPrepared reports whether any part is prepared.
 func (t *Transactions) HasPrepared() bool { return t != nil && len(t.prepared) > 0 }
+
+// HasPreparedAddition reports whether the decision of any prepared part reads Data.
+func (t *Transactions) HasPreparedAddition() bool { return t != nil && t.additionPartCount > 0 }
 
 // FindPrepared returns the prepared part with id, or nil.
 func (t *Transactions) FindPrepared(id meta.PartID) *PreparedPart {
@@ -136,12 +141,18 @@ func (t *Transactions) addPrepared(part *PreparedPart) {
 		t.preparedByID = map[meta.PartID]*PreparedPart{}
 	}
 	t.prepared, t.preparedByID[part.Step.ID] = append(t.prepared, part), part
+	if part.Step.Part.HasAddition() {
+		t.additionPartCount++
+	}
 }
 
 func (t *Transactions) removePrepared(part *PreparedPart) {
 	index := slices.Index(t.prepared, part)
 	t.prepared = slices.Delete(t.prepared, index, index+1)
 	delete(t.preparedByID, part.Step.ID)
+	if part.Step.Part.HasAddition() {
+		t.additionPartCount--
+	}
 }
 
 func (t *Transactions) addVote(vote *DecidedPart) {

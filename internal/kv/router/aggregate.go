@@ -51,7 +51,7 @@ func (c *Client) Aggregate(ctx context.Context, request AggregateRequest, option
 	var result AggregateResult
 	interval := Interval{Prefix: request.Prefix, Start: request.Start, End: request.End}
 	err := c.runSummary(ctx, interval, options, func(multi *multiRead, span meta.Span) (err *Error) {
-		if err = multi.checkAggregatesActive(); err == nil {
+		if err = multi.checkVersionActive("aggregate", clusterversion.Aggregates); err == nil {
 			result, err = multi.aggregateSpan(span, grouping)
 		}
 		return err
@@ -67,22 +67,23 @@ func (s *Session) Aggregate(ctx context.Context, request AggregateRequest, optio
 	return s.client.Aggregate(ctx, request, s.raiseOptions(options))
 }
 
-// checkAggregatesActive refuses a cluster in which a node of the previous release may hold a replica.
-func (m *multiRead) checkAggregatesActive() *Error {
-	isActive := func() bool {
-		return clusterversion.Version(m.client.GetTopology().GetClusterVersion()) >= clusterversion.Aggregates
-	}
-	if isActive() {
+func (c *Client) isVersionActive(version clusterversion.Version) bool {
+	return clusterversion.Version(c.GetTopology().GetClusterVersion()) >= version
+}
+
+// checkVersionActive refuses feature in a cluster in which a node of a release before version may hold a replica.
+func (m *multiRead) checkVersionActive(feature string, version clusterversion.Version) *Error {
+	if m.client.isVersionActive(version) {
 		return nil
 	}
 	// The topology may precede the finalization.
 	ctx, cancel := context.WithTimeout(m.ctx, m.plan.deadline.Sub(m.client.time.ReadMonotonic()))
 	defer cancel()
-	if err := m.client.directory.LoadTopology(ctx); err != nil || isActive() {
+	if err := m.client.directory.LoadTopology(ctx); err != nil || m.client.isVersionActive(version) {
 		return err
 	}
 	return meta.NewError(meta.CodeInvalidArgument,
-		`aggregate requires cluster version %d: upgrade all nodes, then run "tidemark upgrade finalize"`, clusterversion.Aggregates)
+		`%s requires cluster version %d: upgrade all nodes, then run "tidemark upgrade finalize"`, feature, version)
 }
 
 func (m *multiRead) aggregateSpan(span meta.Span, grouping *meta.Grouping) (AggregateResult, *Error) {

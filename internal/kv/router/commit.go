@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/retrypolicy"
@@ -90,6 +91,9 @@ func (c *commitCall) runCommit(request *CommitRequest) (_ Timestamp, err *Error)
 	c.header.PreviousCommit = max(c.header.PreviousCommit, c.client.getEarlierCommitBound())
 	conflictCount := uint8(min(request.ConflictCount, math.MaxUint8))
 	c.coordinator = transaction.NewCoordinator(&c.whole, c.header, request.FirstReadTimestamp, conflictCount)
+	if c.client.isVersionActive(clusterversion.SharedWriteLocks) {
+		c.coordinator.EnableLockSharing()
+	}
 	timestamp, err := c.runAttempts(parts)
 	c.client.memory.Release(c.partitionBytes)
 	if !isRenewal {
@@ -218,6 +222,11 @@ func (c *commitCall) planAttempt() ([]transaction.Part, *Error) {
 		return nil, err
 	}
 	read.plan.deadline = c.deadline
+	if c.whole.HasAddition() {
+		if err := read.checkVersionActive("delta", clusterversion.SharedWriteLocks); err != nil {
+			return nil, err
+		}
+	}
 	parts, err := c.findAvailableParts(read)
 	if transaction.MustRecordRefusal(&c.header, err) {
 		c.refusal, err = err, nil

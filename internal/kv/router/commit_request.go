@@ -15,13 +15,16 @@ type Check struct {
 	IfTimestamp Timestamp
 }
 
-// CommitWrite is a put or delete in a commit.
+// CommitWrite is a put, a delete or an addition in a commit.
 type CommitWrite struct {
 	Key, Value []byte
 	IsDelete   bool
 	// TTL and ExpiresAt are those of WriteOptions.
 	TTL       time.Duration
 	ExpiresAt Timestamp
+	// IsAddition adds Delta to the key's decimal int64, as an increment does. The fields above but Key must then be unset.
+	IsAddition bool
+	Delta      int64
 }
 
 // Interval selects the keys with Prefix, or those in [Start, End). An empty End is the end of the keyspace.
@@ -82,7 +85,10 @@ func (r *CommitRequest) buildTransaction() (whole meta.Transaction, header meta.
 		ReadTimestamp: r.ReadTimestamp, ReadKeys: make([][]byte, len(r.ReadKeys)), ReadSpans: make([]meta.Span, len(r.ReadIntervals)),
 	}
 	for i, write := range r.Writes {
-		whole.Writes[i] = meta.Mutation{Key: write.Key, Value: write.Value, IsDelete: write.IsDelete, TTL: write.TTL, ExpiresAt: write.ExpiresAt}
+		whole.Writes[i] = meta.Mutation(write)
+		if write.Delta != 0 && !write.IsAddition {
+			return whole, header, meta.NewError(meta.CodeInvalidArgument, "the write of key %.64q has the Delta %d, but not IsAddition", write.Key, write.Delta)
+		}
 	}
 	for i, check := range r.Checks {
 		if check.IfTimestamp < 0 {

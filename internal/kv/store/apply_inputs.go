@@ -21,9 +21,11 @@ type applyInputs struct {
 	// appliedIndex is the state of the range that the inputs describe.
 	appliedIndex meta.LogIndex
 	versions     map[string]versionInput
-	// counters is nil without an increment.
+	// counters is nil without an increment or an addition.
 	counters map[string]*counterInput
 	records  map[requestInputKey]requestInput
+	// preparedAdditions has the parts with additions that the entries prepare. It may be nil.
+	preparedAdditions map[meta.PartID]*meta.Transaction
 	// sortedKeys has the keys of versions and counters, from the first deletion of an interval on.
 	sortedKeys []string
 	// needsLoad is true until the inputLoader releases the Ready. Its worker owns the maps and err until it sets isLoaded.
@@ -65,7 +67,11 @@ type requestInput struct {
 func (ap *applier) startLoadingInputs(r *localReplica, commitIndex meta.LogIndex) *applyInputs {
 	entries := r.group.Log.GetEntriesAfter(r.state.AppliedIndex)
 	entries = entries[:min(len(entries), int(max(commitIndex, r.state.AppliedIndex)-r.state.AppliedIndex))]
-	if !slices.ContainsFunc(entries, func(entry raftpb.Entry) bool { return replica.EntryReadsStorage(&entry) }) {
+	transactions := r.machine.Transactions
+	readsStorage := func(entry raftpb.Entry) bool {
+		return transactions.HasPreparedAddition() || replica.EntryReadsStorage(&entry)
+	}
+	if !slices.ContainsFunc(entries, readsStorage) {
 		return nil
 	}
 	inputs, command := newApplyInputs(&ap.storage.batch, r.state.AppliedIndex), &ap.command
@@ -75,6 +81,9 @@ func (ap *applier) startLoadingInputs(r *localReplica, commitIndex meta.LogIndex
 		}
 		for j := range command.Writes {
 			inputs.addWrite(&command.Writes[j])
+		}
+		for j := range command.Resolutions {
+			inputs.addResolution(&command.Resolutions[j], transactions)
 		}
 	}
 	if inputs.needsLoad {
@@ -95,8 +104,16 @@ func (in *applyInputs) addWrite(write *replica.StampedWrite) {
 		in.versions[string(write.Key)] = version
 		in.needsLoad = in.needsLoad || !version.isCached
 	}
-	if write.IsIncrement && in.counters[string(write.Key)] == nil {
-		in.addCounter(write)
+	switch step := write.Step; {
+	case write.IsIncrement:
+		in.addCounter(write.Key, write.Timestamp)
+	case step != nil && step.Kind == meta.StepCommit:
+		in.addAdditions(&step.Part, write.Timestamp)
+	case step != nil && step.Part.HasAddition():
+		if in.preparedAdditions == nil {
+			in.preparedAdditions = map[meta.PartID]*meta.Transaction{}
+		}
+		in.preparedAdditions[step.ID] = &step.Part
 	}
 	if write.HasRequestID() {
 		in.records[requestInputKey{string(write.Key), write.RequestID.Digest}] = requestInput{}
@@ -104,13 +121,37 @@ func (in *applyInputs) addWrite(write *replica.StampedWrite) {
 	}
 }
 
-func (in *applyInputs) addCounter(write *replica.StampedWrite) {
+// addResolution adds the counters of the part that resolution commits. transactions is the applied state.
+func (in *applyInputs) addResolution(resolution *replica.Resolution, transactions *replica.Transactions) {
+	if !resolution.IsDecision || resolution.CommitTimestamp == 0 {
+		return
+	}
+	if prepared := transactions.FindPrepared(resolution.ID); prepared != nil && resolution.Decides(prepared.Timestamp) {
+		in.addAdditions(&prepared.Step.Part, resolution.CommitTimestamp)
+	} else if part := in.preparedAdditions[resolution.ID]; part != nil {
+		in.addAdditions(part, resolution.CommitTimestamp)
+	}
+}
+
+func (in *applyInputs) addAdditions(part *meta.Transaction, timestamp hlc.Timestamp) {
+	for i := range part.Writes {
+		if part.Writes[i].IsAddition {
+			in.addCounter(part.Writes[i].Key, timestamp)
+		}
+	}
+}
+
+// addCounter does nothing after the first write that adds to key.
+func (in *applyInputs) addCounter(key []byte, timestamp hlc.Timestamp) {
+	if in.counters[string(key)] != nil {
+		return
+	}
 	if in.counters == nil {
 		in.counters = map[string]*counterInput{}
 	}
-	counter := &counterInput{readAt: write.Timestamp - 1}
-	counter.isCached = in.data.GetCached([][]byte{write.Key}, counter.readAt, counter) == nil
-	in.counters[string(write.Key)], in.needsLoad = counter, in.needsLoad || !counter.isCached
+	counter := &counterInput{readAt: timestamp - 1}
+	counter.isCached = in.data.GetCached([][]byte{key}, counter.readAt, counter) == nil
+	in.counters[string(key)], in.needsLoad = counter, in.needsLoad || !counter.isCached
 }
 
 // loadFromStorage blocks. It reads in key order, which is deterministic and suits the disk.

@@ -28,7 +28,7 @@ func TestGoldenFormats(t *testing.T) {
 	golden.AddFormat(f, "peer update with closed timestamps", (*peers.Update).Encode)
 	for kind := range inquiryRedirect + 1 {
 		golden.AddFormat(f, fmt.Sprintf("inquiry %d", kind), func(m *inquiryMessage) []byte {
-			m.kind, m.origin = kind, 0
+			m.kind, m.origin, m.vote.StampedThrough = kind, 0, 0
 			return m.appendTo(nil)
 		})
 	}

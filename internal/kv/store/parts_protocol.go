@@ -13,7 +13,7 @@ type requestParts struct {
 func (p *parts) connectRequestParts(env *environment) {
 	p.proposer = proposer{
 		environment: env, replicas: &p.replicas, scheduler: &p.scheduler, admission: &p.admission, closing: &p.closing,
-		results: &p.results, storage: &p.storage, checkSize: p.splitter.checkSize,
+		health: &p.health, results: &p.results, storage: &p.storage, checkSize: p.splitter.checkSize,
 	}
 	p.confirmer = confirmer{
 		environment: env, scheduler: &p.scheduler, peers: &p.peers, availability: &p.availability, outboxes: &p.outboxes,

@@ -19,6 +19,7 @@ type proposer struct {
 	replicas  *replicaIndex
 	scheduler *scheduler
 	admission *flowcontrol.Admission
+	health    *health
 	closing   *closer
 	results   *writeResults
 	storage   *storage

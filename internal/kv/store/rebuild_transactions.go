@@ -1,6 +1,9 @@
 package store
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
@@ -59,10 +62,11 @@ func listAnchors(participants []meta.Participant) [][]byte {
 // An older copy gets none. Its parts stay prepared until a snapshot replaces them.
 func (rv *recovery) rebuildTransactions(machine *replica.Machine, rebuilt *RebuiltRange) {
 	span := rebuilt.Info.Descriptor.Span
-	for _, decision := range rebuilt.Decisions {
+	compareCommits := func(a, b PartDecision) int { return cmp.Compare(a.CommitTimestamp, b.CommitTimestamp) }
+	for _, decision := range slices.SortedStableFunc(slices.Values(rebuilt.Decisions), compareCommits) {
 		// A repeated rebuild finds the part decided.
 		if part := machine.Transactions.FindPrepared(decision.ID); part != nil {
-			machine.DecidePart(part, decision.CommitTimestamp, spanData{&rv.storage.batch, span})
+			rv.recordFatalError(machine.DecidePart(part, decision.CommitTimestamp, spanData{&rv.storage.batch, span}))
 		}
 		machine.State.LastWrite = max(machine.State.LastWrite, decision.CommitTimestamp)
 	}
@@ -80,6 +84,13 @@ func (d spanData) WriteVersion(write *replica.StampedWrite) int64 {
 		return 0
 	}
 	return d.Data.WriteVersion(write)
+}
+
+func (d spanData) GetCounter(key []byte, at hlc.Timestamp) (replica.Counter, error) {
+	if !d.span.ContainsKey(key) {
+		return replica.Counter{}, nil
+	}
+	return d.Data.GetCounter(key, at)
 }
 
 func (d spanData) WriteRequest(key replica.RequestKey, record replica.RequestRecord) {

@@ -99,7 +99,13 @@ func (lm *lockManager) admitWrite(r *localReplica, pending *pendingWrite) bool {
 		}
 		pending.lock = lm.createLock(locks, pending)
 	}
-	if lm.acquireLock(r, pending) && (step == nil || lm.validateStep(r, pending)) {
+	if lm.acquireValidatedLock(r, pending) {
+		if r.mayTie(pending) {
+			// The entry aborts the attempt, and the next has another residue. A wait would delay the decisions of all its keys.
+			step.ValidUntil, step.hasWaitedForLock = 0, true
+			pending.releaseLock()
+			return true
+		}
 		if isDone, requestErr := lm.checkExpiries(r, pending); requestErr != nil {
 			lm.results.finishWrite(pending, 0, requestErr)
 			return false
@@ -172,6 +178,8 @@ func (lm *lockManager) createLock(locks *rangeLocks, pending *pendingWrite) *ran
 	}
 	lock := locks.newLock(step.Priority, lm.now)
 	lock.SetStep(&step.Step)
+	lock.ShareBlindWrites(&step.Step, step.sharing)
+	lock.Owner.callID = identifyCall(pending.write)
 	if step.ConflictCount >= meta.MinReservingConflicts && step.Failure == nil {
 		locks.removeReservations(func(reservation *rangeLock) bool { return reservation.Priority == lock.Priority })
 		reservation := new(*lock)
@@ -213,8 +221,11 @@ func (lm *lockManager) acquireLock(r *localReplica, pending *pendingWrite) bool 
 	if setLockState(lock, lockQueued); pending.step != nil {
 		pending.step.hasWaitedForLock = true
 	}
-	if lock.Owner.blocker = blocker; blocker != nil && blocker.Owner.state == lockPrepared && isYounger(blocker, pending) {
-		lm.startRecovery(r, blocker)
+	if lock.Owner.blocker = blocker; blocker != nil && blocker.Owner.state == lockPrepared {
+		lock.Owner.hasWaitedForPart = lock.SharesWrites() && pending.step.Kind == meta.StepCommit
+		if blocker = r.findUnknownOutcome(blocker); isYounger(blocker, pending) {
+			lm.startRecovery(r, blocker)
+		}
 	}
 	return false
 }
@@ -269,7 +280,7 @@ func (lm *lockManager) resumeBlocked(r *localReplica) {
 			return false
 		}
 		pending.admittedAt = lm.now // The wait is no sign of an overload.
-		if owner.isPlainWrite {
+		if owner.isPlainWrite || owner.hasWaitedForPart {
 			resumedPlain = append(resumedPlain, pending)
 		} else {
 			resumed = append(resumed, pending)

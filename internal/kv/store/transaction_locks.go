@@ -35,6 +35,10 @@ type lockOwner struct {
 	blocker *rangeLock
 	// isPlainWrite is true for a write outside a transaction.
 	isPlainWrite bool
+	// hasWaitedForPart is true for a meta.StepCommit that shares writes, once a prepared part has blocked it.
+	hasWaitedForPart bool
+	// callID is the result of identifyCall for a step.
+	callID uint64
 	// reservedUntil is the end of a reservation.
 	reservedUntil hlc.Instant
 	// index is the entry that must apply before the validation, or the last entry of a prepared part.
@@ -53,6 +57,11 @@ type lockOwner struct {
 	// decisionLease is the lease under which a decision is in the log at index, or zero. Entries that follow it meet no lock.
 	decisionLease            meta.LeaseSequence
 	isCommitted, isRecovered bool
+	// commitTimestamp is zero until a commit decision arrives. That may wait for predecessor, and then keeps
+	// renewing decisionWaitsUntil, before which the part needs no recovery.
+	commitTimestamp    hlc.Timestamp
+	predecessor        *rangeLock
+	decisionWaitsUntil hlc.Instant
 }
 
 // rangeLocks is a serving leader's lock table, as of the end of its log. Every write passes it before it gets a timestamp.
@@ -95,7 +104,7 @@ func setLockState(lock *rangeLock, state lockState) {
 			to.AddLock(lock)
 		}
 	}
-	lock.Owner.state, lock.Owner.blocker = state, nil
+	lock.Owner.state, lock.Owner.blocker, lock.Owner.predecessor = state, nil, nil
 }
 
 // releaseLock ends the lock of a write that is proposed or has failed.
@@ -137,6 +146,7 @@ func (l *rangeLocks) cancelNextEntry(r *localReplica) {
 
 func (l *rangeLocks) recordDecision(r *localReplica, lock *rangeLock, isCommit bool) {
 	lock.Owner.decisionLease, lock.Owner.isCommitted = r.getProposalLease().Sequence, lock.Owner.isCommitted || isCommit
+	lock.Owner.decisionWaitsUntil = 0
 	lock.Owner.slot.Release()
 	if l.trackNextEntry(r, lock); isCommit {
 		l.removeReservations(func(reservation *rangeLock) bool { return reservation.Priority == lock.Priority })
@@ -201,7 +211,9 @@ func (r *localReplica) isBlocking(other, lock *rangeLock) bool {
 	case lockQueued:
 		// A plain write keeps no lock, so it delays no step that it passes. Each of those could lock its keys for a meta.RecoveryDelay.
 		isQueuedStep := !other.Owner.isPlainWrite && other.Owner.reservedUntil == 0
-		return other.Priority < lock.Priority && (!lock.Owner.isPlainWrite || !isQueuedStep)
+		// Commits within the range and parts that share a key take turns as groups. In the order of their age, each would wait for a decision.
+		passesStep := lock.Owner.isPlainWrite || lock.Owner.hasWaitedForPart && other.SharesWrites()
+		return other.Priority < lock.Priority && (!passesStep || !isQueuedStep)
 	case lockPrepared:
 		return other.Owner.decisionLease == 0 || other.Owner.decisionLease != r.getProposalLease().Sequence
 	default:

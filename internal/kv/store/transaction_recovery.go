@@ -68,7 +68,7 @@ func (tr *transactionResolver) superviseTransactions(r *localReplica) {
 			tr.scheduler.scheduleWake(r, busyDueAt)
 			continue
 		}
-		if lock.Owner.decisionLease == 0 {
+		if lock.Owner.decisionLease == 0 && lock.Owner.commitTimestamp == 0 {
 			tr.abortQueuedParts(r, lock, dueAt)
 		}
 		tr.startRecovery(r, lock)
@@ -113,7 +113,7 @@ func (tr *transactionResolver) abortQueuedParts(r *localReplica, lock *rangeLock
 func (tr *transactionResolver) startRecovery(r *localReplica, lock *rangeLock) {
 	owner := &lock.Owner
 	key := inquiryKey{owner.id.Attempt, inquiryQuery}
-	if owner.isRecovered || owner.decisionLease != 0 || tr.inquirer.hasInquiry(key) {
+	if owner.isRecovered || owner.decisionLease != 0 || tr.now < owner.decisionWaitsUntil || tr.inquirer.hasInquiry(key) {
 		return
 	}
 	part := r.machine.Transactions.FindPrepared(owner.id)

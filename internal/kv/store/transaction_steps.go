@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +21,7 @@ type pendingStep struct {
 	replica.ValidatedStep
 	// requestedFailure is the Failure that the coordinator has sent.
 	requestedFailure *meta.Failure
+	sharing          meta.LockSharing
 	hasWaitedForLock bool
 	// senderActiveAt is that of meta.StepRequest. isAborting is true once abortQueuedParts has refused the part.
 	senderActiveAt *atomic.Int64
@@ -45,6 +47,11 @@ func (s *Store) ExecuteStep(rangeID meta.RangeID, request *meta.StepRequest, don
 		done(meta.Vote{}, meta.NewError(meta.CodeInvalidArgument, "the shortened anchor %.64q needs cluster version %d", request.Header.Key, clusterversion.ShortAnchors))
 		return
 	}
+	if !s.deps.Versions.IsActive(clusterversion.SharedWriteLocks) && request.Part.HasAddition() {
+		// The coordinator has seen that version, so this node is about to.
+		done(meta.Vote{}, meta.NewError(meta.CodeUnavailable, "an addition needs cluster version %d, which node %d does not use yet", clusterversion.SharedWriteLocks, s.config.NodeID))
+		return
+	}
 	if startDelay > 0 {
 		s.partSchedule.addPart(scheduledPart{present.Add(startDelay), rangeID, request, done})
 		return
@@ -55,6 +62,7 @@ func (s *Store) ExecuteStep(rangeID meta.RangeID, request *meta.StepRequest, don
 // submitStep is safe for concurrent use.
 func (wt *writer) submitStep(rangeID meta.RangeID, request *meta.StepRequest, done func(meta.Vote, *meta.Error)) {
 	step := &pendingStep{header: request.Header, ValidatedStep: replica.ValidatedStep{Step: request.Step}, requestedFailure: request.Failure, senderActiveAt: request.SenderActiveAt}
+	step.sharing = request.Sharing
 	step.RecordsConflictKey = step.Kind == meta.StepCommit && wt.deps.Versions.IsActive(clusterversion.RecordedConflictKeys)
 	step.header.IsBelowFairShare = step.header.IsBelowFairShare || !step.HasPart()
 	pending := &pendingWrite{write: &step.header, step: step, admittedAt: wt.deps.Time.ReadMonotonic()}
@@ -87,6 +95,7 @@ func (pr *proposer) answerStep(r *localReplica, pending *pendingWrite) {
 	step := pending.step
 	step.vote = pending.result.ConvertToVote()
 	step.vote.Generation, step.vote.HasWaitedForLock = pr.config.Generation, step.hasWaitedForLock
+	step.vote.StampedThrough = pr.getStampedThrough(r, step.ID)
 	switch recorded := step.vote.Failure; {
 	case pending.result.Outcome == replica.OutcomePartDivided:
 		step.vote.Ranges = pr.replicas.newMismatchError(r.state.GetInfo()).Ranges
@@ -118,24 +127,37 @@ func (wt *writer) serveResolutions(r *localReplica) {
 	if wt.availability.isServing(r) && !r.isPausedByMerge() && !wt.availability.mayBeReplaced(r) && !r.isPersisting() && wt.now >= r.heldUntil {
 		waiting.resolutions = wt.proposeResolutions(r, waiting.resolutions)
 	}
-	for len(waiting.resolutions) > 0 && (wt.now.Sub(waiting.resolutions[0].admittedAt) >= resolutionTimeout || wt.availability.mayBeReplaced(r)) {
-		wt.results.finishWrite(&waiting.resolutions[0], 0, wt.availability.newUnavailableError(r))
-		waiting.resolutions = waiting.resolutions[1:]
-	}
+	mayBeReplaced := len(waiting.resolutions) > 0 && wt.availability.mayBeReplaced(r)
+	waiting.resolutions = slices.DeleteFunc(waiting.resolutions, func(pending pendingWrite) bool {
+		isExpired := mayBeReplaced || wt.now.Sub(pending.admittedAt) >= resolutionTimeout
+		if isExpired {
+			wt.results.finishWrite(&pending, 0, wt.availability.newUnavailableError(r))
+		}
+		return isExpired
+	})
 }
 
-// proposeResolutions appends one entry, which also deletes the votes that are due. It returns the resolutions that must wait for the clock.
+// proposeResolutions appends one entry, which also deletes the votes that are due.
+// It returns the resolutions that must wait for the clock or for a predecessor, in the memory of resolutions.
 func (wt *writer) proposeResolutions(r *localReplica, resolutions []pendingWrite) (remaining []pendingWrite) {
 	command, locks := &wt.command, wt.locks.getLocks(r)
 	*command = replica.Command{Kind: replica.CommandResolve, Writes: command.Writes[:0], Resolutions: command.Resolutions[:0]}
 	proposed := wt.proposer.freeWrites.takeSlice(max(len(resolutions), 1))
-	entryBytes := 0
+	entryBytes, remaining := 0, resolutions[:0]
+	wt.orderResolutions(locks, resolutions)
 	for _, pending := range resolutions {
 		step := pending.step
+		if step.IsConfirmation() && !wt.clock.Advance(step.CommitTimestamp, wt.health.liveness.Expiration) {
+			remaining = append(remaining, pending)
+			continue
+		}
+		if step.IsConfirmation() && wt.answerConfirmation(r, &pending) {
+			continue
+		}
 		resolution := replica.Resolution{Anchor: step.header.Key, ID: step.ID, IsDecision: step.Kind == meta.StepDecide, CommitTimestamp: step.CommitTimestamp}
 		if lock := locks.parts[step.ID]; lock != nil && resolution.Decides(lock.Owner.preparedAt) {
 			// The decision raises the range's last write, which all later timestamps must exceed.
-			if !wt.clock.Advance(step.CommitTimestamp, wt.health.liveness.Expiration) {
+			if !wt.clock.Advance(step.CommitTimestamp, wt.health.liveness.Expiration) || step.CommitTimestamp != 0 && r.findPredecessor(lock) != nil {
 				remaining = append(remaining, pending)
 				continue
 			}
@@ -147,6 +169,7 @@ func (wt *writer) proposeResolutions(r *localReplica, resolutions []pendingWrite
 	if command.VoteExpiry = wt.takeVoteExpiry(r); len(proposed) > 0 || command.VoteExpiry != nil {
 		wt.proposer.proposeCommand(r, command, entryBytes, proposal{writes: proposed})
 	}
+	clear(resolutions[len(remaining):])
 	return remaining
 }
 

@@ -23,7 +23,9 @@ type validation struct {
 // validateStep reports whether the step of pending, whose lock has no blocker, has its verdict. Otherwise it holds the lock meanwhile.
 func (lm *lockManager) validateStep(r *localReplica, pending *pendingWrite) bool {
 	step, lock, owner := pending.step, pending.lock, &pending.lock.Owner
-	if step.Failure != nil || !step.Part.NeedsValidation() {
+	// The apply of a meta.StepCommit evaluates its additions, but cannot tell whether a pending step would expire their rows.
+	validatesAdditions := step.Part.HasAddition() && (step.Kind == meta.StepPrepare || lm.hasPendingStep() && !lock.SharesWrites())
+	if step.Failure != nil || !step.Part.NeedsValidation() && !validatesAdditions {
 		step.ValidUntil = hlc.MaxTimestamp
 		return true
 	}
@@ -35,7 +37,11 @@ func (lm *lockManager) validateStep(r *localReplica, pending *pendingWrite) bool
 		setLockState(lock, lockValidating)
 	}
 	if owner.validation == nil && owner.index <= r.state.AppliedIndex {
-		if owner.validation = lm.startValidation(r, lock, &step.Part); owner.validation != nil {
+		part := step.Part
+		if !validatesAdditions && !part.IsInsertion() {
+			part.Writes = nil
+		}
+		if owner.validation = lm.startValidation(r, lock, &part); owner.validation != nil {
 			owner.validation.descriptorVersion = r.state.Descriptor.Version
 		}
 	}
@@ -66,9 +72,9 @@ func (r *localReplica) findLastConflictingEntry(lock *rangeLock) meta.LogIndex {
 	}
 	isConflicting := func(pending pendingWrite) bool {
 		if pending.step == nil {
-			return lock.CoversWrite(pending.write)
+			return lock.DependsOnWrite(pending.write)
 		}
-		return pending.step.Kind == meta.StepCommit && pending.step.Failure == nil && lock.CoversWritesOf(&pending.step.Part)
+		return pending.step.Kind == meta.StepCommit && pending.step.Failure == nil && lock.DependsOnWritesOf(&pending.step.Part)
 	}
 	if slices.ContainsFunc(r.waiting.stamped, isConflicting) {
 		return r.group.GetLastIndex() + 1
@@ -95,7 +101,7 @@ func (lm *lockManager) startValidation(r *localReplica, lock *rangeLock, part *m
 	data, queue := lm.storage.data, &lm.spanValidations
 	if part.IsInsertion() {
 		data = mvcc.NewStore(lm.storage.versions) // The cache would remember an empty span that is about to fill.
-	} else if len(part.ReadSpans) == 0 && part.CountItems()-len(part.Writes) <= maxInlineValidationItems {
+	} else if len(part.ReadSpans) == 0 && countValidatedKeys(part) <= maxInlineValidationItems {
 		if verdict, err := lm.validatePart(part, at, transaction.Rows{Get: data.GetCached, ReadChanges: refuseUncachedChanges}); err == nil {
 			return &validation{Verdict: verdict, isDone: true}
 		}
@@ -114,6 +120,16 @@ func (lm *lockManager) startValidation(r *localReplica, lock *rangeLock, part *m
 		}
 	})
 	return result
+}
+
+func countValidatedKeys(part *meta.Transaction) int {
+	count := len(part.Checks) + len(part.ReadKeys)
+	for i := range part.Writes {
+		if part.Writes[i].IsAddition {
+			count++
+		}
+	}
+	return count
 }
 
 // findFirstRead returns the first read key of part, or else the start of its first read span.

@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
+	"github.com/tidemark-db/tidemark/internal/kv/transaction"
 )
 
 // maxEntryBytes is the size at which an entry takes no further write.
@@ -234,6 +235,10 @@ func (wt *writer) stampWrite(r *localReplica, pending *pendingWrite, present hlc
 		return 0, meta.NewError(meta.CodeUnavailable, "the liveness of node %d ends before the sender's previous commit at %d", wt.config.NodeID, previous)
 	}
 	timestamp, isStamped := wt.clock.NextAt(present, lowerBound, wt.health.liveness.Expiration)
+	if step := pending.step; isStamped && step != nil && step.Kind == meta.StepPrepare && step.sharing != meta.SharingNone {
+		timestamp = transaction.AlignTimestamp(timestamp, step.ID.Attempt)
+		isStamped = wt.clock.Advance(timestamp, wt.health.liveness.Expiration)
+	}
 	if !isStamped {
 		return 0, nil
 	}

@@ -47,6 +47,11 @@ type Coordinator struct {
 	// hasShortAnchors is true if the current attempt has any. needsFullAnchors is true once such an attempt has been refused.
 	hasShortAnchors, needsFullAnchors bool
 
+	// sharing is that of meta.StepRequest. unconfirmedCount is the number of unanswered confirmations of sharingParts.
+	sharing          meta.LockSharing
+	sharingParts     []sharingPart
+	unconfirmedCount int
+
 	status Status
 	// isAmbiguous is true once an attempt has ended that may have committed, or may yet.
 	isAmbiguous bool
@@ -130,9 +135,10 @@ func (c *Coordinator) BeginAttempt(parts []Part, nonce meta.Nonce, now, expirati
 		if step.ID.Index, step.Part = i, parts[i].Transaction; step.Kind == meta.StepPrepare {
 			step.Participants[i] = meta.NewParticipant(header.Key, parts[i].Range)
 		}
-		c.requests[i] = meta.StepRequest{Header: header, Step: step}
+		c.requests[i] = meta.StepRequest{Header: header, Step: step, Sharing: c.sharing}
 		requests[i] = &c.requests[i]
 	}
+	c.trackSharingParts()
 	if step.ExtraRecoveryDelay > 0 && slices.ContainsFunc(requests, hasLargePart) {
 		return c.deferSmallParts(requests)
 	}
@@ -173,9 +179,14 @@ func (c *Coordinator) isAwaited(request *meta.StepRequest) bool {
 
 // HandleVote takes the answer to request.
 func (c *Coordinator) HandleVote(request *meta.StepRequest, vote *meta.Vote) []*meta.StepRequest {
+	if c.unconfirmedCount > 0 {
+		c.handleConfirmation(request, nil)
+		return nil
+	}
 	if !c.isAwaited(request) {
 		return nil
 	}
+	c.recordStampedThrough(request.ID, vote)
 	if request.Kind == meta.StepCommit {
 		c.isAmbiguous = c.isAmbiguous || request.Header.IsRetry
 	}
@@ -185,14 +196,14 @@ func (c *Coordinator) HandleVote(request *meta.StepRequest, vote *meta.Vote) []*
 	case c.tally.Decision == DecisionPending:
 		return c.takeDeferredParts()
 	case c.tally.Decision == DecisionCommit:
-		c.status, c.timestamp = StatusDone, c.tally.GetCommitTimestamp()
+		return append(c.finishCommit(c.tally.GetCommitTimestamp()), c.listDecisions()...)
 	case c.tally.Decision == DecisionExpired:
 		c.status, c.hasLatePart = StatusNeedsAttempt, request.Kind == meta.StepPrepare && vote.Kind == meta.VoteExpired
 		// If the only send of a part has found it expired, the part was never prepared, so no vote of a commit has been deleted.
 		c.isAmbiguous = c.isAmbiguous || !c.hasLatePart || request.Header.IsRetry
 		c.err = meta.NewError(meta.CodeUnavailable, "attempt %s expired before all its ranges had answered", request.ID.Attempt)
 	case vote.Kind == meta.VoteFinal && vote.Failure == nil:
-		c.status, c.timestamp = StatusDone, vote.Timestamp
+		return append(c.finishCommit(vote.Timestamp), c.listDecisions()...)
 	case vote.Kind == meta.VoteFinal, vote.Failure != nil && !c.isAmbiguous && !c.header.HasRequestID():
 		c.status, c.err = StatusDone, c.explainFailure(vote.Failure)
 	default:
@@ -205,6 +216,9 @@ func (c *Coordinator) HandleVote(request *meta.StepRequest, vote *meta.Vote) []*
 // HandleError ends a request that has no vote. requestErr must be meta.CodeOutcomeUnknown if any send may have an effect.
 func (c *Coordinator) HandleError(request *meta.StepRequest, requestErr *meta.Error) []*meta.StepRequest {
 	switch isUnknown := requestErr.Code == meta.CodeOutcomeUnknown; {
+	case c.unconfirmedCount > 0:
+		c.handleConfirmation(request, requestErr)
+		return nil
 	case !c.isAwaited(request):
 		return nil
 	case request.Kind == meta.StepPrepare && isUnknown:
@@ -261,7 +275,7 @@ func (c *Coordinator) Abandon(cause *meta.Error) {
 		cause = meta.NewError(meta.CodeOutcomeUnknown, "the commit may or may not take effect: %s", cause.Message)
 		cause.Timestamp = c.header.Expiration
 	}
-	c.status, c.err = StatusDone, cause
+	c.status, c.timestamp, c.err = StatusDone, 0, cause
 }
 
 // CancelScheduledAttempt returns a query of each part if the current attempt has a start delay, and otherwise nil.

@@ -12,6 +12,8 @@ func (c *Coordinator) explainFailure(failure *meta.Failure) (requestErr *meta.Er
 	switch failure.Kind {
 	case meta.FailureConflict:
 		requestErr = explainConflict(c.whole, failure)
+	case meta.FailureAddition:
+		requestErr = explainAddition(c.whole, failure)
 	case meta.FailureTimestampBound:
 		if c.refusal == nil {
 			return c.header.NewTimestampBoundError(failure.Timestamp)
@@ -29,6 +31,15 @@ func (c *Coordinator) explainFailure(failure *meta.Failure) (requestErr *meta.Er
 	}
 	requestErr.Timestamp = failure.Timestamp
 	return requestErr
+}
+
+func explainAddition(whole *meta.Transaction, failure *meta.Failure) *meta.Error {
+	for _, write := range whole.Writes {
+		if write.IsAddition && meta.HashKey(write.Key) == failure.KeyHash {
+			return meta.NewAdditionError(write.Key, write.Delta)
+		}
+	}
+	return meta.NewError(meta.CodeConditionFailed, "an addition of an earlier commit with the same request_id has failed")
 }
 
 func explainConflict(whole *meta.Transaction, failure *meta.Failure) (requestErr *meta.Error) {

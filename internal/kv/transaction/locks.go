@@ -28,8 +28,10 @@ type Lock[Owner any] struct {
 	Owner Owner
 	// Priority is that of meta.Step. It must not change while the lock is in a LockTable.
 	Priority hlc.Timestamp
-	// exclusiveKeys and sharedKeys are sorted, and together have each key once.
-	exclusiveKeys, sharedKeys []string
+	// writtenKeys and sharedKeys are sorted, and together have each key once.
+	writtenKeys, sharedKeys []string
+	// keysByMode divides writtenKeys, in sorted lists.
+	keysByMode [writeModeCount][]string
 	// spans is sorted and disjoint. They are shared, unless isDeletion is true. The lock then has one span, and no key.
 	spans      []spanLock
 	isDeletion bool
@@ -56,9 +58,10 @@ func (l *Lock[Owner]) SetPart(part *meta.Transaction) {
 		copies.Write(key)
 		keys = append(keys, copies.String()[copies.Len()-len(key):])
 	}
-	l.exclusiveKeys = sortDistinctKeys(keys[:len(part.Writes)])
+	l.writtenKeys = sortDistinctKeys(keys[:len(part.Writes)])
+	l.MakeExclusive()
 	l.sharedKeys = slices.DeleteFunc(sortDistinctKeys(keys[len(part.Writes):]), func(key string) bool {
-		_, isWritten := slices.BinarySearch(l.exclusiveKeys, key)
+		_, isWritten := slices.BinarySearch(l.writtenKeys, key)
 		return isWritten
 	})
 	for _, span := range meta.JoinSpans(part.ReadSpans) {
@@ -75,7 +78,7 @@ func (l *Lock[Owner]) SetStep(step *meta.Step) {
 
 // GetSizeBytes returns the memory of the lock in a LockTable.
 func (l *Lock[Owner]) GetSizeBytes() (sizeBytes int) {
-	for _, keys := range [...][]string{l.exclusiveKeys, l.sharedKeys} {
+	for _, keys := range [...][]string{l.writtenKeys, l.sharedKeys} {
 		for _, key := range keys {
 			sizeBytes += lockItemBytes + len(key)
 		}
@@ -91,12 +94,12 @@ func sortDistinctKeys(keys []string) []string {
 	return slices.Compact(keys)
 }
 
-// getIndexedKeys returns the exclusive keys that a LockTable has in its index.
-func (l *Lock[Owner]) getIndexedKeys() []string {
+// getIndexedKeys returns the written keys that a LockTable has in its index of mode.
+func (l *Lock[Owner]) getIndexedKeys(mode writeMode) []string {
 	if l.isInsertion {
 		return nil
 	}
-	return l.exclusiveKeys
+	return l.keysByMode[mode]
 }
 
 // isIndexed reports whether a LockTable has all that the lock covers in its indexes.
@@ -107,7 +110,8 @@ func (l *Lock[Owner]) SetWrite(write *meta.Write) {
 	if l.isDeletion = write.IsRangeDelete; l.isDeletion {
 		l.spans = []spanLock{newDeletionLock(write)}
 	} else {
-		l.exclusiveKeys = []string{string(write.Key)}
+		l.writtenKeys = []string{string(write.Key)}
+		l.MakeExclusive()
 	}
 }
 
@@ -120,21 +124,21 @@ func (l *Lock[Owner]) CoversWrite(write *meta.Write) bool {
 	return l.CoversKey(write.Key) || write.IsRangeDelete && l.overlapsSpan(newDeletionLock(write))
 }
 
-// CoversWritesOf reports whether the lock, in either mode, has a key that part writes.
-func (l *Lock[Owner]) CoversWritesOf(part *meta.Transaction) bool {
+// DependsOnWritesOf is DependsOnWrite for the writes of part.
+func (l *Lock[Owner]) DependsOnWritesOf(part *meta.Transaction) bool {
 	if part.IsInsertion() {
 		first, last := part.GetInsertedBounds()
 		if !l.overlapsSpan(spanLock{string(first), string(last) + "\x00"}) {
 			return false
 		}
 	}
-	return slices.ContainsFunc(part.Writes, func(write meta.Mutation) bool { return l.CoversKey(write.Key) })
+	return slices.ContainsFunc(part.Writes, func(write meta.Mutation) bool { return l.CoversKey(write.Key) && !l.isIndependentOf(write.Key) })
 }
 
 // CoversKey reports whether the lock has key, in either mode.
 func (l *Lock[Owner]) CoversKey(key []byte) bool {
-	for _, keys := range [...][]string{l.exclusiveKeys, l.sharedKeys} {
-		if index := sort.Search(len(keys), func(i int) bool { return keys[i] >= string(key) }); index < len(keys) && keys[index] == string(key) {
+	for _, keys := range [...][]string{l.writtenKeys, l.sharedKeys} {
+		if _, isFound := searchKey(keys, key); isFound {
 			return true
 		}
 	}
@@ -151,7 +155,7 @@ func (l *Lock[Owner]) IsDividedBy(splitKey []byte) bool {
 // overlapsSpan reports whether the lock, in either mode, has a key of span.
 func (l *Lock[Owner]) overlapsSpan(span spanLock) bool {
 	spans, own := []spanLock{span}, skipSpansBelow(l.spans, span.start)
-	return containsAnyKey(spans, l.exclusiveKeys) || containsAnyKey(spans, l.sharedKeys) || len(own) > 0 && span.endsAfter(own[0].start)
+	return containsAnyKey(spans, l.writtenKeys) || containsAnyKey(spans, l.sharedKeys) || len(own) > 0 && span.endsAfter(own[0].start)
 }
 
 // hasConflictInSpans reports whether a span of the lock conflicts with other, apart from the shared spans that a deletion of other overlaps.
@@ -159,12 +163,12 @@ func (l *Lock[Owner]) hasConflictInSpans(other *Lock[Owner]) bool {
 	if l.isDeletion {
 		return other.overlapsSpan(l.spans[0])
 	}
-	return containsAnyKey(l.spans, other.exclusiveKeys)
+	return containsAnyKey(l.spans, other.writtenKeys)
 }
 
 // conflictsWithUnindexedKeys reports whether other is an insertion of a key that the lock has.
 func (l *Lock[Owner]) conflictsWithUnindexedKeys(other *Lock[Owner]) bool {
-	return other.isInsertion && (haveCommonKey(l.exclusiveKeys, other.exclusiveKeys) || haveCommonKey(l.sharedKeys, other.exclusiveKeys))
+	return other.isInsertion && (haveCommonKey(l.writtenKeys, other.writtenKeys) || haveCommonKey(l.sharedKeys, other.writtenKeys))
 }
 
 // containsAnyKey takes sorted lists. It searches them in turn, so the shorter one bounds its steps.

@@ -87,8 +87,8 @@ func TestLockTableMatchesModel(t *testing.T) {
 				}
 			}
 			writes, writtenMask := drawAscendingWrites(t)
-			if expected := lock.Owner.covered&writtenMask != 0; lock.CoversWritesOf(&meta.Transaction{Writes: writes, AbsentSince: 1}) != expected {
-				t.Fatalf("CoversWritesOf of %+v and %v is %t, expected %t", lock, writes, !expected, expected)
+			if expected := lock.Owner.covered&writtenMask != 0; lock.DependsOnWritesOf(&meta.Transaction{Writes: writes, AbsentSince: 1}) != expected {
+				t.Fatalf("DependsOnWritesOf of %+v and %v is %t, expected %t", lock, writes, !expected, expected)
 			}
 			table.AddLock(lock)
 			if locks = append(locks, lock); len(locks) > 4 {
@@ -105,7 +105,8 @@ func TestLockTableMatchesModel(t *testing.T) {
 		for _, lock := range locks {
 			table.RemoveLock(lock)
 		}
-		if !table.IsEmpty() || len(table.exclusive)+len(table.shared)+len(table.unindexed) > 0 {
+		isIndexed := slices.ContainsFunc(table.written[:], func(index keyIndex[lockMasks]) bool { return len(index) > 0 })
+		if !table.IsEmpty() || isIndexed || len(table.shared)+len(table.unindexed) > 0 {
 			t.Fatalf("the table is %+v after the removal of all locks, expected no entry", table)
 		}
 	})

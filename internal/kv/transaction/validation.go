@@ -88,9 +88,11 @@ type Verdict struct {
 	ValidUntil hlc.Timestamp
 	// IsUndecided is true if a pending step of the cluster time would change the verdict.
 	IsUndecided bool
+	// LacksReserve is true if the value of an addition is so near a bound that the verdict holds only under an exclusive lock.
+	LacksReserve bool
 }
 
-// Validate evaluates the checks of part at a timestamp above all versions, and requires that no row of its reads has changed.
+// Validate evaluates the checks and additions of part at a timestamp above all versions, and requires that no row of its reads has changed.
 // The caller's lock keeps those from changing.
 func Validate(part *meta.Transaction, at hlc.Timestamp, rows Rows) (Verdict, error) {
 	if rows.UndecidedThrough == 0 {
@@ -106,7 +108,16 @@ func Validate(part *meta.Transaction, at hlc.Timestamp, rows Rows) (Verdict, err
 	return verdict, err
 }
 
+// validateRows reports a conflict rather than a refused addition, because a repeat of the transaction may not have that addition.
 func validateRows(part *meta.Transaction, at hlc.Timestamp, rows Rows) (Verdict, error) {
+	verdict, err := validateReads(part, at, rows)
+	if err == nil {
+		err = rows.validateAdditions(part, at, &verdict)
+	}
+	return verdict, err
+}
+
+func validateReads(part *meta.Transaction, at hlc.Timestamp, rows Rows) (Verdict, error) {
 	v := &validator{verdict: Verdict{ValidUntil: hlc.MaxTimestamp}}
 	var err error
 	for i := 0; i < part.CountChecks() && v.verdict.Failure == nil && err == nil; i++ {

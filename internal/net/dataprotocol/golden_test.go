@@ -27,9 +27,14 @@ func TestGoldenFormats(t *testing.T) {
 	golden.AddFormat(f, "resolved", func(r *meta.ResolveResult) []byte { return AppendResolved(nil, callID, *r) })
 	golden.AddFormat(f, "step", func(r *meta.StepRequest) []byte {
 		r.Part.AbsentSince = 0 // It would replace the checks.
+		r.Sharing, r.Part.Writes[0].IsAddition, r.Part.Writes[1].IsAddition = meta.SharingNone, false, false
 		return AppendStep(nil, callID, 5, r)
 	})
-	golden.AddFormat(f, "vote", func(v *meta.Vote) []byte { return AppendVote(nil, callID, v) })
+	golden.AddFormat(f, "step with shared locks", func(r *meta.StepRequest) []byte { return AppendStep(nil, callID, 5, r) })
+	golden.AddFormat(f, "vote", func(v *meta.Vote) []byte {
+		v.StampedThrough = 0
+		return AppendVote(nil, callID, v)
+	})
 	golden.AddFormat(f, "error", func(requestErr *meta.Error) []byte { return AppendError(nil, callID, requestErr) })
 	f.AddLine("reply size: %x", AppendReplySize(nil, callID, 500))
 	f.AddLine("degraded nodes: %x", AppendDegradedNodes(nil, []meta.NodeID{2, 300}))

@@ -21,6 +21,8 @@ type Batch struct {
 	HidesPauses bool
 	// FavorsTransactions gives every run several ranges, frequent transactions and more time between faults.
 	FavorsTransactions bool
+	// FavorsHotKeys is FavorsTransactions with many blind puts and additions of few keys, which share their locks.
+	FavorsHotKeys bool
 	// FavorsPausesAndRestores makes most faults of every phase a pause, a suspension, an old disk or a power loss.
 	FavorsPausesAndRestores bool
 	// FavorsLongOutage gives the runs without region outages a machine that misses many writes, which one in ten has anyway.

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -17,16 +16,13 @@ const (
 	CounterPartialTransaction Counter = "partial transaction reported by a recovery"
 )
 
-// observeDecisions returns the keys that the decided parts of planned write, each with the timestamp through which it keeps its versions.
-func (d *disaster) observeDecisions(planned recovery.PlannedRange) map[string]hlc.Timestamp {
-	keptThrough := map[string]hlc.Timestamp{}
+// observeDecisions returns the parts that planned decides.
+func (d *disaster) observeDecisions(planned recovery.PlannedRange) (decided []oracle.DecidedPart) {
 	for _, decision := range planned.Decisions {
 		part := d.sentParts[decision.ID]
-		for _, write := range part.writes {
-			keptThrough[string(write.Key)] = cmp.Or(decision.CommitTimestamp, decision.PreparedAt-1)
-		}
+		decided = append(decided, oracle.DecidedPart{Call: part.call, Writes: part.writes, PreparedAt: decision.PreparedAt, CommitTimestamp: decision.CommitTimestamp})
 	}
-	return keptThrough
+	return decided
 }
 
 // commitPlannedTransactions adds the commits of the plan to the model, before that loses any version.

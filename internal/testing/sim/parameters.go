@@ -35,6 +35,8 @@ type parameters struct {
 	maxFaultDuration  time.Duration
 	// Mean intervals between events of each kind.
 	faultInterval, operationInterval, writeInterval, readInterval time.Duration
+	// hasHotKeys lets transactions share locks and have additions. Every second key is then a counter.
+	hasHotKeys bool
 	// transactionInterval is zero in a run without transactions and increments.
 	transactionInterval      time.Duration
 	hasExpiryAndRangeDeletes bool

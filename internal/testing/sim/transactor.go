@@ -34,6 +34,8 @@ type transactor struct {
 	// delay is the time that a request or its answer takes. getDelay returns that of a request, or false to lose it.
 	delay    time.Duration
 	getDelay func(*meta.StepRequest) (time.Duration, bool)
+	// editRequests, if not nil, may change the first requests of each attempt.
+	editRequests func([]*meta.StepRequest)
 	// extraTimeout is added to the timeout of each request.
 	extraTimeout time.Duration
 	// senderActiveAt and isSenderDisconnected are those of meta.StepRequest.
@@ -60,10 +62,17 @@ type sentPart struct {
 func (s *simulation) newTransactor(whole *meta.Transaction, header meta.Write, priority hlc.Timestamp, conflictCount uint8) *transactor {
 	t := &transactor{
 		simulation: s, whole: whole, header: header, call: s.model.BeginTransaction(whole, header), delay: time.Millisecond,
-		coordinator: transaction.NewCoordinator(whole, header, priority, conflictCount), recoveryCount: s.counts[CounterRecovery],
+		recoveryCount: s.counts[CounterRecovery],
 	}
+	t.createCoordinator(priority, conflictCount)
 	t.getDelay = func(*meta.StepRequest) (time.Duration, bool) { return t.delay, true }
 	return t
+}
+
+func (t *transactor) createCoordinator(priority hlc.Timestamp, conflictCount uint8) {
+	if t.coordinator = transaction.NewCoordinator(t.whole, t.header, priority, conflictCount); t.simulation.parameters.hasHotKeys {
+		t.coordinator.EnableLockSharing()
+	}
 }
 
 func (p *parameters) favorTransactions(r random) {
@@ -107,6 +116,9 @@ func (s *simulation) drawTransaction() *meta.Transaction {
 			whole.ReadSpans = append(whole.ReadSpans, meta.Span{Start: drawElement(r, start, start, start, nil), End: drawElement(r, end, end, end, nil)})
 		}
 	}
+	if s.parameters.hasHotKeys {
+		s.addHotKeys(whole)
+	}
 	return whole
 }
 
@@ -143,7 +155,7 @@ func (s *simulation) startRandomTransaction() {
 func (t *transactor) repeatCall() {
 	if s := t.simulation; s.isInjectingFaults && t.recoveryCount == s.counts[CounterRecovery] {
 		t.header.Expiration = s.readClusterTime().Add(maxAttemptTimeout)
-		t.coordinator = transaction.NewCoordinator(t.whole, t.header, 0, 0)
+		t.createCoordinator(0, 0)
 		t.beginAttempt()
 	}
 }
@@ -172,7 +184,11 @@ func (t *transactor) beginAttempt() {
 		t.sendRequests(nil)
 	default:
 		t.partCount = len(parts)
-		t.sendRequests(t.coordinator.BeginAttempt(parts, s.drawNonce(), s.readClusterTime(), t.header.Expiration))
+		requests := t.coordinator.BeginAttempt(parts, s.drawNonce(), s.readClusterTime(), t.header.Expiration)
+		if t.editRequests != nil {
+			t.editRequests(requests)
+		}
+		t.sendRequests(requests)
 	}
 }
 
@@ -187,6 +203,9 @@ func (t *transactor) sendRequests(requests []*meta.StepRequest) {
 			s.counts[CounterCoordinatorCrash]++
 			t.isStopped = true
 			return
+		}
+		if request.IsConfirmation() {
+			s.counts[CounterConfirmation]++
 		}
 		if request.HasPart() {
 			s.sentParts[request.ID] = sentPart{t.call, request.Part.Writes}
@@ -277,14 +296,18 @@ func (t *transactor) checkResult() {
 	switch {
 	case t.recoveryCount != s.counts[CounterRecovery]:
 	case t.err == nil && t.partCount > 1:
-		t.call.CheckCommit(0, t.committedAt)
+		t.call.CheckAcknowledgement(t.committedAt)
+		t.countSharing()
 		s.counts[CounterCrossRangeCommit]++
 	case t.err == nil:
-		t.call.CheckCommit(0, t.committedAt)
+		t.call.CheckAcknowledgement(t.committedAt)
+		t.countSharing()
 		s.counts[CounterSingleRangeCommit]++
 	case t.err.Code == meta.CodeConditionFailed:
 		t.call.CheckFinalError(t.err)
-		s.counts[CounterConflict]++
+		if s.counts[CounterConflict]++; !t.whole.NeedsValidation() {
+			s.counts[CounterRefusedAddition]++
+		}
 	case t.err.Code == meta.CodeHistoryCollected, t.err.Code == meta.CodeTimestampRefused && t.err.Timestamp != 0:
 		t.call.CheckFinalError(t.err)
 	case t.err.Code != meta.CodeOutcomeUnknown && !t.header.HasRequestID():

@@ -38,8 +38,12 @@ type writer struct {
 // makePut returns an unconditional put of a unique value, with a unique nonce.
 func (s *simulation) makePut(key oracle.KeyIndex) meta.Write {
 	s.writeCount++
+	value := strconv.AppendUint([]byte("v"), s.writeCount, 10)
+	if s.isCounter(key) {
+		value = s.makeCounterValue()
+	}
 	return meta.Write{
-		Key: key.GetKey(), Value: strconv.AppendUint([]byte("v"), s.writeCount, 10),
+		Key: key.GetKey(), Value: value,
 		Nonce: meta.Nonce(s.writeCount), Expiration: s.readClusterTime().Add(meta.MaxNonceLifetime),
 	}
 }

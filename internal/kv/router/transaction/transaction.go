@@ -37,6 +37,8 @@ type Transaction struct {
 	writes   map[string]router.CommitWrite
 	readKeys map[string]struct{}
 	scans    []*router.Interval
+	// additionErr is that of the first Add that cannot apply to an earlier write of the function.
+	additionErr error
 	// hasExpiringRow is true if a row that the function has received will expire during the next run. It does not change once isFinished.
 	hasExpiringRow bool
 	// reads and its elements do not change once isFinished.
@@ -63,6 +65,7 @@ func RunFunction(ctx context.Context, client Client, minTimestamp hlc.Timestamp,
 		}
 		runErr := run(transaction)
 		request := transaction.finishRequest()
+		runErr = cmp.Or(runErr, transaction.additionErr)
 		_, generationErr := transaction.getGenerationError()
 		if generationErr == nil && runErr != nil && !needsConfirmation(ctx, runErr) {
 			return 0, runErr
@@ -85,7 +88,7 @@ func RunFunction(ctx context.Context, client Client, minTimestamp hlc.Timestamp,
 		request.ConflictCount, request.FirstReadTimestamp = conflictCount, firstReadTimestamp
 		timestamp, err := committer.sendCommit(ctx, request, transaction.hasExpiringRow)
 		conflict, _ := errors.AsType[*meta.Error](err)
-		if conflict == nil || conflict.Code != meta.CodeConditionFailed {
+		if conflict == nil || conflict.Code != meta.CodeConditionFailed || isRefusedAddition(&request, conflict) {
 			return timestamp, err
 		}
 		conflictCount++
@@ -126,10 +129,14 @@ func (t *Transaction) Delete(key []byte) {
 func (t *Transaction) addWrite(write router.CommitWrite) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.requireRunningLocked()
+	t.writes[string(write.Key)] = write
+}
+
+func (t *Transaction) requireRunningLocked() {
 	if t.isFinished {
 		panic("tidemark: write to a Transaction whose function has returned")
 	}
-	t.writes[string(write.Key)] = write
 }
 
 // recordRead adds result, which is a page if the read is a scan, to the reads that confirmSnapshot checks.
@@ -190,7 +197,8 @@ func (t *Transaction) Get(ctx context.Context, key []byte) (item router.Item, is
 
 // GetMany implements client.Transaction.GetMany.
 func (t *Transaction) GetMany(ctx context.Context, keys [][]byte) ([]router.Item, error) {
-	found, storedKeys := t.findWrites(keys)
+	writes, storedKeys := t.findWrites(keys)
+	found := make(map[string]*router.Item, len(keys))
 	if len(storedKeys) > 0 {
 		record := &protocol.SnapshotRead{Keys: storedKeys}
 		result, err := t.readSnapshot(ctx, record, func(options router.ReadOptions) (router.ReadResult, error) {
@@ -201,36 +209,41 @@ func (t *Transaction) GetMany(ctx context.Context, keys [][]byte) ([]router.Item
 		}
 		t.recordKeys(storedKeys)
 		for _, item := range result.Items {
-			found[string(item.Key)] = item
+			found[string(item.Key)] = &item
 			t.recordExpiry(&item)
 		}
 	}
 	var items []router.Item
 	for _, key := range keys {
-		if item, isFound := found[string(key)]; isFound {
+		switch write, stored := writes[string(key)], found[string(key)]; {
+		case write != nil && !write.IsDelete:
+			item, err := applyWrite(write, stored)
+			if err != nil {
+				return nil, err
+			}
 			items = append(items, item)
+		case stored != nil:
+			items = append(items, *stored)
 		}
 	}
 	return items, nil
 }
 
-// findWrites returns the transaction's puts of keys, and the keys that it has not written.
-func (t *Transaction) findWrites(keys [][]byte) (found map[string]router.Item, storedKeys [][]byte) {
+// findWrites returns the transaction's writes of keys, and the keys that it has neither put nor deleted.
+func (t *Transaction) findWrites(keys [][]byte) (writes map[string]*router.CommitWrite, storedKeys [][]byte) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	found = make(map[string]router.Item, len(keys))
+	writes = map[string]*router.CommitWrite{}
 	for _, key := range keys {
-		if write, isWritten := t.writes[string(key)]; !isWritten {
+		write, isWritten := t.writes[string(key)]
+		if isWritten {
+			writes[string(key)] = &write
+		}
+		if !isWritten || write.IsAddition {
 			storedKeys = append(storedKeys, bytes.Clone(key))
-		} else if !write.IsDelete {
-			found[string(key)] = copyItem(&write)
 		}
 	}
-	return found, storedKeys
-}
-
-func copyItem(write *router.CommitWrite) router.Item {
-	return router.Item{Key: bytes.Clone(write.Key), Value: bytes.Clone(write.Value)}
+	return writes, storedKeys
 }
 
 func (t *Transaction) recordKeys(keys [][]byte) {
@@ -284,14 +297,16 @@ func (t *Transaction) Scan(ctx context.Context, request router.ScanRequest) iter
 			}
 			scanned.Start, scanned.End = start, end
 		}
-		record := &protocol.SnapshotRead{Span: span, IsReverse: request.Reverse}
-		stored := router.IterateItems(request, func(request router.ScanRequest) (router.ReadResult, error) {
+		record, writes := &protocol.SnapshotRead{Span: span, IsReverse: request.Reverse}, t.listWrites(span)
+		storedRequest := request
+		storedRequest.KeysOnly = request.KeysOnly && !slices.ContainsFunc(writes, func(write router.CommitWrite) bool { return write.IsAddition })
+		stored := router.IterateItems(storedRequest, func(request router.ScanRequest) (router.ReadResult, error) {
 			return t.readSnapshot(ctx, record, func(options router.ReadOptions) (router.ReadResult, error) {
 				return t.client.ScanPage(ctx, request, options)
 			})
 		})
 		hasExpiredRow := false
-		for item, err := range mergeWrites(stored, t.listWrites(span), request.Reverse) {
+		for item, err := range mergeWrites(stored, writes, request.Reverse) {
 			if err == nil && request.Reverse {
 				recordInterval(bytes.Clone(item.Key), span.End)
 			} else if err == nil {
@@ -332,23 +347,33 @@ func mergeWrites(stored iter.Seq2[router.Item, error], writes []router.CommitWri
 		slices.Reverse(writes)
 	}
 	return func(yield func(router.Item, error) bool) {
+		yieldWrite := func(write *router.CommitWrite, replaced *router.Item) bool {
+			if write.IsDelete {
+				return true
+			}
+			item, err := applyWrite(write, replaced)
+			return yield(item, err) && err == nil
+		}
 		for item, err := range stored {
 			if err != nil {
 				yield(router.Item{}, err)
 				return
 			}
-			isReplaced := false
+			var replaced *router.Item
 			for ; len(writes) > 0 && direction*bytes.Compare(writes[0].Key, item.Key) <= 0; writes = writes[1:] {
-				if isReplaced = bytes.Equal(writes[0].Key, item.Key); !writes[0].IsDelete && !yield(copyItem(&writes[0]), nil) {
+				if bytes.Equal(writes[0].Key, item.Key) {
+					replaced = &item
+				}
+				if !yieldWrite(&writes[0], replaced) {
 					return
 				}
 			}
-			if !isReplaced && !yield(item, nil) {
+			if replaced == nil && !yield(item, nil) {
 				return
 			}
 		}
 		for _, write := range writes {
-			if !write.IsDelete && !yield(copyItem(&write), nil) {
+			if !yieldWrite(&write, nil) {
 				return
 			}
 		}

@@ -49,6 +49,7 @@ func ListGroups() []Group {
 		{"Bugs that the simulation found", regressionMutations},
 		{"Request IDs and write order", requestMutations},
 		{"Transactions", transactionMutations},
+		{"Hot keys", hotKeyMutations},
 		{"Range merges", rangeMergeMutations},
 		{"Clocks", clockMutations},
 		{"Liveness", livenessMutations},

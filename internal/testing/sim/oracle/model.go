@@ -51,6 +51,9 @@ type version struct {
 	isDelete             bool
 	// rangeDeleteKeys has the keys of the range tombstone that the version is a part of, if any.
 	rangeDeleteKeys KeySet
+	// call has written the version. isStored is true once a node has stored it.
+	call     *WriteCall
+	isStored bool
 }
 
 // getVisibleTimestamp returns the timestamp that reads and conditions see, which is zero for an absent key.
@@ -71,8 +74,8 @@ type keyHistory struct {
 	// validatedThrough is the highest commit timestamp of a transaction that has read or checked the key.
 	validatedThrough hlc.Timestamp
 	validatedBy      *TransactionCall
-	// plannedAt is the last commit that a recovery has planned. Its rebuild may still apply earlier writes from an unapplied log.
-	plannedAt hlc.Timestamp
+	// acknowledgedAt is the highest commit timestamp that a client has received for a put or a delete in a transaction.
+	acknowledgedAt hlc.Timestamp
 	// emptiedAt is the collection threshold with which a recovery has restarted the key without its data, or zero.
 	emptiedAt hlc.Timestamp
 	// dropped holds the timestamps of the versions that recoveries have given up.
@@ -98,6 +101,7 @@ func (h *keyHistory) findVersion(at hlc.Timestamp) int {
 type Model struct {
 	keys         []keyHistory
 	callsByValue map[string]*WriteCall
+	additions    map[additionKey]*WriteCall
 	transactions []*TransactionCall
 	descriptors  map[rangeVersion][]byte
 	leaseholders map[rangeLease]meta.NodeID
@@ -124,6 +128,7 @@ func NewModel(keyCount int, retention time.Duration, getClockLimit func() hlc.Ti
 	m := &Model{
 		keys:          make([]keyHistory, keyCount),
 		callsByValue:  map[string]*WriteCall{},
+		additions:     map[additionKey]*WriteCall{},
 		descriptors:   map[rangeVersion][]byte{},
 		leaseholders:  map[rangeLease]meta.NodeID{},
 		retention:     retention,
@@ -170,8 +175,9 @@ func (m *Model) ListKeys(span meta.Span) (first, end KeyIndex) {
 // observeVersion checks a version that a node writes to its engine.
 func (m *Model) observeVersion(nodeID meta.NodeID, key KeyIndex, v version) {
 	history := &m.keys[key]
-	previous := history.versions[history.findVersion(v.timestamp)]
+	previous := &history.versions[history.findVersion(v.timestamp)]
 	if previous.timestamp == v.timestamp {
+		previous.isStored = true
 		Require(previous.isDelete == v.isDelete && bytes.Equal(previous.value, v.value),
 			"node %d writes %q to key %s at %d, where another write has committed %q", nodeID, v.value, key, v.timestamp, previous.value)
 		Require(previous.expiresAt == v.expiresAt, "node %d stores key %s at %d with the expiry %d, expected %d", nodeID, key, v.timestamp, v.expiresAt, previous.expiresAt)
@@ -183,7 +189,7 @@ func (m *Model) observeVersion(nodeID meta.NodeID, key KeyIndex, v version) {
 
 // commitCall finds the call of a version that appears for the first time, and adds all its versions to the history.
 func (m *Model) commitCall(nodeID meta.NodeID, key KeyIndex, v version) {
-	call := cmp.Or(m.callsByValue[string(v.value)], m.findRestoredCall(key, v), m.keys[key].valuelessCall)
+	call := cmp.Or(m.findPut(v), m.findAddition(key, v), m.findRestoredCall(key, v), m.keys[key].valuelessCall)
 	Require(call != nil && call.key == key && call.write.IsDelete == v.isDelete && (call.write.IsIncrement || bytes.Equal(call.write.Value, v.value)),
 		"node %d commits %q to key %s, which no client wrote", nodeID, v.value, key)
 	if call.rangeDeletes != nil {
@@ -204,27 +210,24 @@ func (m *Model) commitCall(nodeID meta.NodeID, key KeyIndex, v version) {
 // commitWrite checks the first appearance of the version of call, and adds it to the history.
 func (m *Model) commitWrite(nodeID meta.NodeID, call *WriteCall, v version) {
 	key, history := call.key, &m.keys[call.key]
-	if lastIndex := len(history.versions) - 1; v.timestamp < history.plannedAt && history.versions[lastIndex].timestamp == history.plannedAt {
-		planned := history.versions[lastIndex]
-		history.versions = history.versions[:lastIndex]
-		defer func() { history.versions = append(history.versions, planned) }()
-	}
 	Require(v.timestamp > history.closed, "P3: node %d commits a write to key %s at %d, at or below the closed timestamp %d",
 		nodeID, key, v.timestamp, history.closed)
-	last := history.versions[len(history.versions)-1]
-	Require(v.timestamp > last.timestamp, "node %d commits a write to key %s at %d, below the previous write at %d",
-		nodeID, key, v.timestamp, last.timestamp)
+	index := history.findVersion(v.timestamp) + 1
+	last := history.versions[index-1]
+	Require(v.timestamp > last.timestamp, "node %d commits a second write to key %s at %d", nodeID, key, v.timestamp)
+	call.checkInsertion(nodeID, v.timestamp, history.versions[index:])
 	Require(v.timestamp <= m.getClockLimit(), "node %d commits a write to key %s at %d, beyond the clock bound of every node",
 		nodeID, key, v.timestamp)
 
 	isOwnValidation := call.transaction != nil && history.validatedBy == call.transaction
 	Require(v.timestamp > history.validatedThrough || isOwnValidation,
 		"serializability: node %d commits a write to key %s at %d, which a transaction has validated through %d", nodeID, key, v.timestamp, history.validatedThrough)
-	if call.recordCommit(v.timestamp, last); call.write.IsIncrement {
+	if call.recordCommit(v.timestamp, last); call.write.IsIncrement && call.transaction == nil {
 		call.checkIncrement(v, last)
 	}
-	v.expiresAt = call.computeExpiry(v.timestamp, last)
-	history.versions = append(history.versions, v)
+	v.expiresAt, v.call = call.computeExpiry(v.timestamp, last), call
+	history.versions = slices.Insert(history.versions, index, v)
+	history.recomputeAdditions(index)
 }
 
 // observeRange checks that all replicas agree on each descriptor and each lease of a range.

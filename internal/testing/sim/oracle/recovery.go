@@ -1,7 +1,6 @@
 package oracle
 
 import (
-	"cmp"
 	"slices"
 	"strconv"
 
@@ -9,22 +8,43 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
+// DecidedPart is a prepared part that a recovery decides.
+type DecidedPart struct {
+	Call   *TransactionCall
+	Writes []meta.Mutation
+	// CommitTimestamp is zero if the part is aborted.
+	PreparedAt, CommitTimestamp hlc.Timestamp
+}
+
+// findDecision reports what decided does to the part that has written v. Both results are false if that part is not among them.
+func findDecision(decided []DecidedPart, v version) (isCommitted, isAborted bool) {
+	for _, part := range decided {
+		hasKey := func(write meta.Mutation) bool { return getKeyIndex(write.Key) == v.call.key }
+		if v.call != nil && part.Call == v.call.transaction && part.PreparedAt <= v.timestamp && slices.ContainsFunc(part.Writes, hasKey) {
+			isCommitted, isAborted = isCommitted || part.CommitTimestamp == v.timestamp, isAborted || part.CommitTimestamp == 0
+		}
+	}
+	return isCommitted, isAborted
+}
+
 // RecoverSpan drops the writes above completeThrough, which a recovery from a minority has given up, and returns their number.
 // The other checks then demand that all earlier writes are present, that no dropped or refused write appears,
 // and that new writes are above every timestamp that a lost node has closed.
-// keptThrough replaces completeThrough for the keys of the prepared parts that the recovery decides. Such a part's own write is not counted.
-func (m *Model) RecoverSpan(span meta.Span, completeThrough hlc.Timestamp, keptThrough map[string]hlc.Timestamp) (droppedCount int) {
+// decided has the prepared parts of span that the recovery decides. An aborted part's own write is not counted.
+func (m *Model) RecoverSpan(span meta.Span, completeThrough hlc.Timestamp, decided []DecidedPart) (droppedCount int) {
 	for key, end := m.ListKeys(span); key < end; key++ {
 		history := &m.keys[key]
-		through, isPrepared := keptThrough[key.String()]
-		keptCount := history.findVersion(cmp.Or(through, completeThrough)) + 1
-		if droppedCount += len(history.versions) - keptCount; isPrepared && keptCount < len(history.versions) {
-			droppedCount--
-		}
-		for _, v := range history.versions[keptCount:] {
-			history.dropped = append(history.dropped, v.timestamp)
-		}
-		history.versions = history.versions[:keptCount]
+		history.versions = slices.DeleteFunc(history.versions, func(v version) bool {
+			isCommitted, isAborted := findDecision(decided, v)
+			if isCommitted || !isAborted && v.timestamp <= completeThrough {
+				return false
+			}
+			if history.dropped = append(history.dropped, v.timestamp); !isAborted {
+				droppedCount++
+			}
+			return true
+		})
+		history.recomputeAdditions(1)
 	}
 	return droppedCount
 }

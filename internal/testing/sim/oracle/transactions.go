@@ -27,6 +27,8 @@ type TransactionCall struct {
 	restoredAt hlc.Timestamp
 	// isPlanned is true if the plan of the recovery in progress commits the transaction.
 	isPlanned bool
+	// wasUnknownToPlan is true if the model has learned of the commit from the plan of a recovery.
+	wasUnknownToPlan bool
 	// isDamaged is true once a recovery has dropped any of its versions.
 	isDamaged bool
 }
@@ -37,7 +39,12 @@ func (m *Model) BeginTransaction(whole *meta.Transaction, header meta.Write) *Tr
 	for i := range whole.Writes {
 		write := whole.Writes[i].ConvertToWrite()
 		write.MinTimestamp, write.MaxTimestamp, write.PreviousCommit = header.MinTimestamp, header.MaxTimestamp, header.PreviousCommit
-		call.writes = append(call.writes, m.BeginWrite(write))
+		if key := getKeyIndex(write.Key); write.IsIncrement {
+			call.writes = append(call.writes, &WriteCall{model: m, key: key, write: write})
+			m.additions[additionKey{key, write.Delta}] = call.writes[i]
+		} else {
+			call.writes = append(call.writes, m.BeginWrite(write))
+		}
 		call.writes[i].transaction = call
 	}
 	for i := range m.keys {
@@ -111,9 +118,9 @@ func (c *TransactionCall) CheckPlannedCommit(timestamp hlc.Timestamp) {
 		return
 	}
 	if c.committedAt == 0 {
+		c.wasUnknownToPlan = true
 		for _, call := range c.writes {
 			history := &c.model.keys[call.key]
-			history.plannedAt = timestamp
 			// The original cluster may have aborted the transaction and written later versions, which RecoverSpan has yet to drop.
 			if c.model.isFromRestoredLog(timestamp) {
 				earlierCount := history.findVersion(timestamp) + 1
@@ -150,7 +157,8 @@ func (c *TransactionCall) CheckFinalError(requestErr *meta.Error) {
 		// A recorded result names only a key that the request lists.
 		Require(len(c.whole.ReadSpans) > 0 && slices.ContainsFunc(c.listReadKeys(), c.hadConflict), "the transaction %v fails without a conflict: %v", c, requestErr)
 	} else {
-		Require(c.hadConflict(getKeyIndex(requestErr.Key)), "the transaction %v fails on a key without a conflict: %v", c, requestErr)
+		key := getKeyIndex(requestErr.Key)
+		Require(c.hadConflict(key) || c.couldRefuseAddition(key), "the transaction %v fails on a key without a conflict: %v", c, requestErr)
 	}
 }
 
@@ -169,7 +177,11 @@ func (c *TransactionCall) hadConflict(key KeyIndex) bool {
 func (c *TransactionCall) String() string {
 	var text strings.Builder
 	for _, write := range c.whole.Writes {
-		fmt.Fprintf(&text, "%s=%q ", write.Key, write.Value)
+		if write.IsAddition {
+			fmt.Fprintf(&text, "%s+=%d ", write.Key, write.Delta)
+		} else {
+			fmt.Fprintf(&text, "%s=%q ", write.Key, write.Value)
+		}
 	}
 	for _, check := range c.whole.Checks {
 		fmt.Fprintf(&text, "%s@%d ", check.Key, check.IfTimestamp)

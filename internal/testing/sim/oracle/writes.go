@@ -18,6 +18,8 @@ type WriteCall struct {
 	write meta.Write
 	// startIndex is the key's current version when the call began.
 	startIndex int
+	// acknowledgedAt is that of the key when the call began.
+	acknowledgedAt hlc.Timestamp
 	// attemptCount is the number of its attempts that nodes have received.
 	attemptCount int
 	// committedAt is zero until the write commits.
@@ -51,7 +53,7 @@ func (m *Model) GetLastCommit() (last hlc.Timestamp) {
 // BeginWrite registers a call. A value that is not empty must be unique.
 func (m *Model) BeginWrite(write meta.Write) *WriteCall {
 	key := getKeyIndex(write.Key)
-	call := &WriteCall{model: m, key: key, write: write, startIndex: len(m.keys[key].versions) - 1}
+	call := &WriteCall{model: m, key: key, write: write, startIndex: len(m.keys[key].versions) - 1, acknowledgedAt: m.keys[key].acknowledgedAt}
 	if len(write.Value) == 0 {
 		m.keys[key].valuelessCall, call.previousValueless = call, m.keys[key].valuelessCall
 	} else {

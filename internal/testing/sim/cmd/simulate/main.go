@@ -27,6 +27,7 @@ func main() {
 	flag.IntVar(&batch.MaxFailureCount, "max-failures", 10, "number of failures after which to stop")
 	flag.BoolVar(&batch.HidesPauses, "hide-pauses", false, "add pauses that no clock shows, and only count the wrong staleness that follows")
 	flag.BoolVar(&batch.FavorsTransactions, "transactions", false, "run more transactions and fewer faults")
+	flag.BoolVar(&batch.FavorsHotKeys, "hot-keys", false, "like -transactions, with blind puts and additions that share locks")
 	flag.BoolVar(&batch.FavorsPausesAndRestores, "pauses-and-restores", false, "make most faults pauses, suspensions, old disks and power losses")
 	flag.BoolVar(&batch.FavorsStandbys, "standbys", false, "give every run two replicas per region")
 	flag.BoolVar(&batch.FavorsRegionOutages, "region-outages", false, "give every run the outages of whole regions")
