@@ -197,6 +197,11 @@ function encodeCheck({ key, ifTimestamp }: Partial<Check>): kv.Check {
 }
 
 function encodeCommitWrite(write: CommitWrite): kv.CommitWrite {
+  if (typeof write === "object" && (write as unknown) !== null && "delta" in write) {
+    checkOptionNames(write, ["key", "delta", "ifTimestamp"]);
+    // isDeleted and this value make a node that does not know delta refuse the commit.
+    return { key: encodeKey(write.key), delta: checkDelta(write.delta), isDeleted: true, value: Buffer.from("delta"), expiresAt: 0n };
+  }
   checkOptionNames(write, ["key", "value", "isDelete", "ifTimestamp", ...expiryOptionNames]);
   const isDeleted = checkBoolean("isDelete", write.isDelete);
   const value = encodeData("value", isDeleted ? (write.value ?? "") : write.value);

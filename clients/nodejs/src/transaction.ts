@@ -4,9 +4,27 @@ import type { Operations } from "./client.js";
 import { ConditionFailedError, TidemarkError } from "./errors.js";
 import { containsKey, convertToKey, convertToText, type Freshness, getMaximum, SnapshotRead } from "./freshness.js";
 import { RunGeneration } from "./generation.js";
-import { checkOptionNames, encodeCommit, encodeData, encodeInterval, encodeKey, encodeKeys, expiryOptionNames, refuseArgument } from "./messages.js";
+import { checkDelta, checkOptionNames, encodeCommit, encodeData, encodeInterval, encodeKey, encodeKeys, expiryOptionNames, refuseArgument } from "./messages.js";
 import { minReservingConflicts, type Reservation } from "./reservation.js";
 import type { CommitWrite, Data, ExpiryOptions, Interval, Item, ReadOptions, ReadResult, TransactionScanOptions } from "./types.js";
+
+const maxIntegerBytes = 20;
+
+/** Throws the error of a commit that adds delta to value. */
+function addToValue(text: string, value: Buffer, delta: bigint): Buffer {
+  const digits = value.toString("latin1");
+  const number = digits.length <= maxIntegerBytes && /^[+-]?[0-9]+$/.test(digits) ? BigInt(digits) : null;
+  if (number === null || [number, number + delta].some((each) => BigInt.asIntN(64, each) !== each)) {
+    const message = `the value of key ${JSON.stringify(text)} is not a decimal 64-bit integer, or adding delta ${delta} overflows it`;
+    throw new ConditionFailedError("condition_failed", message, 0n, convertToKey(text));
+  }
+  return Buffer.from(`${number + delta}`);
+}
+
+function applyDelta(text: string, stored: Item | undefined, delta: bigint): Item {
+  const value = addToValue(text, stored?.value ?? Buffer.from("0"), delta);
+  return { key: convertToKey(text), value, timestamp: 0n, expiresAt: stored?.expiresAt ?? 0n };
+}
 
 /** @internal What the runs of one transaction share. */
 export interface TransactionHistory {
@@ -37,6 +55,8 @@ export class Transaction {
   #firstRead: Promise<unknown> | undefined;
   /** By Latin-1 key. The value of a delete is undefined. */
   readonly #writes = new Map<string, Buffer | undefined>();
+  /** The additions to the keys that are not in #writes. */
+  readonly #deltas = new Map<string, bigint>();
   readonly #putOptions = new Map<string, ExpiryOptions>();
   readonly #readKeys = new Set<string>();
   readonly #readIntervals = new Map<object, Interval>();
@@ -64,6 +84,16 @@ export class Transaction {
     this.#addWrite(key, undefined);
   }
 
+  /** Adds to a decimal int64 when the transaction commits. It conflicts only if the function also reads key. */
+  add(key: Data, delta: bigint | number): void {
+    this.#requireRunning();
+    const [text, change] = [convertToText(encodeKey(key)), checkDelta(delta)];
+    const value = this.#writes.get(text);
+    if (value) this.#writes.set(text, addToValue(text, value, change));
+    else if (this.#writes.has(text)) this.put(key, `${change}`);
+    else this.#deltas.set(text, BigInt(addToValue(text, Buffer.from(`${this.#deltas.get(text) ?? 0n}`), change).toString()));
+  }
+
   /** Reads one key. Returns undefined if it is absent. */
   async get(key: Data): Promise<Item | undefined> {
     return (await this.getMany([key]))[0];
@@ -74,6 +104,7 @@ export class Transaction {
     const texts = encodeKeys(keys).map(convertToText);
     const found = new Map(texts.map((text) => [text, this.#findWrite(text)]));
     const storedTexts = texts.filter((text) => !this.#writes.has(text));
+    const deltas = [...this.#deltas].filter(([text]) => found.has(text));
     if (storedTexts.length > 0) {
       const storedKeys = storedTexts.map(convertToKey);
       const record = new SnapshotRead(storedTexts, this.#generation);
@@ -84,6 +115,7 @@ export class Transaction {
         this.#recordExpiry(item);
       }
     }
+    for (const [text, delta] of deltas) found.set(text, applyDelta(text, found.get(text), delta));
     return texts.flatMap((text) => found.get(text) ?? []);
   }
 
@@ -99,6 +131,7 @@ export class Transaction {
     const record = new SnapshotRead({ prefix, start, end }, this.#generation);
     const isSelected = (text: string) => containsKey({ prefix, start, end }, text);
     const writes = new Map([...this.#writes.keys()].filter(isSelected).map((text) => [text, this.#findWrite(text)]));
+    const deltas = new Map([...this.#deltas].filter(([text]) => isSelected(text)));
     let cursor = "";
     do {
       const request = { ...interval, pageSize, cursor };
@@ -111,8 +144,11 @@ export class Transaction {
         items.set(text, item);
         writes.delete(text);
       }
-      for (const text of [...items.keys()].sort()) {
-        const item = items.get(text);
+      const addedTexts = [...deltas.keys()].filter((text) => !cursor || text <= lastText);
+      for (const text of [...new Set([...items.keys(), ...addedTexts])].sort()) {
+        const delta = deltas.get(text);
+        const item = delta === undefined ? items.get(text) : applyDelta(text, items.get(text), delta);
+        deltas.delete(text);
         if (!item) continue;
         this.#readIntervals.set(interval, { start: convertToKey(prefix || start), end: convertToKey(`${text}\0`) });
         if (this.#recordExpiry(item)) this.#expiredScans.add(interval);
@@ -135,9 +171,28 @@ export class Transaction {
     return 0n < lifetime && lifetime <= runDuration;
   }
 
-  #addWrite(key: Data, value: Buffer | undefined): void {
+  #requireRunning(): void {
     if (this.#isFinished) refuseArgument("the transaction", "finished", "a write before its function returns");
-    this.#writes.set(convertToText(encodeKey(key)), value);
+  }
+
+  #addWrite(key: Data, value: Buffer | undefined): void {
+    this.#requireRunning();
+    const text = convertToText(encodeKey(key));
+    this.#writes.set(text, value);
+    this.#deltas.delete(text);
+  }
+
+  /** A repeat would fail again. In a conflict, the key was read, and its version is later or zero. */
+  #isRefusedAddition({ key, timestamp }: ConditionFailedError): boolean {
+    const text = key && convertToText(key);
+    if (!text || !this.#deltas.has(text)) return false;
+    const isRead =
+      this.#readKeys.has(text) ||
+      [...this.#readIntervals.values()].map(encodeInterval).some((interval) => {
+        const [prefix = "", start = "", end = ""] = [interval.prefix, interval.start, interval.end].map(convertToText);
+        return containsKey({ prefix, start, end }, text);
+      });
+    return !isRead || (0n < timestamp && timestamp <= this.#readTimestamp);
   }
 
   #findWrite(text: string): Item | undefined {
@@ -204,12 +259,13 @@ export class Transaction {
   /** @internal Returns undefined after a conflict or a stale snapshot. */
   async tryCommit(): Promise<bigint | undefined> {
     this.#isFinished = true;
-    if (this.#writes.size === 0 || this.#generation.error) return this.#confirmSnapshot();
+    if (this.#writes.size + this.#deltas.size === 0 || this.#generation.error) return this.#confirmSnapshot();
     const history = this.#history;
     const writes = Array.from(this.#writes, ([text, value]): CommitWrite => {
       const key = convertToKey(text);
       return value ? { key, value, ...this.#putOptions.get(text) } : { key, isDelete: true };
     });
+    for (const [text, delta] of this.#deltas) writes.push({ key: convertToKey(text), delta });
     const options = {
       readTimestamp: this.#readTimestamp,
       readKeys: Array.from(this.#readKeys, convertToKey),
@@ -233,7 +289,7 @@ export class Transaction {
       const deletes = writes.map(({ key }): CommitWrite => ({ key, isDelete: true }));
       return await history.reservation.commitWithRenewal(encodeCommit(deletes, { ...options, skipRequestId: true }), commit);
     } catch (error) {
-      if (!(error instanceof ConditionFailedError)) throw error;
+      if (!(error instanceof ConditionFailedError) || this.#isRefusedAddition(error)) throw error;
       history.conflictCount++;
       history.firstReadTimestamp ||= this.#readTimestamp;
       history.minTimestamp = getMaximum(this.#readTimestamp, error.timestamp);

@@ -142,9 +142,13 @@ export interface DeleteRangeOptions extends Interval {
 export type Write = WriteOptions &
   ((ExpiryOptions & { key: Data; value: Data; isDelete?: false }) | { key: Data; value?: never; isDelete: true });
 
-/** A put or delete in commit. */
+/** A put, a delete, or an addition to a decimal int64 in commit. An absent key counts as 0. */
 export type CommitWrite = Pick<WriteOptions, "ifTimestamp"> &
-  ((ExpiryOptions & { key: Data; value: Data; isDelete?: false }) | { key: Data; value?: never; isDelete: true });
+  (
+    | (ExpiryOptions & { key: Data; value: Data; isDelete?: false })
+    | { key: Data; value?: never; isDelete: true }
+    | { key: Data; delta: bigint | number; value?: never; isDelete?: never }
+  );
 
 /** The version that a key must have. 0n requires that it is absent. */
 export interface Check {

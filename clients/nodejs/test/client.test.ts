@@ -315,6 +315,36 @@ await test("commit and increment", async () => {
   await assert.rejects(client.increment("z/commit", 0.5), { code: "invalid_argument" });
 });
 
+await test("additions are atomic with their commit, and a transaction reads its own", async () => {
+  await client.commit([
+    { key: "a/add/1", delta: 5 },
+    { key: "z/add/1", delta: -5n },
+    { key: "z/add/text", value: "text" },
+  ]);
+  const refusal = { code: "condition_failed", message: /not a decimal/, key: Buffer.from("z/add/text") };
+  await assert.rejects(client.commit(["a/add/1", "z/add/text"].map((key) => ({ key, delta: 1 }))), refusal);
+  const { value } = await client.transact(async (transaction) => {
+    transaction.put("a/add/2", "10");
+    transaction.delete("a/add/3");
+    for (const key of ["a/add/0", "a/add/1", "a/add/1", "a/add/2", "a/add/3", "z/add/1"]) transaction.add(key, 2);
+    const items = [];
+    for await (const item of transaction.scan({ prefix: "a/add/", pageSize: 1 })) items.push(item);
+    return [...items, ...(await transaction.getMany(["z/add/1"]))].map((item) => item.value.toString());
+  });
+  const { items } = await client.getMany(["a/add/0", "a/add/1", "a/add/2", "a/add/3", "z/add/1"]);
+  const expected = ["2", "9", "12", "2", "-3"];
+  assert.deepEqual([value, items.map((item) => item.value.toString())], [expected, expected]);
+  for (const order of ["add", "get add", "add get"]) {
+    async function run(transaction: Transaction): Promise<void> {
+      for (const step of order.split(" ")) {
+        if (step === "add") transaction.add("z/add/text", 1);
+        else await transaction.get("z/add/text");
+      }
+    }
+    await assert.rejects(client.transact(run, { timeoutMs: 30_000 }), refusal);
+  }
+});
+
 await test("a transaction's scan has its own writes, and conflicts only with what it has reached", async () => {
   await client.commit([1, 2, 4, 5].map((index) => ({ key: `z/scan/${index}`, value: "old" })));
   const { value } = await client.transact(async (transaction) => {

@@ -11,6 +11,7 @@ from cluster import ADDRESSES, TLS
 
 import tidemark
 from tidemark import (
+    Add,
     AsyncClient,
     AsyncTransaction,
     Client,
@@ -45,6 +46,37 @@ def test_commit_and_increment(client: Client) -> None:
     assert [client.increment("z/commit", -7, request_id="add").value for _ in range(2)] == [-2, -2]
     with pytest.raises(ConditionFailedError):
         client.increment("a/commit")
+
+
+def test_additions(client: Client) -> None:
+    client.commit([Add("a/add/1", 5), Add("z/add/1", -5), Put("z/add/text", "text")])
+    with pytest.raises(ConditionFailedError) as raised:
+        client.commit([Add("a/add/1", 1), Add("z/add/text", 1)])
+    assert raised.value.key == b"z/add/text"
+
+    def add_and_read(transaction: Transaction) -> list[bytes]:
+        transaction.put("a/add/2", "10")
+        transaction.delete("a/add/3")
+        for key in ("a/add/0", "a/add/1", "a/add/1", "a/add/2", "a/add/3", "z/add/1"):
+            transaction.add(key, 2)
+        items = [*transaction.scan(prefix="a/add/", page_size=1), *transaction.get_many(["z/add/1"])]
+        return [item.value for item in items]
+
+    expected = [b"2", b"9", b"12", b"2", b"-3"]
+    assert client.transact(add_and_read).value == expected
+    assert [item.value for item in client.get_many([*(f"a/add/{i}" for i in range(4)), "z/add/1"]).items] == expected
+
+    def read_and_add(transaction: Transaction) -> None:
+        transaction.get("z/add/text")
+        transaction.add("z/add/text", 1)
+
+    def add_and_get(transaction: Transaction) -> None:
+        transaction.add("z/add/text", 1)
+        transaction.get("z/add/text")
+
+    for run in (read_and_add, add_and_get, lambda transaction: transaction.add("z/add/text", 1)):
+        with pytest.raises(ConditionFailedError, match="not a decimal"):
+            client.transact(run, timeout=30)
 
 
 def test_scan_has_own_writes_and_conflicts_only_with_what_it_has_reached(client: Client) -> None:

@@ -30,6 +30,9 @@ func (s *kvServer) Increment(ctx context.Context, request *tidemarkv1.IncrementR
 	return &tidemarkv1.IncrementResponse{Value: result.Value, Timestamp: int64(result.Timestamp)}, nil
 }
 
+// additionGuard is the value that an addition may have together with is_deleted, so that a release without delta refuses it.
+const additionGuard = "delta"
+
 func decodeCommit(encoded *tidemarkv1.KVCommitRequest) (router.CommitRequest, error) {
 	request := router.CommitRequest{
 		Writes:             make([]router.CommitWrite, len(encoded.GetWrites())),
@@ -48,6 +51,10 @@ func decodeCommit(encoded *tidemarkv1.KVCommitRequest) (router.CommitRequest, er
 		}
 		request.Writes[i] = router.CommitWrite{
 			Key: write.GetKey(), Value: write.GetValue(), IsDelete: write.GetIsDeleted(), TTL: ttl, ExpiresAt: router.Timestamp(write.GetExpiresAt()),
+			IsAddition: write.Delta != nil, Delta: write.GetDelta(),
+		}
+		if write.Delta != nil && write.GetIsDeleted() && string(write.GetValue()) == additionGuard {
+			request.Writes[i].IsDelete, request.Writes[i].Value = false, nil
 		}
 	}
 	for _, check := range encoded.GetChecks() {
@@ -64,6 +71,12 @@ func EncodeCommit(request *router.CommitRequest) *tidemarkv1.KVCommitRequest {
 	return &tidemarkv1.KVCommitRequest{
 		Writes: encodeAll(request.Writes, func(message *tidemarkv1.CommitWrite, write *router.CommitWrite) {
 			message.Key, message.Value, message.IsDeleted, message.ExpiresAt = write.Key, write.Value, write.IsDelete, int64(write.ExpiresAt)
+			if write.IsAddition {
+				message.Delta = new(write.Delta)
+			}
+			if write.IsAddition && !write.IsDelete && len(write.Value) == 0 {
+				message.IsDeleted, message.Value = true, []byte(additionGuard)
+			}
 			if write.TTL != 0 {
 				message.Ttl = durationpb.New(write.TTL)
 			}

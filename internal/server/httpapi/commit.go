@@ -38,6 +38,8 @@ type checkBody struct {
 type commitWriteBody struct {
 	rowFields
 	IsDeleted bool `json:"is_deleted"`
+	// Delta is that of incrementBody.
+	Delta jsontext.Value `json:"delta"`
 }
 
 type intervalBody struct {
@@ -118,7 +120,13 @@ func (q *query) getCommit(body *commitBody) router.CommitRequest {
 		}
 	})
 	request.Writes = decodeElements(q, "writes", body.Writes, func(write *commitWriteBody) router.CommitWrite {
-		return q.getRow(&write.rowFields, write.IsDeleted)
+		if write.Delta == nil {
+			return q.getRow(&write.rowFields, write.IsDeleted)
+		}
+		if write.IsDeleted || write.Value != nil || write.TTL != nil || write.ExpiresAt != nil {
+			q.recordError(newArgumentError("a write with delta must have no value, is_deleted, ttl or expires_at"))
+		}
+		return router.CommitWrite{Key: q.decodeData("key", q.requireField("key", write.Key)), IsAddition: true, Delta: q.parseDelta(write.Delta)}
 	})
 	request.ReadKeys = decodeElements(q, "read_keys", body.ReadKeys, func(key *string) []byte { return q.decodeData("key", *key) })
 	request.ReadIntervals = decodeElements(q, "read_intervals", body.ReadIntervals, func(read *intervalBody) router.Interval {

@@ -221,7 +221,7 @@ components:
     CommitWrite:
       type: object
       required: [key]
-      properties: {<<: *rowFields, is_deleted: *flag}
+      properties: {<<: *rowFields, is_deleted: *flag, delta: {type: integer, format: int64, description: Adds to a decimal int64 in place of a put. A decimal string is accepted too.}}
     Check:
       type: object
       required: [key, if_timestamp]

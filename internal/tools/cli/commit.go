@@ -15,18 +15,20 @@ import (
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
-const commitOperations = "put KEY VALUE, delete KEY, or check KEY TIMESTAMP"
+const commitOperations = "put KEY VALUE, delete KEY, add KEY DELTA, or check KEY TIMESTAMP"
 
 func newCommitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "commit [OPERATION]...",
 		Short: "Write several keys atomically",
 		Long: "Write several keys at one timestamp. Each OPERATION is " + commitOperations + `.
+An add changes a decimal int64 as increment does, and fails the commit if the value is no such number or would overflow.
 A check requires that TIMESTAMP is the key's current version; 0 means that it is absent. If one fails, nothing is written.
-Put -- before the operations if a key or value starts with a dash.
+Put -- before the operations if a key, value or delta starts with a dash.
 ` + writeHelp,
 		Example: `  tidemark commit put shipment/42 truck-9 delete truck/7/42 put truck/9/42 loaded
   tidemark commit check booking/7 0 put booking/7 confirmed put customer/3/booking/7 confirmed
+  tidemark commit -- put shipment/42 delivered add total/open -1 add total/delivered 1
   tidemark commit --file transaction.json`,
 		Args: cobra.ArbitraryArgs,
 	}
@@ -67,7 +69,7 @@ func (f *writeFlags) buildCommit(
 		return nil, err
 	}
 	for i, write := range request.Writes {
-		if !write.IsDelete {
+		if !write.IsDelete && !write.IsAddition {
 			request.Writes[i].TTL = cmp.Or(write.TTL, ttl)
 		}
 	}
@@ -109,7 +111,7 @@ func (f *writeFlags) readCommit(command *cobra.Command, arguments []string, path
 }
 
 func parseOperations(arguments []string, encoding byteEncoding) (request router.CommitRequest, err error) {
-	operandCounts := map[string]int{"put": 2, "delete": 1, "check": 2}
+	operandCounts := map[string]int{"put": 2, "delete": 1, "add": 2, "check": 2}
 	for len(arguments) > 0 {
 		name, operands := arguments[0], arguments[1:]
 		if operandCounts[name] == 0 || len(operands) < operandCounts[name] {
@@ -129,6 +131,12 @@ func parseOperations(arguments []string, encoding byteEncoding) (request router.
 			request.Writes = append(request.Writes, router.CommitWrite{Key: key, Value: value})
 		case "delete":
 			request.Writes = append(request.Writes, router.CommitWrite{Key: key, IsDelete: true})
+		case "add":
+			delta, err := strconv.ParseInt(operands[1], 10, 64)
+			if err != nil {
+				return request, newUsageError("the delta of key %.64q is %.64q, expected a decimal int64", operands[0], operands[1])
+			}
+			request.Writes = append(request.Writes, router.CommitWrite{Key: key, IsAddition: true, Delta: delta})
 		case "check":
 			var version timestampValue
 			if err := version.Set(operands[1]); err != nil {

@@ -1607,15 +1607,19 @@ func (x *Check) GetIfTimestamp() int64 {
 	return 0
 }
 
-// CommitWrite is a put or delete in a commit.
+// CommitWrite is a put, a delete or an addition in a commit.
 type CommitWrite struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Key       []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Value     []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	IsDeleted bool                   `protobuf:"varint,3,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
 	// As in PutRequest. Releases before 0.7 ignore expires_at.
-	Ttl           *durationpb.Duration `protobuf:"bytes,4,opt,name=ttl,proto3" json:"ttl,omitempty"`
-	ExpiresAt     int64                `protobuf:"varint,5,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	Ttl       *durationpb.Duration `protobuf:"bytes,4,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	ExpiresAt int64                `protobuf:"varint,5,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// Makes the write an addition to a decimal int64, as in IncrementRequest. Only key may be set besides.
+	// Releases before 0.7 ignore delta, and put an empty value. If a call can reach one, also set is_deleted and the value "delta":
+	// they then refuse the commit, and later releases ignore both.
+	Delta         *int64 `protobuf:"varint,6,opt,name=delta,proto3,oneof" json:"delta,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1681,6 +1685,13 @@ func (x *CommitWrite) GetTtl() *durationpb.Duration {
 func (x *CommitWrite) GetExpiresAt() int64 {
 	if x != nil {
 		return x.ExpiresAt
+	}
+	return 0
+}
+
+func (x *CommitWrite) GetDelta() int64 {
+	if x != nil && x.Delta != nil {
+		return *x.Delta
 	}
 	return 0
 }
@@ -2930,7 +2941,7 @@ const file_tidemark_v1_kv_proto_rawDesc = "" +
 	"\aresults\x18\x01 \x03(\v2\x18.tidemark.v1.WriteResultR\aresults\"<\n" +
 	"\x05Check\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
-	"\fif_timestamp\x18\x02 \x01(\x03R\vifTimestamp\"\xa0\x01\n" +
+	"\fif_timestamp\x18\x02 \x01(\x03R\vifTimestamp\"\xc5\x01\n" +
 	"\vCommitWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1d\n" +
@@ -2938,7 +2949,9 @@ const file_tidemark_v1_kv_proto_rawDesc = "" +
 	"is_deleted\x18\x03 \x01(\bR\tisDeleted\x12+\n" +
 	"\x03ttl\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12\x1d\n" +
 	"\n" +
-	"expires_at\x18\x05 \x01(\x03R\texpiresAt\"J\n" +
+	"expires_at\x18\x05 \x01(\x03R\texpiresAt\x12\x19\n" +
+	"\x05delta\x18\x06 \x01(\x03H\x00R\x05delta\x88\x01\x01B\b\n" +
+	"\x06_delta\"J\n" +
 	"\bInterval\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -3193,6 +3206,7 @@ func file_tidemark_v1_kv_proto_init() {
 		(*Mutation_Put)(nil),
 		(*Mutation_Delete)(nil),
 	}
+	file_tidemark_v1_kv_proto_msgTypes[22].OneofWrappers = []any{}
 	file_tidemark_v1_kv_proto_msgTypes[31].OneofWrappers = []any{
 		(*Call_Get)(nil),
 		(*Call_GetEach)(nil),

@@ -6,6 +6,7 @@ from ._errors import ConditionFailedError, OutcomeUnknownError, TidemarkError
 from ._transaction import AsyncTransaction
 from ._types import (
     TLS,
+    Add,
     AggregateOptions,
     AggregateResult,
     ClientOptions,
@@ -34,6 +35,7 @@ from ._watch import Change, WatchBatch, WatchOptions
 
 __all__ = [
     "TLS",
+    "Add",
     "AggregateOptions",
     "AggregateResult",
     "AsyncClient",

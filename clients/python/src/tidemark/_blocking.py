@@ -98,6 +98,10 @@ class Transaction:
         """Removes a key when the transaction commits."""
         self._transaction.delete(key)
 
+    def add(self, key: Data, delta: int) -> None:
+        """Adds to a decimal int64 when the transaction commits. It conflicts only if the function also reads key."""
+        self._transaction.add(key, delta)
+
     def get(self, key: Data) -> Item | None:
         """Reads one key. Returns None if it is absent."""
         return _run_coroutine(self._transaction.get(key))

@@ -9,10 +9,10 @@ from . import _holds
 from ._call import Call
 from ._errors import TidemarkError
 from ._messages import (
-    MAX_INT64,
     MAX_KEY_BYTES,
     ReadPlan,
     check_boolean,
+    check_delta,
     check_integer,
     check_timeout,
     create_argument_error,
@@ -31,6 +31,7 @@ from ._reservation import Reservation
 from ._router import Router
 from ._transaction import AsyncTransaction, TransactionHistory
 from ._types import (
+    Add,
     AggregateOptions,
     AggregateResult,
     ClientOptions,
@@ -189,13 +190,13 @@ class AsyncOperations:
 
     async def increment(self, key: Data, delta: int = 1, **options: Unpack[WriteOptions]) -> IncrementResult:
         """Adds delta to a value that is a decimal int64. An absent key counts as 0."""
-        key, delta = encode_key(key), check_integer("delta", delta, minimum=-MAX_INT64 - 1)
+        key, delta = encode_key(key), check_delta(delta)
         increment = kv_pb2.IncrementRequest(key=key, delta=delta, options=encode_write_options(options))
         request = kv_pb2.Call(increment=increment)
         reply = await self._run_write([key], request, request.increment.options, options)
         return IncrementResult(reply.increment.value, self._observe_commit(reply.increment.timestamp))
 
-    async def commit(self, writes: Sequence[Put | Delete], **options: Unpack[CommitOptions]) -> int:
+    async def commit(self, writes: Sequence[Put | Delete | Add], **options: Unpack[CommitOptions]) -> int:
         """Applies writes atomically, and returns their timestamp. A conflict raises ConditionFailedError."""
         request = kv_pb2.Call(commit=encode_commit(writes, dict(options)))
         keys = [write.key for write in request.commit.writes]

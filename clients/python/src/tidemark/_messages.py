@@ -11,7 +11,7 @@ from typing import Any
 from google.protobuf.duration_pb2 import Duration
 
 from ._errors import TidemarkError
-from ._types import Delete, GetResult, Item, Put, ReadResult, ServedBy
+from ._types import Add, Delete, GetResult, Item, Put, ReadResult, ServedBy
 from .v1 import kv_pb2
 
 MAX_KEY_BYTES = 4 << 10
@@ -180,6 +180,10 @@ def encode_put(key: object, value: object, options: Mapping[str, object]) -> kv_
     )
 
 
+def check_delta(delta: object) -> int:
+    return check_integer("delta", delta, minimum=-MAX_INT64 - 1)
+
+
 def encode_delete_range(options: Mapping[str, object]) -> kv_pb2.DeleteRangeRequest:
     """Refuses an empty bound, which would widen the interval."""
     request = kv_pb2.DeleteRangeRequest()
@@ -211,13 +215,17 @@ def encode_commit(writes: object, options: dict[str, object]) -> kv_pb2.KVCommit
     versions = list(checks.items())
     for write in check_list("writes", writes):
         option_names = {"if_timestamp", *_EXPIRY_NAMES} if isinstance(write, Put) else {"if_timestamp"}
-        if not isinstance(write, Put | Delete) or not write.options.keys() <= option_names:
+        if not isinstance(write, Put | Delete | Add) or not write.options.keys() <= option_names:
             raise create_argument_error(
-                "a write", write, "a Put or Delete with only if_timestamp, or a Put with ttl or expires_at"
+                "a write", write, "a Put, Delete or Add with only if_timestamp, or a Put with ttl or expires_at"
             )
         if isinstance(write, Put):
             value = encode_data("value", write.value)
             request.writes.add(key=encode_key(write.key), value=value, **_encode_expiry(write.options))
+        elif isinstance(write, Add):
+            # is_deleted and this value make a node that does not know delta refuse the commit.
+            delta = check_delta(write.delta)
+            request.writes.add(key=encode_key(write.key), delta=delta, is_deleted=True, value=b"delta")
         else:
             request.writes.add(key=encode_key(write.key), is_deleted=True)
         if "if_timestamp" in write.options:

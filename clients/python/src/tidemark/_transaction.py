@@ -1,6 +1,7 @@
 """One run of the function of transact: a snapshot, the writes so far, and the reads that its commit validates."""
 
 import asyncio
+import re
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 from time import monotonic
@@ -10,6 +11,8 @@ from ._errors import ConditionFailedError, TidemarkError
 from ._freshness import Freshness, SnapshotRead
 from ._generation import RunGeneration
 from ._messages import (
+    MAX_INT64,
+    check_delta,
     contains_key,
     create_argument_error,
     encode_commit,
@@ -20,6 +23,7 @@ from ._messages import (
 )
 from ._reservation import MIN_RESERVING_CONFLICTS, Reservation
 from ._types import (
+    Add,
     CommitOptions,
     Data,
     Delete,
@@ -35,7 +39,22 @@ from ._types import (
 if TYPE_CHECKING:
     from ._client import AsyncOperations
 
+_MAX_INTEGER_BYTES = 20
 _ReadFunction = Callable[[ReadOptions], Awaitable[ReadResult]]
+
+
+def _add_to_value(key: bytes, value: bytes, delta: int) -> bytes:
+    """Raises the error of a commit that adds delta to value."""
+    number = int(value) if len(value) <= _MAX_INTEGER_BYTES and re.fullmatch(rb"[+-]?[0-9]+", value) else None
+    if number is None or not all(-MAX_INT64 - 1 <= each <= MAX_INT64 for each in (number, number + delta)):
+        message = f"the value of key {key!r} is not a decimal 64-bit integer, or adding delta {delta} overflows it"
+        raise ConditionFailedError("condition_failed", message, key=key)
+    return b"%d" % (number + delta)
+
+
+def _apply_delta(key: bytes, stored: Item | None, delta: int) -> Item:
+    value, expires_at = (stored.value, stored.expires_at) if stored else (b"0", 0)
+    return Item(key, _add_to_value(key, value, delta), 0, expires_at)
 
 
 @dataclass(slots=True)
@@ -79,6 +98,8 @@ class AsyncTransaction:
         self._snapshot_lock = asyncio.Lock()
         self._read_timestamp = 0
         self._writes: dict[bytes, bytes | None] = {}
+        self._deltas: dict[bytes, int] = {}
+        """The additions to the keys that are not in _writes."""
         self._put_options: dict[bytes, PutOptions] = {}
         self._read_keys: set[bytes] = set()
         self._read_intervals: dict[object, Interval] = {}
@@ -101,6 +122,17 @@ class AsyncTransaction:
         """Removes a key when the transaction commits."""
         self._add_write(key, None)
 
+    def add(self, key: Data, delta: int) -> None:
+        """Adds to a decimal int64 when the transaction commits. It conflicts only if the function also reads key."""
+        self._require_running()
+        key, delta = encode_key(key), check_delta(delta)
+        if key not in self._writes:
+            self._deltas[key] = int(_add_to_value(key, b"%d" % self._deltas.get(key, 0), delta))
+        elif (value := self._writes[key]) is None:
+            self.put(key, b"%d" % delta)
+        else:
+            self._writes[key] = _add_to_value(key, value, delta)
+
     async def get(self, key: Data) -> Item | None:
         """Reads one key. Returns None if it is absent."""
         return next(iter(await self.get_many([key])), None)
@@ -109,6 +141,7 @@ class AsyncTransaction:
         """Returns those of keys that exist, in request order."""
         encoded_keys = encode_keys(keys)
         found = {key: Item(key, value, 0) for key in encoded_keys if (value := self._writes.get(key)) is not None}
+        deltas = {key: self._deltas[key] for key in encoded_keys if key in self._deltas}
         if stored_keys := [key for key in encoded_keys if key not in self._writes]:
             operations, record = self._history.operations, SnapshotRead(stored_keys, generation=self._generation)
             result = await self._read_snapshot(record, lambda options: operations.get_many(stored_keys, **options))
@@ -116,6 +149,7 @@ class AsyncTransaction:
             for item in result.items:
                 found[item.key] = item
                 self._record_expiry(item)
+        found.update({key: _apply_delta(key, found.get(key), delta) for key, delta in deltas.items()})
         return [found[key] for key in encoded_keys if key in found]
 
     async def scan(self, **options: Unpack[TransactionScanOptions]) -> AsyncIterator[Item]:
@@ -132,6 +166,7 @@ class AsyncTransaction:
             for key, value in self._writes.items()
             if contains_key(bounds, key)
         }
+        deltas = {key: delta for key, delta in self._deltas.items() if contains_key(bounds, key)}
         cursor, record = "", SnapshotRead(interval=bounds, generation=self._generation)
 
         async def read_page(options: ReadOptions) -> ReadResult:
@@ -142,8 +177,9 @@ class AsyncTransaction:
             cursor, last_key = page.cursor, page.items[-1].key if page.items else b""
             items: dict[bytes, Item | None] = {item.key: item for item in page.items}
             items.update((key, writes.pop(key)) for key in list(writes) if not cursor or key <= last_key)
-            for key in sorted(items):
-                if item := items[key]:
+            page_deltas = {key: deltas.pop(key) for key in list(deltas) if not cursor or key <= last_key}
+            for key in sorted(items | page_deltas):
+                if item := _apply_delta(key, items.get(key), page_deltas[key]) if key in page_deltas else items[key]:
                     self._read_intervals[scan_id] = Interval(start=prefix or start, end=key + b"\0")
                     if self._record_expiry(item):
                         self._expired_scans.add(scan_id)
@@ -164,10 +200,22 @@ class AsyncTransaction:
         self._has_expiring_row |= run_duration < lifetime <= 2 * run_duration and item.timestamp <= previous
         return 0 < lifetime <= run_duration
 
-    def _add_write(self, key: Data, value: bytes | None) -> None:
+    def _require_running(self) -> None:
         if self._is_finished:
             raise create_argument_error("the transaction", "finished", "a write before its function returns")
+
+    def _add_write(self, key: Data, value: bytes | None) -> None:
+        self._require_running()
         self._writes[encode_key(key)] = value
+        self._deltas.pop(encode_key(key), None)
+
+    def _is_refused_addition(self, error: ConditionFailedError) -> bool:
+        """A repeat would fail again. In a conflict, the key was read, and its version is later or zero."""
+        if (key := error.key) not in self._deltas:
+            return False
+        intervals = (encode_interval(dict(interval)) for interval in self._read_intervals.values())
+        is_read = key in self._read_keys or any(contains_key(interval, key) for interval in intervals)
+        return not is_read or 0 < error.timestamp <= self._read_timestamp
 
     def _build_write(self, key: bytes) -> Put | Delete:
         if (value := self._writes[key]) is None:
@@ -218,9 +266,10 @@ class AsyncTransaction:
     async def _try_commit(self) -> int | None:
         """Returns None after a conflict or a stale snapshot."""
         self._is_finished, history = True, self._history
-        if not self._writes or self._generation.error:
+        if not (self._writes or self._deltas) or self._generation.error:
             return await self._confirm_snapshot()
-        writes = [self._build_write(key) for key in self._writes]
+        writes: list[Put | Delete | Add] = [self._build_write(key) for key in self._writes]
+        writes += [Add(key, delta) for key, delta in self._deltas.items()]
         options = CommitOptions(
             read_timestamp=self._read_timestamp,
             read_keys=list(self._read_keys),
@@ -240,11 +289,13 @@ class AsyncTransaction:
             if options["conflict_count"] < MIN_RESERVING_CONFLICTS:
                 return await history.operations.commit(writes, **options)
             history.has_reserved = True
-            renewal = encode_commit([Delete(key) for key in self._writes], {**options, "skip_request_id": True})
+            renewal = encode_commit([Delete(write.key) for write in writes], {**options, "skip_request_id": True})
             with history.reservation.start_renewal(renewal) as conflict_count:
                 options["conflict_count"] = conflict_count
                 return await history.operations.commit(writes, **options)
         except ConditionFailedError as conflict:
+            if self._is_refused_addition(conflict):
+                raise
             history.conflict_count += 1
             history.first_read_timestamp = history.first_read_timestamp or self._read_timestamp
             history.min_timestamp = max(self._read_timestamp, conflict.timestamp)

@@ -138,6 +138,13 @@ class Delete:
         self.key, self.options = key, options
 
 
+class Add:
+    """An addition to a decimal int64 in commit. An absent key counts as 0. Its only option is if_timestamp."""
+
+    def __init__(self, key: Data, delta: int, **options: Unpack[WriteOptions]) -> None:
+        self.key, self.delta, self.options = key, delta, options
+
+
 @dataclass(slots=True)
 class Item:
     key: bytes

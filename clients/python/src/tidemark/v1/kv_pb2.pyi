@@ -263,18 +263,20 @@ class Check(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., if_timestamp: _Optional[int] = ...) -> None: ...
 
 class CommitWrite(_message.Message):
-    __slots__ = ("key", "value", "is_deleted", "ttl", "expires_at")
+    __slots__ = ("key", "value", "is_deleted", "ttl", "expires_at", "delta")
     KEY_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
     IS_DELETED_FIELD_NUMBER: _ClassVar[int]
     TTL_FIELD_NUMBER: _ClassVar[int]
     EXPIRES_AT_FIELD_NUMBER: _ClassVar[int]
+    DELTA_FIELD_NUMBER: _ClassVar[int]
     key: bytes
     value: bytes
     is_deleted: bool
     ttl: _duration_pb2.Duration
     expires_at: int
-    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., is_deleted: bool = ..., ttl: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., expires_at: _Optional[int] = ...) -> None: ...
+    delta: int
+    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., is_deleted: bool = ..., ttl: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., expires_at: _Optional[int] = ..., delta: _Optional[int] = ...) -> None: ...
 
 class Interval(_message.Message):
     __slots__ = ("prefix", "start", "end")

@@ -168,6 +168,7 @@ export interface CommitWrite {
   isDeleted: boolean;
   ttl?: Duration | undefined;
   expiresAt: bigint;
+  delta?: bigint | undefined;
 }
 
 export interface Interval {
@@ -1964,7 +1965,14 @@ export const Check: MessageFns<Check> = {
 };
 
 function createBaseCommitWrite(): CommitWrite {
-  return { key: Buffer.alloc(0), value: Buffer.alloc(0), isDeleted: false, ttl: undefined, expiresAt: 0n };
+  return {
+    key: Buffer.alloc(0),
+    value: Buffer.alloc(0),
+    isDeleted: false,
+    ttl: undefined,
+    expiresAt: 0n,
+    delta: undefined,
+  };
 }
 
 export const CommitWrite: MessageFns<CommitWrite> = {
@@ -1986,6 +1994,12 @@ export const CommitWrite: MessageFns<CommitWrite> = {
         throw new globalThis.Error("value provided for field message.expiresAt of type int64 too large");
       }
       writer.uint32(40).int64(message.expiresAt);
+    }
+    if (message.delta !== undefined) {
+      if (BigInt.asIntN(64, message.delta) !== message.delta) {
+        throw new globalThis.Error("value provided for field message.delta of type int64 too large");
+      }
+      writer.uint32(48).int64(message.delta);
     }
     return writer;
   },
@@ -2041,6 +2055,14 @@ export const CommitWrite: MessageFns<CommitWrite> = {
             }
 
             message.expiresAt = reader.int64() as bigint;
+            continue;
+          }
+          case 6: {
+            if (tag !== 48) {
+              break;
+            }
+
+            message.delta = reader.int64() as bigint;
             continue;
           }
         }
