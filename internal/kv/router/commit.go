@@ -75,8 +75,12 @@ func (c *commitCall) runCommit(request *CommitRequest) (_ Timestamp, err *Error)
 	}
 	defer c.client.memory.Release(c.sizeBytes)
 	c.key, c.isBulk = c.header.Key, c.client.isBulkCaller(c.ctx, nil) || c.client.gateway != nil && c.sizeBytes > minBulkBytes
-	c.chooseClass(c.client.commits.writers.addWriter(c.whole.Writes, 1))
-	defer c.client.commits.writers.addWriter(c.whole.Writes, -1)
+	sharing := meta.SharingNone
+	if c.client.isVersionActive(clusterversion.SharedWriteLocks) {
+		sharing = transaction.ChooseSharing(&c.header)
+	}
+	c.chooseClass(c.client.commits.writers.addWriter(&c.whole, sharing, 1))
+	defer c.client.commits.writers.addWriter(&c.whole, sharing, -1)
 	// A renewal writes nothing, so it has no order among the writes of its keys.
 	isRenewal := meta.IsRenewal(&c.header, request.ConflictCount)
 	if !isRenewal {
@@ -91,9 +95,7 @@ func (c *commitCall) runCommit(request *CommitRequest) (_ Timestamp, err *Error)
 	c.header.PreviousCommit = max(c.header.PreviousCommit, c.client.getEarlierCommitBound())
 	conflictCount := uint8(min(request.ConflictCount, math.MaxUint8))
 	c.coordinator = transaction.NewCoordinator(&c.whole, c.header, request.FirstReadTimestamp, conflictCount)
-	if c.client.isVersionActive(clusterversion.SharedWriteLocks) {
-		c.coordinator.EnableLockSharing()
-	}
+	c.coordinator.SetSharing(sharing)
 	timestamp, err := c.runAttempts(parts)
 	c.client.memory.Release(c.partitionBytes)
 	if !isRenewal {

@@ -30,12 +30,15 @@ type writerCounts struct {
 	buckets    *[2][writerBucketCount]atomic.Int32
 }
 
-// addWriter changes the count of each key by change, and reports whether one is hot.
-func (w *writerCounts) addWriter(writes []meta.Mutation, change int32) (isHot bool) {
+// addWriter changes the count of each key that whole locks exclusively by change, and reports whether one is hot.
+func (w *writerCounts) addWriter(whole *meta.Transaction, sharing meta.LockSharing, change int32) (isHot bool) {
 	w.createOnce.Do(func() { w.seed, w.buckets = maphash.MakeSeed(), new([2][writerBucketCount]atomic.Int32) })
-	for i := range min(len(writes), maxCountedKeyCount) {
+	for i := range min(len(whole.Writes), maxCountedKeyCount) {
+		if transaction.SharesKey(whole, &whole.Writes[i], sharing) {
+			continue
+		}
 		// With one bucket per key, one in writerBucketCount other keys would pass for each hot one.
-		hash := maphash.Bytes(w.seed, writes[i].Key)
+		hash := maphash.Bytes(w.seed, whole.Writes[i].Key)
 		count := min(w.buckets[0][hash%writerBucketCount].Add(change), w.buckets[1][hash>>32%writerBucketCount].Add(change))
 		isHot = isHot || count >= minHotWriterCount
 	}

@@ -22,16 +22,19 @@ type sharingPart struct {
 	stampedThrough hlc.Timestamp
 }
 
-// EnableLockSharing precedes the first attempt. It needs clusterversion.SharedWriteLocks.
-func (c *Coordinator) EnableLockSharing() {
-	switch header := &c.header; {
+// ChooseSharing returns what the attempts of a call with header may share in a cluster with clusterversion.SharedWriteLocks.
+func ChooseSharing(header *meta.Write) meta.LockSharing {
+	switch {
 	case header.MaxTimestamp != 0 && header.MaxTimestamp.Sub(header.MinTimestamp) < minSharingInterval:
+		return meta.SharingNone
 	case header.HasRequestID():
-		c.sharing = meta.SharingAdditions // Another call can acknowledge this one's commit, and would not know which parts to confirm.
-	default:
-		c.sharing = meta.SharingAllWrites
+		return meta.SharingAdditions // Another call can acknowledge this one's commit, and would not know which parts to confirm.
 	}
+	return meta.SharingAllWrites
 }
+
+// SetSharing precedes the first attempt, and takes the result of ChooseSharing.
+func (c *Coordinator) SetSharing(sharing meta.LockSharing) { c.sharing = sharing }
 
 // trackSharingParts follows the creation of an attempt's requests. It keeps the parts of earlier attempts if one may have committed.
 func (c *Coordinator) trackSharingParts() {

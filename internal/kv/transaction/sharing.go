@@ -1,6 +1,7 @@
 package transaction
 
 import (
+	"bytes"
 	"slices"
 	"sort"
 
@@ -65,6 +66,19 @@ func chooseMode(kind meta.StepKind, write *meta.Mutation, sharing meta.LockShari
 		return modePut
 	}
 	return modeExclusive
+}
+
+// SharesKey reports whether the part of whole that has write asks for a shared lock of its key.
+func SharesKey(whole *meta.Transaction, write *meta.Mutation, sharing meta.LockSharing) bool {
+	if sharing == meta.SharingNone || whole.IsInsertion() || chooseMode(meta.StepPrepare, write, sharing) == modeExclusive {
+		return false
+	}
+	for key := range whole.VisitValidatedKeys {
+		if bytes.Equal(key, write.Key) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(whole.ReadSpans, func(span meta.Span) bool { return span.ContainsKey(write.Key) })
 }
 
 func searchKey(keys []string, key []byte) (index int, isFound bool) {

@@ -43,6 +43,9 @@ func TestOnlyBlindWritesOfOneModeShareAKey(t *testing.T) {
 	for i, holder := range requests {
 		var table LockTable[struct{}]
 		table.AddLock(createLock(i))
+		if part := &holder.part; len(part.Writes) > 0 && SharesKey(part, &part.Writes[0], holder.sharing) != (holder.group != "") {
+			t.Errorf("SharesKey of %q is %t, expected the opposite", holder.name, holder.group == "")
+		}
 		for j, request := range requests {
 			hasConflict := len(slices.Collect(table.VisitConflicts(createLock(j), hlc.MaxTimestamp))) > 0
 			if expected := request.group == "" || request.group != holder.group; hasConflict != expected {

@@ -71,7 +71,7 @@ func (s *simulation) newTransactor(whole *meta.Transaction, header meta.Write, p
 
 func (t *transactor) createCoordinator(priority hlc.Timestamp, conflictCount uint8) {
 	if t.coordinator = transaction.NewCoordinator(t.whole, t.header, priority, conflictCount); t.simulation.parameters.hasHotKeys {
-		t.coordinator.EnableLockSharing()
+		t.coordinator.SetSharing(transaction.ChooseSharing(&t.header))
 	}
 }
 
