@@ -77,6 +77,11 @@ func (c transactionCluster) checkCommands(t *testing.T) {
 	file := fmt.Sprintf(`{"checks": [{"key": "a/cli", "if_timestamp": %q}], "writes": [{"key": "z/cli", "is_deleted": true}]}`, strings.TrimSpace(version))
 	cli.withStdin(file).requireSuccess("commit", "--file", "-")
 	requireContains(t, cli.requireSuccess("increment", "--json", "z/cli"), `"value": "1"`)
+	cli.requireFailure(exitUsage, "decimal int64", "commit", "add", "z/cli", "1.5")
+	cli.requireFailure(exitConditionFailed, `"a/cli"`, "commit", "add", "z/cli", "100", "add", "a/cli", "1")
+	cli.requireSuccess("commit", "--ttl", "1h", "--", "add", "z/cli", "-5", "put", "a/cli", "text")
+	cli.withStdin(`{"writes": [{"key": "z/cli", "delta": 10}]}`).requireSuccess("commit", "--file", "-")
+	requireContains(t, cli.requireSuccess("increment", "--json", "z/cli"), `"value": "7"`)
 }
 
 func (c transactionCluster) checkHTTP(t *testing.T) {

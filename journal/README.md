@@ -160,6 +160,7 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 - [Kubernetes](kubernetes.md)
 - [The manual's structure](manual.md)
 - [The transaction protocol](transactions.md)
+- [Shared locks for blind puts and additions](shared-write-locks.md)
 - [Inquiries that cannot sustain an overload](bounded-inquiries.md)
 - [Transactions in the router and the clients](transaction-clients.md)
 - [Holds as leases](hold-leases.md)

@@ -46,6 +46,9 @@ func TestOnlyBlindWritesOfOneModeShareAKey(t *testing.T) {
 		if part := &holder.part; len(part.Writes) > 0 && SharesKey(part, &part.Writes[0], holder.sharing) != (holder.group != "") {
 			t.Errorf("SharesKey of %q is %t, expected the opposite", holder.name, holder.group == "")
 		}
+		if expected := holder.group != "puts" && holder.group != "immediate"; createLock(i).DependsOnWrite(&meta.Write{Key: key}) != expected {
+			t.Errorf("the validation of %q waits for a write in flight: %t, expected %t", holder.name, !expected, expected)
+		}
 		for j, request := range requests {
 			hasConflict := len(slices.Collect(table.VisitConflicts(createLock(j), hlc.MaxTimestamp))) > 0
 			if expected := request.group == "" || request.group != holder.group; hasConflict != expected {

@@ -102,8 +102,10 @@ func TestBlindWritesOfOneKeyDoNotWaitForEachOther(t *testing.T) {
 // Two leaseholders give their parts the same min_timestamp, and the shared key's part has none.
 func TestPartsThatShareAKeyCommitAtDifferentTimestamps(t *testing.T) {
 	t.Parallel()
+	p := newHotKeyParameters()
+	p.node.Store.MaxRequestedLead = time.Second
 	for _, hasEqualResidues := range []bool{false, true} {
-		runScenario(t, newHotKeyParameters(), func(s *scenario) {
+		runScenario(t, p, func(s *scenario) {
 			s.spreadLeases()
 			minTimestamp := s.readClusterTime().Add(100 * time.Millisecond)
 			clients := []*transactor{s.newHotTransactor(s.makeMutation(firstKey), secondKey), s.newHotTransactor(s.makeMutation(firstKey), thirdKey)}

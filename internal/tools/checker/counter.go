@@ -23,6 +23,8 @@ type Counter struct {
 
 	mutex        sync.Mutex
 	acknowledged []Increment
+	// additions has the timestamps of the acknowledged commits that have added one.
+	additions    []hlc.Timestamp
 	unknownCount int
 }
 
@@ -38,11 +40,22 @@ func (c *Counter) RecordIncrement(code meta.Code, increment Increment) {
 	}
 }
 
+// RecordAddition is RecordIncrement for a commit that adds one, and returns only its timestamp.
+func (c *Counter) RecordAddition(code meta.Code, timestamp hlc.Timestamp) {
+	if code != "" {
+		c.RecordIncrement(code, Increment{})
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.additions = append(c.additions, timestamp)
+}
+
 // CheckCounter checks the history of counter. finalRows answers a strong read that follows all its increments.
 func (r *Recorder) CheckCounter(counter *Counter, finalRows []Row) {
 	counter.mutex.Lock()
 	defer counter.mutex.Unlock()
-	r.result.CheckedWriteCount += len(counter.acknowledged) + counter.unknownCount
+	r.result.CheckedWriteCount += len(counter.acknowledged) + len(counter.additions) + counter.unknownCount
 	if violation := counter.findViolationLocked(finalRows); violation != nil {
 		violation.Key = string(counter.Key)
 		r.result.addViolation(*violation)
@@ -65,13 +78,20 @@ func (c *Counter) findViolationLocked(finalRows []Row) *Violation {
 			lastInvoked = next
 		}
 	}
+	slices.Sort(c.additions)
+	for i := 1; i < len(c.additions); i++ {
+		if c.additions[i-1] == c.additions[i] {
+			return newViolation(SharedTimestamp, "two commits add to the counter at %d", c.additions[i])
+		}
+	}
 	finalText := "0"
 	if len(finalRows) > 0 {
 		finalText = string(finalRows[0].Value)
 	}
-	maxValue := int64(len(c.acknowledged) + c.unknownCount)
-	if final, err := strconv.ParseInt(finalText, 10, 64); err != nil || final < previous.Value || final > maxValue {
-		return newViolation(WrongSum, "the final value is %.64q, expected %d to %d", finalText, previous.Value, maxValue)
+	acknowledgedCount := len(c.acknowledged) + len(c.additions)
+	minValue, maxValue := max(previous.Value, int64(acknowledgedCount)), int64(acknowledgedCount+c.unknownCount)
+	if final, err := strconv.ParseInt(finalText, 10, 64); err != nil || final < minValue || final > maxValue {
+		return newViolation(WrongSum, "the final value is %.64q, expected %d to %d", finalText, minValue, maxValue)
 	}
 	return nil
 }

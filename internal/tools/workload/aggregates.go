@@ -37,8 +37,8 @@ func (s Spec) validateAggregate(path string, read *ReadSpec) error {
 	if read.Operation != OperationAggregate && read.AggregateSpec != (AggregateSpec{}) {
 		return fmt.Errorf("%sgroup_segments, separator and values apply to the operation aggregate, not %s", path, read.Operation)
 	}
-	if read.ReadsValues && !slices.ContainsFunc(s.Writes, func(write WriteSpec) bool { return write.Operation == OperationIncrement }) {
-		return errors.New(path + "values reads the counters of the operation increment, which writes lacks")
+	if read.ReadsValues && !slices.ContainsFunc(s.Writes, func(write WriteSpec) bool { return write.Operation.writesCounters() }) {
+		return errors.New(path + "values reads the counters of the operation increment or addition, which writes lacks")
 	}
 	if requestErr := read.getGrouping().Validate(); requestErr != nil {
 		return errors.New(path + requestErr.Message)

@@ -15,7 +15,7 @@ import (
 
 const maxCounterCount = 10_000
 
-// newCounters returns the keys of the run's increments. They name its writer, so each starts absent.
+// newCounters returns the keys of the run's increments and additions. They name its writer, so each starts absent.
 func (r *run) newCounters() []checker.Counter {
 	count := 0
 	for _, write := range r.spec.Writes {
@@ -40,6 +40,29 @@ func (l *lane) startIncrement(component int, times requestTimes) {
 		counter.RecordIncrement(outcome.code, checker.Increment{
 			Interval: l.run.getInterval(times.invoked, outcome.returned), Value: result.Value, Timestamp: result.Timestamp,
 		})
+		l.finishRequest(l.run.sinks.lockSink(), outcome)
+	}()
+}
+
+func (l *lane) startAddition(component int, times requestTimes) {
+	spec := &l.run.spec.Writes[component]
+	l.keys, _ = l.run.writeMix.samplers[component].drawKeys(l.keys, l.random, times.scheduled)
+	indexes := make([]int, len(l.keys))
+	for i, key := range l.keys {
+		indexes[i] = int(key) % spec.CounterCount
+	}
+	slices.Sort(indexes)
+	indexes = slices.Compact(indexes)
+	var request client.CommitRequest
+	for _, index := range indexes {
+		request.Writes = append(request.Writes, client.CommitWrite{Key: l.run.counters[index].Key, IsAddition: true, Delta: 1})
+	}
+	go func() {
+		timestamp, err := l.region.Driver.(transactionDriver).sendCommit(&request)
+		outcome := requestOutcome{name: spec.Name, times: times, returned: l.run.getElapsed(), code: getErrorCode(err, meta.CodeOutcomeUnknown)}
+		for _, index := range indexes {
+			l.run.counters[index].RecordAddition(outcome.code, timestamp)
+		}
 		l.finishRequest(l.run.sinks.lockSink(), outcome)
 	}()
 }

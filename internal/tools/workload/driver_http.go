@@ -60,6 +60,7 @@ type httpWrite struct {
 	Key         string         `json:"key"`
 	Value       string         `json:"value,omitempty"`
 	TTL         string         `json:"ttl,omitempty"`
+	Delta       int64          `json:"delta,omitempty"`
 	IfTimestamp *hlc.Timestamp `json:"if_timestamp,string,omitempty"`
 }
 

@@ -121,7 +121,11 @@ func (s *memoryStore) sendCommit(request *client.CommitRequest) (hlc.Timestamp, 
 	}
 	isAnswerLost := s.writeCount%2 == 0
 	for i, write := range request.Writes {
-		if i == 0 || !isAnswerLost || !s.truncatesUnknownCommits {
+		if write.IsAddition {
+			write.Value = strconv.AppendInt(nil, int64(len(s.versions[string(write.Key)])+1), 10)
+		}
+		isDropped := write.IsAddition && s.dropEvery != 0 && s.writeCount%s.dropEvery != 0
+		if !isDropped && (i == 0 || !isAnswerLost || !s.truncatesUnknownCommits) {
 			s.versions[string(write.Key)] = append(s.versions[string(write.Key)], storedVersion{s.last, bytes.Clone(write.Value), write.TTL})
 		}
 	}

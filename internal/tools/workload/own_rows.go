@@ -37,7 +37,7 @@ func (c *Connection) CheckRowsOfRun(ctx context.Context, config Config) error {
 	sets := map[*keySet]bool{}
 	for _, write := range config.Spec.Writes {
 		switch scope := write.Popularity.Scope; {
-		case write.Operation == OperationIncrement: // Counters have a prefix of their own.
+		case write.Operation.writesCounters(): // Counters have a prefix of their own.
 		case scope == ScopeNew:
 			sets[space.newKeys] = true
 		case scope == ScopeWritten && !write.IsConsecutive: // Consecutive keys can extend beyond their scope.

@@ -149,7 +149,7 @@ func newRun(config Config) (*run, error) {
 		errs = append(errs, r.readMix.addComponent(&r.spec.Reads[i].RequestSpec, r.space, config.Generator))
 	}
 	for i := range r.spec.Writes {
-		if operation := r.spec.Writes[i].Operation; !hasTransactions && (operation.isCommit() || operation == OperationIncrement) {
+		if operation := r.spec.Writes[i].Operation; !hasTransactions && (operation.isCommit() || operation.writesCounters()) {
 			errs = append(errs, fmt.Errorf("the target does not support the operation %s", operation))
 		}
 		errs = append(errs, r.writeMix.addComponent(&r.spec.Writes[i].RequestSpec, r.space, config.Generator))

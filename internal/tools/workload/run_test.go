@@ -74,8 +74,8 @@ func TestRunDetectsDefectiveStores(t *testing.T) {
 }
 
 func TestRunDetectsPartialCommitsAndLostIncrements(t *testing.T) {
-	truncating, dropping := newMemoryStore(), newMemoryStore()
-	truncating.truncatesUnknownCommits, dropping.dropEvery = true, 50
+	truncating, dropping, droppingAdditions := newMemoryStore(), newMemoryStore(), newMemoryStore()
+	truncating.truncatesUnknownCommits, dropping.dropEvery, droppingAdditions.dropEvery = true, 50, 50
 	for _, test := range []struct {
 		store        *memoryStore
 		write        RequestSpec
@@ -83,6 +83,7 @@ func TestRunDetectsPartialCommitsAndLostIncrements(t *testing.T) {
 	}{
 		{truncating, RequestSpec{Operation: OperationCommit, KeyCount: IntRange{4, 4}}, checker.LostWrite},
 		{dropping, RequestSpec{Operation: OperationIncrement}, checker.WrongSum},
+		{droppingAdditions, RequestSpec{Operation: OperationAddition}, checker.WrongSum},
 	} {
 		config := newTestConfig(test.store)
 		config.ReadsPerSecond, config.Spec.Writes = 0, []WriteSpec{{RequestSpec: test.write}}

@@ -50,7 +50,11 @@ const (
 	OperationConditionalCommit Operation = "conditional_commit"
 	OperationIncrement         Operation = "increment"
 	OperationDeleteRange       Operation = "delete_range"
+	// OperationAddition is a commit that adds one to the counter of each drawn key.
+	OperationAddition Operation = "addition"
 )
+
+func (o Operation) writesCounters() bool { return o == OperationIncrement || o == OperationAddition }
 
 func (o Operation) isCommit() bool { return o == OperationCommit || o == OperationConditionalCommit }
 
@@ -110,7 +114,7 @@ type WriteSpec struct {
 	ValueBytes  IntRange `yaml:"value_bytes"`
 	// TTL applies to puts and commits.
 	TTL time.Duration `yaml:"ttl"`
-	// CounterCount is the number of keys of OperationIncrement.
+	// CounterCount is the number of keys of OperationIncrement and OperationAddition.
 	CounterCount int `yaml:"counter_count"`
 }
 
@@ -230,7 +234,7 @@ func (s Spec) applyDefaults(mode ReadMode, staleness time.Duration, valueBytes i
 		write := &s.Writes[i]
 		write.applyDefaults(OperationPut, DistributionUniform, ScopeWritten)
 		write.ValueBytes = cmp.Or(write.ValueBytes, IntRange{valueBytes, valueBytes})
-		if write.Operation == OperationIncrement {
+		if write.Operation.writesCounters() {
 			write.CounterCount = cmp.Or(write.CounterCount, 1)
 		}
 	}
@@ -280,10 +284,12 @@ func (s Spec) validateFields() error {
 			maxBytes = meta.MaxTransactionBytes
 		} else if write.Operation == OperationIncrement {
 			errs, maxCounters = append(errs, write.KeyCount.validateBounds(path+"key_count", 1, 1)), maxCounterCount
+		} else if write.Operation == OperationAddition {
+			maxCounters = maxCounterCount
 		}
 		errs = append(errs,
 			write.validateFields(path, OperationPut, OperationDelete, OperationConditionalPut, OperationCommit, OperationConditionalCommit,
-				OperationIncrement, OperationDeleteRange),
+				OperationIncrement, OperationAddition, OperationDeleteRange),
 			checkBounds(path+"ttl", write.TTL, 0, maxDuration),
 			write.ValueBytes.validateBounds(path+"value_bytes", sample.MinValueBytes, meta.MaxValueBytes),
 			checkBounds(path+"key_count times value_bytes", write.KeyCount.Max*write.ValueBytes.Max, 0, maxBytes),

@@ -95,7 +95,7 @@ func (d *httpDriver) sendCommit(request *client.CommitRequest) (hlc.Timestamp, e
 		body["checks"] = append(body["checks"], httpWrite{Key: string(check.Key), IfTimestamp: &check.IfTimestamp})
 	}
 	for _, write := range request.Writes {
-		body["writes"] = append(body["writes"], httpWrite{Key: string(write.Key), Value: string(write.Value), TTL: formatTTL(write.TTL)})
+		body["writes"] = append(body["writes"], httpWrite{Key: string(write.Key), Value: string(write.Value), TTL: formatTTL(write.TTL), Delta: write.Delta})
 	}
 	reply, err := d.postJSON("/v1/commit", body)
 	return reply.Timestamp, err

@@ -33,6 +33,10 @@ func (l *lane) startWrite(times requestTimes) {
 		l.startIncrement(component, times)
 		return
 	}
+	if spec.Operation == OperationAddition {
+		l.startAddition(component, times)
+		return
+	}
 	request := writeRequestPool.Get().(*writeRequest)
 	request.spec, request.times, request.Finish = spec, times, func() { l.finishWrite(request) }
 	request.keys, _ = l.run.writeMix.samplers[component].drawKeys(request.keys, l.random, times.scheduled)

@@ -26,5 +26,5 @@ var aggregateMutations = []Mutation{
 	newMutation("An aggregate adds a range's subtotals again after its timestamp was rejected", aggregateModel,
 		newEdit("kv/router/count.go", "\t\t\tpending = spans\n", "\t\t\tpending, _ = spans, collect(&parts[0])\n")),
 	newMutation("An aggregate reaches nodes of the previous release", inPackage("kv/router", "TestAggregateWaitsForTheFinalizationOfItsVersion"),
-		newEdit("kv/router/aggregate.go", "if isActive() {", "if true {")),
+		newEdit("kv/router/aggregate.go", "if m.client.isVersionActive(version) {", "if true {")),
 }

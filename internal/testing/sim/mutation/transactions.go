@@ -31,7 +31,7 @@ var transactionMutations = []Mutation{
 	newMutation("Transactions: a new leader does not lock the prepared parts", transactionSeeds,
 		newEdit("kv/store/transaction_admission.go", "lock.SetStep(&part.Step.Step)", "")),
 	newMutation("Transactions: a write commits below a decision", transactionSeeds,
-		newEdit("kv/store/transaction_steps.go", "wt.clock.Advance(step.CommitTimestamp,", "wt.clock.Advance(0,")),
+		newEdit("kv/store/transaction_steps.go", "if !wt.clock.Advance(step.CommitTimestamp,", "if !wt.clock.Advance(0,")),
 	newMutation("Transactions: a strong read stays below an acknowledged commit", transactionSeeds,
 		newEdit("kv/store/ondemand.go", "max(c.timestamp, machine.GetMaxCommit())", "c.timestamp")),
 	newMutation("Transactions: a second attempt commits again", transactionSeeds,

@@ -1,0 +1,77 @@
+# Shared locks for blind puts and additions
+
+## Problem
+
+A commit across ranges locked its written keys for a consensus round, so one key took about five a second. Of 400 commits a second of four Zipf 0.99 keys,
+126 to 132 succeeded, and the median of unrelated commits beside them rose from 220 ms to 2 s. Exact shared counters limited a dashboard's ingestion to 144 events a second.
+None of those writes could conflict: they are *blind*, which means that their transaction neither reads nor checks the key.
+
+Blind puts now share a key with blind puts, and additions with additions. The options below were compared on paper, unless they have figures.
+
+## The order of decisions
+
+Storage, the row cache and watches need each key's versions in order, and a sum needs its predecessor.
+
+| Option | Assessment |
+|---|---|
+| Versions in any order | Changes every storage layer, and an addition would rewrite its successors |
+| A replicated state "decided, not written" | New cases in snapshots, splits, checkpoints and `recover` |
+| **The leaseholder delays a decision until no part of its keys can commit below it** | Chosen. Replicas see only prepared parts that overlap |
+
+A delayed decision is lost with its leader, and the next one recovers it from the votes, as after the loss of a coordinator. The closed timestamp was below the oldest prepared part already.
+So snapshots, catch-up, splits, merges, watches and backups did not change, and `recover` only sorts its decisions. A decision waits at most for the parts that were prepared before its commit timestamp.
+
+## Equal commit timestamps
+
+Two leaseholders can give two attempts the same timestamp, most easily through `min_timestamp`.
+
+| Option | Assessment |
+|---|---|
+| Order a tie by attempt ID, and store the winner | The loser gets a timestamp that is also the version of another value. Its `if_timestamp` would then overwrite a write that it has not seen |
+| The node ID in the low bits | No collisions, but node IDs have no bound |
+| **Each attempt prepares only at timestamps with the residue of its nonce, modulo 2¹⁴ ns** | Chosen. The commit timestamp has that residue too |
+
+A part whose key has an undecided part with its residue is aborted, and its coordinator repeats at once with a new nonce. A wait would delay the decisions of the attempt's other keys.
+At 5,000 Zipf commits a second, that repeats about 1.2% of them. A larger modulus moves the clock further: now by 8 µs per part on average, which is less than a part's CPU time.
+
+## Real-time order
+
+Sharing alone breaks linearizability. A commit is acknowledged at the timestamp of a leaseholder whose clock is ahead. A later put shares its key in another range, commits below it, and is overwritten.
+The exclusive lock had prevented that without any clock. The model and the simulation both show it once the remedy is removed.
+
+| Option | Assessment |
+|---|---|
+| Stamp a sharing part ahead by the clock's uncertainty | An answer would depend on a clock |
+| A part waits for the parts that had voted before it arrived | Each generation of waits adds to the next |
+| **The coordinator acknowledges once each sharing leaseholder's clock has reached the commit** | Chosen |
+
+The vote carries the leaseholder's clock after its consensus round, which usually suffices. Otherwise a *confirmation* takes one round trip and no log entry: 0.2 per commit in the runs below.
+It needs the coordinator's consent, so clients of earlier releases keep exclusive locks. So do puts with a request ID: another call can acknowledge that commit, and does not know its parts.
+Additions commute and return no value, so they need no confirmation.
+
+## Additions
+
+Each replica adds at apply, as for an increment. A commit within one range is also checked there, so those of one counter share entries and wait for nothing.
+
+A prepared addition must not fail. Exact sums of the prepared deltas would need bookkeeping in both directions, and across leaders. Instead a part shares only while its delta is within ±2⁴⁰,
+the value within ±2⁶², and the range has under 2²¹ locks. No subset of those deltas overflows, from that value or from zero after an expiry. Any other part takes the lock alone, and is checked exactly.
+
+## Fairness
+
+A reader or a check queues as before, and younger sharers queue behind it. Commits within the range cannot share with prepared parts, because they write at once.
+In the order of their age, each would cost the key a round. So those that have waited for a part pass the queue together, as plain writes do.
+
+## Measurements
+
+Three nodes, round trips of 64 to 146 ms, single runs at the lowest priority on a machine with a load average of about 30 on 32 cores. The figures from before are those of the problem, not alternating runs.
+
+| Load | Result |
+|---|---|
+| 400 Zipf commits a second; 1 M keys, 1,000 ranges, one core per node | All succeed, median 224 ms. 1,000 uniform commits a second beside them: 234 ms, against 220 ms alone |
+| 5,000 Zipf commits a second; 200,000 keys, 200 ranges, three cores per node | 3,154 succeed, median 1.5 s, while the client counted shared keys as hot and halved their limit at each refusal |
+| The same, counting only exclusive keys | 4,998 and 5,000 succeed; median 227 ms; p99 366 and 336 ms; 0.9 cores per node |
+| 3,000 transactions a second that read and write a shipment, and add to four counters, two of which all share; before that correction | 35,993 of 36,000 succeed, median 753 ms. Both totals are exact, and equal in 495 snapshots |
+
+## What remains
+
+Commits that read a hot key still lock their other keys while they wait for it.
