@@ -19,6 +19,7 @@ import (
 
 // startAdditionCluster puts the keys that start with "a" and with "z" in different ranges.
 func startAdditionCluster(t *testing.T) (*testNode, *client.Client) {
+	t.Helper()
 	n, ctx := startCluster(t, 1)[0], newContext(t)
 	requireValue(n.getAdmin().Split(ctx, &tidemarkv1.SplitRequest{Key: []byte("m")}))
 	database := requireValue(client.Dial(ctx, client.Config{Addresses: []string{n.config.ListenAddress}}))

@@ -134,10 +134,9 @@ func (wt *writer) orderResolutions(locks *rangeLocks, resolutions []pendingWrite
 }
 
 // answerConfirmation reports whether it has answered pending without a log entry. The clock has reached its commit timestamp.
-// A leader without the part's lock may have been replaced by the one that shares it, and only the log shows that.
 func (wt *writer) answerConfirmation(r *localReplica, pending *pendingWrite) bool {
 	vote, hasVote := r.machine.FindVote(pending.step.ID)
-	if !hasVote || r.leader.locks.parts[pending.step.ID] == nil {
+	if !hasVote {
 		return false
 	}
 	pending.step.vote = vote.ConvertToVote()

@@ -147,11 +147,13 @@ func (wt *writer) proposeResolutions(r *localReplica, resolutions []pendingWrite
 	wt.orderResolutions(locks, resolutions)
 	for _, pending := range resolutions {
 		step := pending.step
-		if step.IsConfirmation() && !wt.clock.Advance(step.CommitTimestamp, wt.health.liveness.Expiration) {
+		// A leader without the part's lock may have been replaced by the one that shares it, and only the log shows that.
+		confirmsLock := step.IsConfirmation() && locks.parts[step.ID] != nil
+		if confirmsLock && !wt.clock.Advance(step.CommitTimestamp, wt.health.liveness.Expiration) {
 			remaining = append(remaining, pending)
 			continue
 		}
-		if step.IsConfirmation() && wt.answerConfirmation(r, &pending) {
+		if confirmsLock && wt.answerConfirmation(r, &pending) {
 			continue
 		}
 		resolution := replica.Resolution{Anchor: step.header.Key, ID: step.ID, IsDecision: step.Kind == meta.StepDecide, CommitTimestamp: step.CommitTimestamp}

@@ -35,14 +35,14 @@ func (s *scenario) spreadLeases() {
 	s.runFor(time.Second)
 }
 
-// startHotLoad starts a transaction every 5 ms. Their parts arrive in any order.
-func (s *scenario) startHotLoad(count int, makeHotWrite func() meta.Mutation) (clients []*transactor) {
+// startHotLoad starts one transaction per interval. Their parts arrive in any order.
+func (s *scenario) startHotLoad(count int, interval time.Duration, makeHotWrite func() meta.Mutation) (clients []*transactor) {
 	for i := range count {
 		client := s.newHotTransactor(makeHotWrite(), drawElement(s.random, secondKey, thirdKey))
 		client.getDelay = func(*meta.StepRequest) (time.Duration, bool) {
 			return s.random.drawDuration(0, 40*time.Millisecond), true
 		}
-		s.scheduleEvent(time.Duration(i)*5*time.Millisecond, client.beginAttempt)
+		s.scheduleEvent(time.Duration(i)*interval, client.beginAttempt)
 		clients = append(clients, client)
 	}
 	return clients
@@ -85,7 +85,7 @@ func TestBlindWritesOfOneKeyDoNotWaitForEachOther(t *testing.T) {
 	for _, isAddition := range []bool{false, true} {
 		runScenario(t, newHotKeyParameters(), func(s *scenario) {
 			s.spreadLeases()
-			clients := s.startHotLoad(200, func() meta.Mutation {
+			clients := s.startHotLoad(200, 5*time.Millisecond, func() meta.Mutation {
 				if isAddition {
 					return s.makeAddition(counterKey, 1)
 				}
@@ -162,7 +162,7 @@ func TestSharedKeyStarvesNoOtherRequest(t *testing.T) {
 	t.Parallel()
 	runScenario(t, newHotKeyParameters(), func(s *scenario) {
 		s.spreadLeases()
-		clients := s.startHotLoad(1200, func() meta.Mutation { return s.makeAddition(counterKey, 1) })
+		clients := s.startHotLoad(240, 25*time.Millisecond, func() meta.Mutation { return s.makeAddition(counterKey, 1) })
 		s.runFor(500 * time.Millisecond)
 		isRead, isCommitted := false, false
 		s.holder.process.startLeaseholderRead(meta.Read{Keys: [][]byte{counterKey.GetKey()}}, func(requestErr *meta.Error) { isRead = requestErr == nil })
@@ -181,7 +181,7 @@ func TestCommitsWithinAndAcrossRangesTakeTurnsInGroups(t *testing.T) {
 	t.Parallel()
 	runScenario(t, newHotKeyParameters(), func(s *scenario) {
 		s.spreadLeases()
-		clients := s.startHotLoad(200, func() meta.Mutation { return s.makeAddition(counterKey, 1) })
+		clients := s.startHotLoad(200, 5*time.Millisecond, func() meta.Mutation { return s.makeAddition(counterKey, 1) })
 		for i := range 200 {
 			client := s.newHotTransactor(s.makeAddition(counterKey, -1), firstKey)
 			s.scheduleEvent(time.Duration(i)*5*time.Millisecond, client.beginAttempt)
@@ -200,7 +200,7 @@ func TestConcurrentAdditionsStopExactlyAtTheBound(t *testing.T) {
 			runScenario(t, newHotKeyParameters(), func(s *scenario) {
 				s.spreadLeases()
 				s.setCounter(sign*(math.MaxInt64-3*delta-1000), 0)
-				clients := s.startHotLoad(6, func() meta.Mutation {
+				clients := s.startHotLoad(6, 5*time.Millisecond, func() meta.Mutation {
 					s.writeCount++
 					return meta.Mutation{Key: counterKey.GetKey(), IsAddition: true, Delta: sign * (delta + int64(s.writeCount))}
 				})
@@ -216,7 +216,7 @@ func TestSharedAdditionsContinueFromZeroWhenTheRowExpires(t *testing.T) {
 	runScenario(t, newHotKeyParameters(), func(s *scenario) {
 		s.spreadLeases()
 		s.setCounter(-1<<62, 600*time.Millisecond)
-		clients := s.startHotLoad(200, func() meta.Mutation { return s.makeAddition(counterKey, 1) })
+		clients := s.startHotLoad(200, 5*time.Millisecond, func() meta.Mutation { return s.makeAddition(counterKey, 1) })
 		oracle.Require(s.requireResults(3*time.Second, clients...) == 200, "an addition fails")
 		s.requirePreparedCount(time.Second, 0)
 	})

@@ -280,11 +280,12 @@ func (s Spec) validateFields() error {
 	}
 	for i, write := range s.Writes {
 		path, maxBytes, maxCounters := fmt.Sprintf("writes[%d].", i), meta.MaxRequestBytes, 0
-		if write.Operation.isCommit() {
+		switch {
+		case write.Operation.isCommit():
 			maxBytes = meta.MaxTransactionBytes
-		} else if write.Operation == OperationIncrement {
+		case write.Operation == OperationIncrement:
 			errs, maxCounters = append(errs, write.KeyCount.validateBounds(path+"key_count", 1, 1)), maxCounterCount
-		} else if write.Operation == OperationAddition {
+		case write.Operation == OperationAddition:
 			maxCounters = maxCounterCount
 		}
 		errs = append(errs,

@@ -347,13 +347,6 @@ func mergeWrites(stored iter.Seq2[router.Item, error], writes []router.CommitWri
 		slices.Reverse(writes)
 	}
 	return func(yield func(router.Item, error) bool) {
-		yieldWrite := func(write *router.CommitWrite, replaced *router.Item) bool {
-			if write.IsDelete {
-				return true
-			}
-			item, err := applyWrite(write, replaced)
-			return yield(item, err) && err == nil
-		}
 		for item, err := range stored {
 			if err != nil {
 				yield(router.Item{}, err)
@@ -364,7 +357,7 @@ func mergeWrites(stored iter.Seq2[router.Item, error], writes []router.CommitWri
 				if bytes.Equal(writes[0].Key, item.Key) {
 					replaced = &item
 				}
-				if !yieldWrite(&writes[0], replaced) {
+				if !yieldWrite(&writes[0], replaced, yield) {
 					return
 				}
 			}
@@ -373,9 +366,18 @@ func mergeWrites(stored iter.Seq2[router.Item, error], writes []router.CommitWri
 			}
 		}
 		for _, write := range writes {
-			if !yieldWrite(&write, nil) {
+			if !yieldWrite(&write, nil, yield) {
 				return
 			}
 		}
 	}
+}
+
+// yieldWrite yields the row that write leaves in place of stored, if any, and reports whether the iteration continues.
+func yieldWrite(write *router.CommitWrite, stored *router.Item, yield func(router.Item, error) bool) bool {
+	if write.IsDelete {
+		return true
+	}
+	item, err := applyWrite(write, stored)
+	return yield(item, err) && err == nil
 }

@@ -19,7 +19,7 @@ var hotKeyMutations = []Mutation{
 	newMutation("Hot keys: a put is acknowledged without a confirmation", skewedPuts,
 		newEdit("kv/transaction/confirmation.go", "part.stampedThrough < timestamp", "part.stampedThrough < 0")),
 	newMutation("Hot keys: a confirmation does not move the clock", skewedPuts,
-		newEdit("kv/store/transaction_steps.go", "step.IsConfirmation() && !wt.clock.Advance(step.CommitTimestamp, wt.health.liveness.Expiration)", "false"),
+		newEdit("kv/store/transaction_steps.go", "confirmsLock && !wt.clock.Advance(step.CommitTimestamp, wt.health.liveness.Expiration)", "false"),
 		newEdit("kv/store/transaction_sharing.go", "acknowledgeWrite(pending, vote.Timestamp)", "acknowledgeWrite(pending, 0)")),
 	newMutation("Hot keys: additions share a value near the upper bound", additionBound,
 		newEdit("kv/transaction/sharing.go", " || row.value > maxSharedValue", "")),
