@@ -28,7 +28,7 @@ Put -- before the operations if a key, value or delta starts with a dash.
 ` + writeHelp,
 		Example: `  tidemark commit put shipment/42 truck-9 delete truck/7/42 put truck/9/42 loaded
   tidemark commit check booking/7 0 put booking/7 confirmed put customer/3/booking/7 confirmed
-  tidemark commit -- put shipment/42 delivered add total/open -1 add total/delivered 1
+  tidemark commit put shipment/42 delivered add total/delivered 1
   tidemark commit --file transaction.json`,
 		Args: cobra.ArbitraryArgs,
 	}
