@@ -71,7 +71,10 @@ Three nodes, round trips of 64 to 146 ms, single runs at the lowest priority on 
 | 5,000 Zipf commits a second; 200,000 keys, 200 ranges, three cores per node | 3,154 succeed, median 1.5 s, while the client counted shared keys as hot and halved their limit at each refusal |
 | The same, counting only exclusive keys | 4,998 and 5,000 succeed; median 227 ms; p99 366 and 336 ms; 0.9 cores per node |
 | 3,000 transactions a second that read and write a shipment, and add to four counters, two of which all share; before that correction | 35,993 of 36,000 succeed, median 753 ms. Both totals are exact, and equal in 495 snapshots |
+| The same, after it | All 36,000 succeed, median 451 ms, p99 991 ms. Both totals are exact, and equal in 597 snapshots |
+| 1,000 of those a second, with two nodes killed and restarted 4 s apart | 5,708 of 12,000 succeed, and both totals are 5,708; 0 of 587 snapshots wrong. Most others get `overloaded` from the window of undecided parts |
+| 3,000 commits a second that add to two of eight counters in one range | Median 142 to 143 ms through the Go client, gRPC and HTTP, without a failure |
 
 ## What remains
 
-Commits that read a hot key still lock their other keys while they wait for it.
+Commits that read a hot key still lock their other keys while they wait for it. Puts with a request ID share no lock.
