@@ -11,6 +11,8 @@ const (
 	// maxQueueDelay is how long a burst of reads may wait at a node before further reads are refused.
 	// A fixed bound on the count would let a slow node's queue grow until every read in it times out.
 	maxQueueDelay = 200 * time.Millisecond
+	// minQueueAge is how long reads must have waited to count as a queue.
+	minQueueAge = maxQueueDelay / 2
 	// maxBurstDuration is how long a queue may cause refusals before it counts as an overload. That of a stall is gone sooner.
 	maxBurstDuration = 500 * time.Millisecond
 	// maxStandingQueueDelay then replaces maxQueueDelay, until overloadDuration after the last refusal.
@@ -31,9 +33,11 @@ type smallReadLimiter struct {
 	// answerCount covers the time since sampledAt.
 	answerCount int
 	sampledAt   hlc.Instant
-	// Until overloadedUntil, maxStandingQueueDelay applies. unlimitedAt is the last check that has found no limit in effect.
-	overloadedUntil, unlimitedAt hlc.Instant
-	reports                      smallReadReports
+	// Until overloadedUntil, maxStandingQueueDelay applies.
+	overloadedUntil hlc.Instant
+	// limitedAt is the last check that has found a limit in effect, and drainedAt the last that has found none for minQueueAge.
+	limitedAt, drainedAt hlc.Instant
+	reports              smallReadReports
 }
 
 // smallReadReports combines what a node's connections have found in one check.
@@ -68,7 +72,7 @@ func (c *Conn) reportSmallReadsLocked(now hlc.Instant) {
 	reports, roundTrip := &limiter.reports, max(c.node.GetRoundTrip(), state.tunnelRoundTrip)
 	reports.connectionCount++
 	reports.roundTrip = max(reports.roundTrip, roundTrip)
-	reports.hasQueue = reports.hasQueue || c.hasQueueLocked(roundTrip+maxQueueDelay/2+c.node.pool.congestion.GetTimeoutExtension(), now)
+	reports.hasQueue = reports.hasQueue || c.hasQueueLocked(roundTrip+minQueueAge+c.node.pool.congestion.GetTimeoutExtension(), now)
 	reports.hasGap = reports.hasGap || c.countSmallReads() > 0 && state.idleDuration >= PingInterval
 	reports.hasRefusedRead, limiter.answerCount = reports.hasRefusedRead || state.hasRefusedSmallRead, limiter.answerCount+state.smallReadAnswerCount
 	state.hasRefusedSmallRead, state.smallReadAnswerCount = false, 0
@@ -86,10 +90,13 @@ func (n *Node) limitSmallReads(now hlc.Instant) {
 		limiter.readsPerSecond = max(float64(limiter.answerCount)/elapsed.Seconds(), rateDecay*limiter.readsPerSecond)
 		limiter.answerCount, limiter.sampledAt = 0, now
 	}
-	if !isLimited {
-		limiter.unlimitedAt = now
-	} else if reports.hasRefusedRead && now.Sub(limiter.unlimitedAt) >= maxBurstDuration {
-		limiter.overloadedUntil = now.Add(overloadDuration)
+	if isLimited {
+		if limiter.limitedAt = now; reports.hasRefusedRead && now.Sub(limiter.drainedAt) >= maxBurstDuration {
+			limiter.overloadedUntil = now.Add(overloadDuration)
+		}
+	} else if now.Sub(limiter.limitedAt) > minQueueAge {
+		// A large batch of replies can hide a queue from a few checks. One that shows again within minQueueAge has never drained.
+		limiter.drainedAt = now
 	}
 	delay := reports.roundTrip + maxStandingQueueDelay + congestion.GetOwnDelay()
 	if now >= limiter.overloadedUntil {

@@ -82,6 +82,23 @@ func TestReadLimitLastsThroughAGapInTheReplies(t *testing.T) {
 	}
 }
 
+func TestQueueThatHidesFromSomeChecksCountsAsAnOverload(t *testing.T) {
+	for hiddenDuration, isExpectedOverload := range map[time.Duration]bool{minQueueAge / 2: true, 2 * minQueueAge: false} {
+		const queueDuration = maxBurstDuration / 2
+		c, now := newTestConnection(), hlc.Instant(time.Hour)
+		for elapsed := time.Duration(0); elapsed < 3*maxBurstDuration; elapsed, now = elapsed+MinCheckInterval, now.Add(MinCheckInterval) {
+			age := c.node.GetRoundTrip() + 2*maxQueueDelay
+			if elapsed%(queueDuration+hiddenDuration) >= queueDuration {
+				age = 0
+			}
+			admitsRead(c, now, KindShortRead, spillReadCount, spillReadCount, age)
+		}
+		if isOverload := now < c.node.window.smallReads.overloadedUntil; isOverload != isExpectedOverload {
+			t.Errorf("isOverload is %t with a hiddenDuration of %s", isOverload, hiddenDuration)
+		}
+	}
+}
+
 func TestReadsAtTwiceTheCapacityWaitBriefly(t *testing.T) {
 	const answersPerMillisecond = 40
 	c, now := newTestConnection(), hlc.Instant(time.Hour)
