@@ -193,7 +193,9 @@ func TestCommitsOfAHotKeyLeaveTheWindowOfOtherCommits(t *testing.T) {
 			return newCommittedVote(), nil
 		})
 		db := dialNode(t, cluster, 1)
-		repeatCalls(t, hotCallerCount, func(ctx context.Context) error { return commitKey(ctx, db, "hot") })
+		// Without the check, the commits would share the lock.
+		hotRequest := router.CommitRequest{Writes: []router.CommitWrite{{Key: []byte("hot")}}, Checks: []router.Check{{Key: []byte("hot")}}}
+		repeatCalls(t, hotCallerCount, func(ctx context.Context) error { return getError(db.Commit(ctx, hotRequest)) })
 		var keyIndex atomic.Int64
 		repeatCalls(t, otherCallerCount, func(ctx context.Context) error {
 			err := commitKey(ctx, db, formatKey(int(keyIndex.Add(1))))
