@@ -168,6 +168,8 @@ func TestQueueBoundsTheLoadsOfASetAndItsPendingBlocks(t *testing.T) {
 	}
 	set.Release()
 
+	// The handler of the last completion may still run, and would submit the sets below. That of a new queue waits for Submit.
+	queue = newQueue(t)
 	// The first set is one block short, so the last that is taken exceeds maxPendingCount.
 	const takenCount = maxPendingCount/maxSetExtentCount + 1
 	sets, waiter := make([]Set, takenCount+1), make(channelWaiter, takenCount+1)
