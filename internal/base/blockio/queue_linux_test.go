@@ -77,9 +77,27 @@ func loadSet(queue *Queue, set *Set, isUrgent bool) bool {
 	return true
 }
 
+// waitingDevice submits without RWF_NOWAIT, with which a read fails whenever other processes fill the disk's request queue.
+type waitingDevice struct{ *kernelDevice }
+
+func openWaitingDevice() (device, error) {
+	opened, err := openKernelDevice()
+	if err != nil {
+		return nil, err
+	}
+	return waitingDevice{opened.(*kernelDevice)}, nil
+}
+
+func (d waitingDevice) submitReads() []int {
+	for _, request := range d.batch {
+		request.Flags &^= unix.RWF_NOWAIT
+	}
+	return d.kernelDevice.submitReads()
+}
+
 func newQueue(t *testing.T) *Queue {
 	t.Helper()
-	queue := new(Queue)
+	queue := &Queue{openDevice: openWaitingDevice}
 	t.Cleanup(func() {
 		if queue.Close(); queue.usedBytes.Load() != 0 || queue.pendingCount.Load() != 0 {
 			t.Errorf("the queue keeps %d bytes and %d reads", queue.usedBytes.Load(), queue.pendingCount.Load())
@@ -155,6 +173,17 @@ func TestFailedReadLeavesItsBytesMissing(t *testing.T) {
 	}
 }
 
+// gatedDevice handles no signal until gate is closed.
+type gatedDevice struct {
+	device
+	gate <-chan struct{}
+}
+
+func (d gatedDevice) waitForSignals(handle func()) {
+	<-d.gate
+	d.device.waitForSignals(handle)
+}
+
 func TestQueueBoundsTheLoadsOfASetAndItsPendingBlocks(t *testing.T) {
 	file, queue := createFile(t, 1), newQueue(t)
 	var set Set
@@ -168,8 +197,13 @@ func TestQueueBoundsTheLoadsOfASetAndItsPendingBlocks(t *testing.T) {
 	}
 	set.Release()
 
-	// The handler of the last completion may still run, and would submit the sets below. That of a new queue waits for Submit.
+	// The handler of signals can run at any time, and would submit the sets below while they are added.
 	queue = newQueue(t)
+	allAdded := make(chan struct{})
+	queue.openDevice = func() (device, error) {
+		opened, err := openWaitingDevice()
+		return gatedDevice{opened, allAdded}, err
+	}
 	// The first set is one block short, so the last that is taken exceeds maxPendingCount.
 	const takenCount = maxPendingCount/maxSetExtentCount + 1
 	sets, waiter := make([]Set, takenCount+1), make(channelWaiter, takenCount+1)
@@ -181,6 +215,7 @@ func TestQueueBoundsTheLoadsOfASetAndItsPendingBlocks(t *testing.T) {
 			t.Fatalf("Add of set %d returns %t", index, isAdded)
 		}
 	}
+	close(allAdded)
 	// A closed queue finishes what it has.
 	queue.Close()
 	queue.Submit()
