@@ -75,3 +75,12 @@ Two minutes after the region's return, 5,853 writes failed, while two nodes were
    A miss that the page cache answers is read inline, with one system call per block: `fillBuffer` takes 12%.
 3. **Placement by load is quiet.** In the second mix, nine nodes took one snapshot each.
 4. **The load is not limited by the nodes**, which sleep for 28% of the time and use half of their disks' rate. It was not traced.
+
+## Limits, on nine servers
+
+**Questions**, written before the run. Each concerns one node's share of the full size, with its own disk and cores, so nine servers with 30% of the rows and of the load answer them. One machine cannot: three such nodes would share one disk.
+
+1. Where are the ceilings of reads, of writes over all ranges, of inserts, of multi-key gets and of scans, and of gRPC and HTTP with TLS?
+2. What happens when a machine fails at three times the load, and when one is slow?
+3. What do an outage beyond the retention, a replaced disk and a backup cost?
+4. Does a loaded cluster upgrade from 0.6 without a failed request, and do standbys keep the reads local through a rolling restart?

@@ -120,10 +120,14 @@ func (m *machine) startNode() error {
 	node.DataDirectory = filepath.Join(m.dataDirectory, "node")
 	// The offsets are spread over 100 ms in both directions.
 	clockOffset := time.Duration(m.serverIndex*37%201-100) * time.Millisecond
+	securityFlag := "--insecure"
+	if m.certsDirectory != "" {
+		securityFlag = "--certs-dir=" + m.certsDirectory
+	}
 	node.Command = append([]string{
 		m.executable, "start", "--data-dir", node.DataDirectory, "--region", string(node.Region), "--join", strings.Join(seeds, ","),
 		"--listen", m.getListenAddress(nodePort), "--http", m.getListenAddress(httpPort), "--advertise", node.Address,
-		"--insecure", "--fault-injection", "--retention=1m", "--memory", m.memory, fmt.Sprint("--simulated-clock-offset=", clockOffset),
+		securityFlag, "--fault-injection", "--retention=1m", "--memory", m.memory, fmt.Sprint("--simulated-clock-offset=", clockOffset),
 	}, strings.Fields(m.nodeFlags)...)
 	if err := node.StartProcess(); err != nil {
 		return err
@@ -163,6 +167,9 @@ func (m *machine) stopCluster(ctx context.Context) error {
 // runTidemark returns the command's standard output, also if it fails.
 func (s *settings) runTidemark(ctx context.Context, input []byte, arguments ...string) ([]byte, error) {
 	command := exec.CommandContext(ctx, s.executable, arguments...)
+	if s.certsDirectory != "" {
+		command.Env = append(os.Environ(), "TIDEMARK_CERTS_DIR="+s.certsDirectory)
+	}
 	var errorOutput bytes.Buffer
 	command.Stdin, command.Stderr = bytes.NewReader(input), &errorOutput
 	output, err := command.Output()

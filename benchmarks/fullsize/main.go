@@ -18,6 +18,9 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/tidemark-db/tidemark/benchmarks/internal/harness"
+	"github.com/tidemark-db/tidemark/internal/net/security"
 )
 
 // steps holds the subcommands.
@@ -37,6 +40,7 @@ type settings struct {
 	listenHost                     string
 	executable, memory, nodeFlags  string
 	dataDirectory, outputDirectory string
+	certsDirectory                 string
 	keyCount, rangeCount           int
 	readsPerSecond                 float64
 	phaseNames                     []string
@@ -77,6 +81,12 @@ func addFlags(flags *flag.FlagSet) *settings {
 	flags.StringVar(&s.memory, "memory", "3GiB", "memory `budget` of each node")
 	flags.StringVar(&s.nodeFlags, "node-flags", "", "further `flags` of tidemark start, separated by spaces")
 	flags.StringVar(&s.benchFlags, "bench-flags", "", "further `flags` of tidemark bench, separated by spaces")
+	flags.Func("certs-dir", "`directory` with the certificates of the CA, the node and the client admin; enables TLS", func(directory string) error {
+		config, err := security.LoadClientTLS(directory, "admin")
+		s.certsDirectory = directory
+		harness.UseTLS(config)
+		return err
+	})
 	flags.StringVar(&s.dataDirectory, "data-dir", "fullsize-data", "`directory` for the node's data, or for the histories")
 	flags.StringVar(&s.outputDirectory, "output-dir", "fullsize-results", "`directory` for the compressed samples, logs, profiles and reports")
 	flags.IntVar(&s.keyCount, "keys", 120_000_000, "`number` of rows")

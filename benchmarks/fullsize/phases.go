@@ -3,16 +3,10 @@ package main
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
-	"syscall"
 	"time"
-
-	"github.com/tidemark-db/tidemark/benchmarks/internal/harness"
-	"github.com/tidemark-db/tidemark/internal/base/retry"
 )
 
 // warmUp precedes the measured period of each phase with requests. Faults and durations count from its end.
@@ -36,6 +30,8 @@ type phase struct {
 
 func isAnyServer(int, int) bool { return true }
 
+func isMiddleServer(serverIndex, serverCount int) bool { return serverIndex == serverCount/2 }
+
 var phases = []phase{
 	{name: "load"},
 	{name: "mix", readFactor: 1, writeFactor: 1, duration: 90 * time.Second},
@@ -43,7 +39,23 @@ var phases = []phase{
 	{name: "burst", readFactor: 3, writeFactor: 3, duration: time.Minute},
 	{
 		name: "kill", readFactor: 1, writeFactor: 1, duration: 150 * time.Second, faultStart: 15 * time.Second, faultEnd: 75 * time.Second,
-		isAffected: func(index, count int) bool { return index == count/2 }, injectFault: (*machine).killNode,
+		isAffected: isMiddleServer, injectFault: (*machine).killNode,
+	},
+	{
+		name: "burst-kill", readFactor: 3, writeFactor: 3, duration: time.Minute, faultStart: 15 * time.Second, faultEnd: 35 * time.Second,
+		isAffected: isMiddleServer, injectFault: (*machine).killNode,
+	},
+	{
+		name: "slow", readFactor: 1, writeFactor: 1, duration: time.Minute, faultStart: 10 * time.Second, faultEnd: 40 * time.Second,
+		isAffected: isMiddleServer, injectFault: (*machine).throttleNode,
+	},
+	{
+		name: "outage", readFactor: 1, writeFactor: 1, duration: 4 * time.Minute, faultStart: 5 * time.Second, faultEnd: 185 * time.Second,
+		isAffected: isMiddleServer, injectFault: (*machine).killNode,
+	},
+	{
+		name: "replace", readFactor: 1, writeFactor: 1, duration: 150 * time.Second, faultStart: 5 * time.Second, faultEnd: 10 * time.Second,
+		isAffected: isMiddleServer, injectFault: (*machine).replaceDisk,
 	},
 	{
 		name: "region", readFactor: 1, writeFactor: 1, duration: 180 * time.Second, faultStart: 15 * time.Second, faultEnd: 55 * time.Second,
@@ -108,74 +120,4 @@ func (m *machine) runPhase(ctx context.Context) error {
 		}
 	}
 	return errors.Join(err, m.sleepUntil(ctx, p.duration), m.fetchHistories(ctx))
-}
-
-func (m *machine) killNode(ctx context.Context, faultEnd time.Duration) error {
-	if err := errors.Join(m.getNode().StopProcess(ctx, syscall.SIGKILL), m.sleepUntil(ctx, faultEnd)); err != nil {
-		return err
-	}
-	return m.startNode()
-}
-
-// cutOffRegion drops this node's traffic to and from the nodes of the other regions. Clients still reach it.
-func (m *machine) cutOffRegion(ctx context.Context, faultEnd time.Duration) error {
-	var blockedNodes []int
-	for index := range m.servers {
-		if other := m.describeServer(index); other.Region != m.getNode().Region {
-			nodeID, err := other.ReadMetric(ctx, "tidemark_node_id")
-			if err != nil {
-				return err
-			}
-			blockedNodes = append(blockedNodes, int(nodeID))
-		}
-	}
-	if err := m.setFaults(ctx, map[string]any{"blocked_nodes": blockedNodes}); err != nil {
-		return err
-	}
-	return errors.Join(m.sleepUntil(ctx, faultEnd), m.setFaults(context.WithoutCancel(ctx), map[string]any{}))
-}
-
-func (m *machine) setFaults(ctx context.Context, faults map[string]any) error {
-	body, err := json.Marshal(faults)
-	if err != nil {
-		return err
-	}
-	statusCode, reply, err := m.getNode().CallHTTP(ctx, http.MethodPost, "/v1/faults", body)
-	if err == nil && statusCode != http.StatusOK {
-		err = fmt.Errorf("POST /v1/faults: status %d: %s", statusCode, reply)
-	}
-	return err
-}
-
-// restartInTurn follows docs/upgrades.md: the node restarts with --tidemark once the previous server has restarted and is ready.
-func (m *machine) restartInTurn(ctx context.Context, _ time.Duration) error {
-	if m.serverIndex > 0 {
-		if err := m.waitForRestart(ctx, m.describeServer(m.serverIndex-1)); err != nil {
-			return err
-		}
-	}
-	if err := m.getNode().StopProcess(ctx, syscall.SIGTERM); err != nil {
-		return err
-	}
-	return m.startNode()
-}
-
-// waitForRestart returns once a process that has started during this phase is ready.
-func (m *machine) waitForRestart(ctx context.Context, node *harness.Node) error {
-	for {
-		if startSeconds, err := node.ReadMetric(ctx, "process_start_time_seconds"); err == nil && startSeconds > float64(m.startAt.Unix()) {
-			return node.WaitUntilReady(ctx)
-		}
-		if err := retry.SleepFor(ctx, 500*time.Millisecond); err != nil {
-			return err
-		}
-	}
-}
-
-func (m *machine) finalizeUpgrade(ctx context.Context) error {
-	if err := m.waitForRestart(ctx, m.describeServer(len(m.servers)-1)); err != nil {
-		return err
-	}
-	_, err := m.runTidemark(ctx, nil, "upgrade", "finalize", "--host", m.describeServer(0).Address)
-	return err
 }

@@ -3,6 +3,7 @@ package harness
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -27,6 +28,14 @@ const (
 
 // Node controls a node's present process from outside, through its command in cluster.json.
 type Node localcluster.Node
+
+// nodeScheme and nodeClient reach the HTTP port of every node.
+var nodeScheme, nodeClient = "http://", http.DefaultClient
+
+// UseTLS makes all later HTTP calls to nodes use config. Call it before the first.
+func UseTLS(config *tls.Config) {
+	nodeScheme, nodeClient = "https://", &http.Client{Transport: &http.Transport{TLSClientConfig: config}}
+}
 
 // StopProcess returns once the process has been reaped.
 func (n *Node) StopProcess(ctx context.Context, signal syscall.Signal) error {
@@ -57,13 +66,13 @@ func (n *Node) StartProcess() error {
 
 // CallHTTP sends one request on a new connection.
 func (n *Node) CallHTTP(ctx context.Context, method, path string, body []byte) (statusCode int, responseBody string, err error) {
-	request, err := http.NewRequestWithContext(ctx, method, "http://"+n.HTTPAddress+path, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, method, nodeScheme+n.HTTPAddress+path, bytes.NewReader(body))
 	if err != nil {
 		return 0, "", err
 	}
 	// A pooled connection may belong to an earlier process.
 	request.Close = true
-	response, err := http.DefaultClient.Do(request)
+	response, err := nodeClient.Do(request)
 	if err != nil {
 		return 0, "", err
 	}
