@@ -16,6 +16,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tidemark-db/tidemark/benchmarks/internal/harness"
 )
@@ -46,6 +47,7 @@ type settings struct {
 	baseline, profileDirectory, apiName     string
 	repeatCount, valueBytes, generatorCount int
 	scale                                   float64
+	evictionInterval                        time.Duration
 }
 
 func main() {
@@ -63,6 +65,8 @@ func main() {
 		return nil
 	})
 	flags.Float64Var(&s.scale, "scale", 1, "`factor` for the rates, on a machine with fewer cores")
+	flags.DurationVar(&s.evictionInterval, "eviction-interval", 250*time.Millisecond,
+		"`time` between evictions of the nodes' files; at 20s the page cache answers about as many misses as at full size")
 	flags.IntVar(&s.generatorCount, "generators", 10, "`number` of generator processes, each with its own connection to every node")
 	flags.IntVar(&s.valueBytes, "value-size", 1000, "`bytes` per value")
 	flags.StringVar(&s.apiName, "interface", "client", "`API` of the generator: client, pipeline, grpc or http")

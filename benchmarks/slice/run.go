@@ -17,7 +17,6 @@ import (
 )
 
 const (
-	evictionInterval = 250 * time.Millisecond
 	// samplingMargin keeps the counters and the CPU profile inside the measured period.
 	samplingMargin = 3 * time.Second
 	// startDelay is the time in which all generators connect.
@@ -47,7 +46,7 @@ func (r *clusterRun) measureVariants(ctx context.Context, build harness.Build) (
 	evictionContext, stopEviction := context.WithCancel(ctx)
 	var evictors errgroup.Group
 	for index := range r.demo.Manifest.Nodes {
-		evictors.Go(func() error { return evictRepeatedly(evictionContext, r.getNode(index)) })
+		evictors.Go(func() error { return r.evictRepeatedly(evictionContext, r.getNode(index)) })
 	}
 	for _, name := range r.variantNames {
 		if err == nil {
@@ -63,8 +62,8 @@ func (r *clusterRun) getNode(index int) *harness.Node {
 }
 
 // evictRepeatedly stands for a page cache that is far smaller than the data. It returns when ctx ends.
-func evictRepeatedly(ctx context.Context, node *harness.Node) error {
-	for retry.SleepFor(ctx, evictionInterval) == nil {
+func (s *settings) evictRepeatedly(ctx context.Context, node *harness.Node) error {
+	for retry.SleepFor(ctx, s.evictionInterval) == nil {
 		if err := node.EvictCleanPages(); err != nil {
 			return err
 		}
