@@ -164,7 +164,7 @@ func requestBlock(t *testing.T, e *Engine) (shortRead, *blockio.Set) {
 	for index := 0; index < rowCount; index += 10 {
 		read, blocks := shortRead{makeBaseKey(index), true, 1}, new(blockio.Set)
 		// The first reads load the index and open the descriptors.
-		if startBypass(e); index < 10*probeInterval {
+		if startBypass(e); index < 10*sampleInterval {
 			_, err := read.readRows(e, nil)
 			testkit.RequireNoError(t, err)
 		} else if _, err := read.readRows(e, blocks); errors.Is(err, blockio.ErrWouldBlock) {

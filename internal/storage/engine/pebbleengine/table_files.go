@@ -53,8 +53,7 @@ type tableFile struct {
 	// plainIndex replaces both in a plainFile.
 	plainIndex atomic.Pointer[[]byte]
 	isUsed     atomic.Bool
-	// missScore rises by one with each miss of the page cache, and falls by hitWeight with each hit. bypassCount counts the reads from minBypassScore on.
-	missScore, bypassCount atomic.Uint32
+	missScore  missScore
 
 	mutex sync.RWMutex
 	// A descriptor stays nil if too many are open. Each read then opens the file. A reader may set one, and only a writer closes it.

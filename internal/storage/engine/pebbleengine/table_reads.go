@@ -6,15 +6,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/blockio"
 )
 
-// The page cache reads whole pages, which is twice the size of a block, and evicts as many. So while it answers less than one in
-// hitWeight reads of a file, only one in probeInterval uses it. journal/uncached-reads.md has the measurements.
-const (
-	hitWeight, probeInterval     = 16, 16
-	minBypassScore, maxMissScore = 2 * hitWeight, 6 * hitWeight
-	// A new file is in the page cache, unless that is small. So a few misses are enough, and one hit undoes them.
-	initialScore = minBypassScore - hitWeight/4
-)
-
 // readMode selects one of a file's descriptors.
 type readMode uint8
 
@@ -122,7 +113,7 @@ func (f *tableFile) fillBuffer(buffer *blockBuffer, start, end uint64) error {
 		return blockio.ErrWouldBlock
 	}
 	end = max(end, buffer.readAheadEnd)
-	if f.missScore.Load() >= minBypassScore && f.bypassCount.Add(1)%probeInterval != 0 {
+	if f.missScore.shouldBypass(start) {
 		if err := f.fillBufferIn(modeUnbuffered, buffer, start, end, false); err == nil || !mayWait {
 			return err
 		}
@@ -169,12 +160,8 @@ func (f *tableFile) fillBufferIn(mode readMode, buffer *blockBuffer, start, end 
 func (f *tableFile) readThroughPageCache(d *descriptor, buffer *blockBuffer, start, end uint64, isPrefetched bool) error {
 	destination, mayWait := buffer.prepareRead(start, end, 1), buffer.blocks.MayWait()
 	isCached, isStarted := tryReadCached(d.number, destination, start, mayWait || f.access.isInMemory)
-	switch score := f.missScore.Load(); {
-	case isPrefetched:
-	case isCached && score > 0:
-		f.missScore.Store(score - min(score, hitWeight))
-	case isStarted && f.access.sectorBytes > 0:
-		f.missScore.Store(min(score+1, maxMissScore))
+	if !isPrefetched && (isCached || isStarted) && f.access.sectorBytes > 0 {
+		f.missScore.recordRead(start, isCached)
 	}
 	switch {
 	case isCached:

@@ -46,11 +46,9 @@ func TestBothReadModesReturnTheBytesOfAnEvictedFile(t *testing.T) {
 	_, err = os.ReadFile(path)
 	testkit.RequireNoError(t, err)
 	if f.missScore.Store(minBypassScore); f.access.sectorBytes > 0 {
-		for range probeInterval {
-			testkit.RequireNoError(t, f.fillBuffer(&buffer, 10, 20))
-		}
-		if missScore := f.missScore.Load(); missScore >= minBypassScore {
-			t.Errorf("missScore is %d after %d reads of a cached file, expected less than %d", missScore, probeInterval, minBypassScore)
+		testkit.RequireNoError(t, f.fillBuffer(&buffer, 10, 20))
+		if score := f.missScore.Load(); score >= minBypassScore {
+			t.Errorf("missScore is %d after a sampled read of a cached file, expected less than %d", score, minBypassScore)
 		}
 	}
 }
