@@ -2,32 +2,69 @@ package history
 
 import (
 	"encoding/binary"
-	"unsafe"
+	"math/bits"
 
 	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 )
 
-// One of Pebble's Bloom filters consists of lines, and of a trailer that ends with their number. All bits of a key are in one line.
-const filterLineBytes, filterTrailerBytes, lineCountBytes = 64, 5, 4
+// One of Pebble's Bloom filters consists of lines, and of a trailer with the numbers of probes and of lines. All bits of a key are in one line.
+const filterLineBytes, filterTrailerBytes = 64, 5
 
-// prefetchFilters overlaps the processor's cache misses in the filters of all sortedRuns, which a lookup would take one by one.
-func prefetchFilters(sortedRuns []*sortedRun, key []byte) {
-	var batch prefetch.Batch
-	hash := hashFilterKey(key)
-	for _, g := range sortedRuns {
-		if len(g.filter) > filterTrailerBytes {
-			batch.AddBytes(unsafe.Add(unsafe.Pointer(&g.filter[0]), findFilterLine(g.filter, hash)), filterLineBytes)
+// runFilter has all that a lookup needs to skip a sorted run. A lookup passes about 30, whose summaries and trailers
+// would each be a miss of the processor's cache.
+type runFilter struct {
+	lines []byte
+	// lineCount is zero if every lookup has to search the sorted run.
+	lineCount  uint32
+	probeCount uint8
+}
+
+func listRunFilters(sortedRuns []*sortedRun) []runFilter {
+	filters := make([]runFilter, len(sortedRuns))
+	for index, g := range sortedRuns {
+		// Fences and range tombstones also affect the keys that the filter lacks.
+		if g.fences.tree == nil && g.tombstones == nil {
+			filters[index] = decodeRunFilter(g.filter)
 		}
 	}
-	batch.Load()
+	return filters
 }
 
-// findFilterLine returns the offset of the line that has the bits of hash.
-func findFilterLine(filter []byte, hash uint32) int {
-	return filterLineBytes * int(hash%max(binary.LittleEndian.Uint32(filter[len(filter)-lineCountBytes:]), 1))
+func decodeRunFilter(encoded []byte) runFilter {
+	end := len(encoded) - filterTrailerBytes
+	if end <= 0 || end != filterLineBytes*int(binary.LittleEndian.Uint32(encoded[end+1:])) {
+		return runFilter{}
+	}
+	return runFilter{lines: encoded[:end], lineCount: uint32(end / filterLineBytes), probeCount: encoded[end]}
 }
 
-// hashFilterKey is the hash of the filters' format, which Pebble does not export. A mismatch would cost only time.
+// getLine returns the line that has the bits of hash. lineCount must not be zero.
+func (f *runFilter) getLine(hash uint32) *[filterLineBytes]byte {
+	return (*[filterLineBytes]byte)(f.lines[filterLineBytes*int(hash%f.lineCount):])
+}
+
+func (f *runFilter) prefetchLine(batch *prefetch.Batch, hash uint32) {
+	if f.lineCount > 0 {
+		prefetch.AddObject(batch, f.getLine(hash))
+	}
+}
+
+// mayContain returns false only if the sorted run has no effect on the key of hash.
+func (f *runFilter) mayContain(hash uint32) bool {
+	if f.lineCount == 0 {
+		return true
+	}
+	line, step := f.getLine(hash), bits.RotateLeft32(hash, 15)
+	for range f.probeCount {
+		if line[hash/8%filterLineBytes]&(1<<(hash%8)) == 0 {
+			return false
+		}
+		hash += step
+	}
+	return true
+}
+
+// hashFilterKey is the hash of the filters' stored format, which Pebble does not export.
 func hashFilterKey(key []byte) uint32 {
 	const seed, multiplier = 0xbc9f1d34, 0xc6a4a793
 	hash := seed ^ uint32(len(key))*multiplier

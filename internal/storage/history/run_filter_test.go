@@ -2,27 +2,27 @@ package history
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
-func TestPrefetchedLineHasAllBitsOfItsKey(t *testing.T) {
-	source, writer := rand.NewChaCha8([32]byte{}), filterPolicy.NewWriter(sstable.TableFilter)
-	keys := make([][]byte, 1000)
-	for index := range keys {
-		keys[index] = make([]byte, index%23)
-		_, _ = source.Read(keys[index])
-		writer.AddKey(keys[index])
-	}
-	filter := writer.Finish(nil)
-	for _, key := range keys {
-		masked, start := slices.Clone(filter), findFilterLine(filter, hashFilterKey(key))
-		clear(masked[:start])
-		clear(masked[start+filterLineBytes : len(masked)-filterTrailerBytes])
-		if !filterPolicy.MayContain(sstable.TableFilter, masked, key) {
-			t.Fatalf("key %x has bits outside the line at offset %d", key, start)
+func TestRunFilterAgreesWithPebble(t *testing.T) {
+	source := rand.NewChaCha8([32]byte{})
+	for _, keyCount := range []int{1, 37, 1000, 20_000} {
+		writer, keys := filterPolicy.NewWriter(sstable.TableFilter), make([][]byte, keyCount+20_000)
+		for index := range keys {
+			keys[index] = make([]byte, index%67)
+			if _, _ = source.Read(keys[index]); index < keyCount {
+				writer.AddKey(keys[index])
+			}
+		}
+		encoded := writer.Finish(nil)
+		filter := decodeRunFilter(encoded)
+		for _, key := range keys {
+			if expected := filterPolicy.MayContain(sstable.TableFilter, encoded, key); filter.mayContain(hashFilterKey(key)) != expected {
+				t.Fatalf("in a filter of %d keys, mayContain of key %x is not %v", keyCount, key, expected)
+			}
 		}
 	}
 }

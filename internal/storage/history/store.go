@@ -96,12 +96,14 @@ type layerSet struct {
 	// buffers holds the active one, and the sealed one while a flush is in progress.
 	buffers    []*bufferPair
 	sortedRuns []*sortedRun
+	// runFilters has an element for each sorted run.
+	runFilters []runFilter
 	// weightedRunCount is the result of weighSortedRuns.
 	weightedRunCount int
 }
 
 func newLayerSet(buffers []*bufferPair, sortedRuns []*sortedRun) *layerSet {
-	return &layerSet{buffers: buffers, sortedRuns: sortedRuns, weightedRunCount: weighSortedRuns(sortedRuns)}
+	return &layerSet{buffers: buffers, sortedRuns: sortedRuns, runFilters: listRunFilters(sortedRuns), weightedRunCount: weighSortedRuns(sortedRuns)}
 }
 
 // bufferPair is what one flush writes.
@@ -330,12 +332,17 @@ func (s *Store) publishLayers(buffers []*bufferPair, sortedRuns []*sortedRun) {
 }
 
 func (v *view) setVersionLayers(layers *layerSet) {
+	v.setBufferLayers(layers)
+	v.layers = append(appendSortedRuns(v.layers, layers.sortedRuns), baseLayer)
+}
+
+// setBufferLayers leaves capacity for the other layers.
+func (v *view) setBufferLayers(layers *layerSet) {
 	v.layers = slices.Grow(v.layers[:0], len(layers.buffers)+len(layers.sortedRuns)+1)
 	for index, pair := range layers.buffers {
 		v.bufferLayers[index] = *pair.versions.getLayer()
 		v.layers = append(v.layers, &v.bufferLayers[index])
 	}
-	v.layers = append(appendSortedRuns(v.layers, layers.sortedRuns), baseLayer)
 }
 
 // openBaseCursor returns a cursor over the base that keeps no write buffer in memory.

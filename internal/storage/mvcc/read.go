@@ -151,11 +151,11 @@ func (l *rowLoader) loadVersion(key []byte) history.Version {
 
 func (l *rowLoader) lookUpVersion(key []byte) history.Version {
 	cache := l.store.cache
+	var bookmark *blockio.Bookmark
 	if l.hasOneKey && l.blocks != nil {
-		l.cursor.PrepareOnlyLookup(key, &l.blocks.Bookmark)
-	} else {
-		l.cursor.PrepareLookup(key)
+		bookmark = &l.blocks.Bookmark
 	}
+	l.cursor.SelectKey(key, bookmark)
 	// The cache would not keep a version that was overwritten long ago, so such a read seeks it directly.
 	if cache != nil && l.seekCacheableRow(key) {
 		l.rows.Clear()
