@@ -5,28 +5,63 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/tidemark-db/tidemark/internal/base/keytree"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
 // vacantSpans holds sorted and disjoint spans in which the cache has no row, and no fill adds one.
 // A commit ends the vacancy of what it changes. They belong to the cache's writer.
-type vacantSpans []meta.Span
-
-// findSpan returns the index of the first span that ends after key.
-func (v vacantSpans) findSpan(key []byte) (index int, containsKey bool) {
-	index = sort.Search(len(v), func(index int) bool { return v[index].EndsAfter(key) })
-	return index, index < len(v) && bytes.Compare(v[index].Start, key) <= 0
+type vacantSpans struct {
+	spans []meta.Span
+	// bounds has the start and the end of each span, unless it is nil. A binary search would miss the processor's cache at most steps.
+	// It is built once searchCount, which restarts at each change, has paid for that.
+	bounds      *keytree.Tree
+	searchCount int
+	successor   []byte
 }
 
-func (v vacantSpans) containsKey(key []byte) bool {
+// findSpan returns the index of the first span that ends after key.
+func (v *vacantSpans) findSpan(key []byte) (index int, containsKey bool) {
+	if v.searchCount++; v.bounds == nil && v.searchCount > len(v.spans) && len(v.spans) > 0 {
+		v.buildBounds()
+	}
+	if v.bounds != nil {
+		v.successor = append(append(v.successor[:0], key...), 0)
+		passedCount := v.bounds.FindKey(v.successor, nil)
+		return passedCount / 2, passedCount%2 == 1
+	}
+	index = sort.Search(len(v.spans), func(index int) bool { return v.spans[index].EndsAfter(key) })
+	return index, index < len(v.spans) && bytes.Compare(v.spans[index].Start, key) <= 0
+}
+
+func (v *vacantSpans) buildBounds() {
+	boundCount := 2 * len(v.spans)
+	if len(v.spans[len(v.spans)-1].End) == 0 {
+		boundCount--
+	}
+	v.bounds = new(keytree.Build(boundCount, func(index int) []byte {
+		if index%2 == 0 {
+			return v.spans[index/2].Start
+		}
+		return v.spans[index/2].End
+	}))
+}
+
+func (v *vacantSpans) containsKey(key []byte) bool {
 	_, containsKey := v.findSpan(key)
 	return containsKey
+}
+
+func (v *vacantSpans) replaceSpans(start, end int, replacements ...meta.Span) {
+	if start < end {
+		*v = vacantSpans{spans: slices.Replace(v.spans, start, end, replacements...)}
+	}
 }
 
 // removeSpanOf removes the whole span that contains key, if any.
 func (v *vacantSpans) removeSpanOf(key []byte) {
 	if index, containsKey := v.findSpan(key); containsKey {
-		*v = slices.Delete(*v, index, index+1)
+		v.replaceSpans(index, index+1)
 	}
 }
 
@@ -35,8 +70,8 @@ func (v *vacantSpans) subtractSpan(removed meta.Span) {
 	var remainders []meta.Span
 	start, _ := v.findSpan(removed.Start)
 	end := start
-	for ; end < len(*v) && removed.EndsAfter((*v)[end].Start); end++ {
-		span := (*v)[end]
+	for ; end < len(v.spans) && removed.EndsAfter(v.spans[end].Start); end++ {
+		span := v.spans[end]
 		if bytes.Compare(span.Start, removed.Start) < 0 {
 			remainders = append(remainders, meta.Span{Start: span.Start, End: removed.Start})
 		}
@@ -44,7 +79,7 @@ func (v *vacantSpans) subtractSpan(removed meta.Span) {
 			remainders = append(remainders, meta.Span{Start: removed.End, End: span.End})
 		}
 	}
-	*v = slices.Replace(*v, start, end, remainders...)
+	v.replaceSpans(start, end, remainders...)
 }
 
 // SetServedSpans makes all other keys vacant, so that their first replacement needs no RemoveRows.
@@ -56,7 +91,7 @@ func (c *Cache) SetServedSpans(spans []meta.Span) {
 		panic("rowcache: SetServedSpans is called on a cache that has rows")
 	}
 	slices.SortFunc(spans, compareSpans)
-	c.vacancies = vacantSpans{{}}
+	c.vacancies = vacantSpans{spans: []meta.Span{{}}}
 	for _, span := range spans {
 		if span.EndsAfter(span.Start) {
 			c.vacancies.subtractSpan(span)
@@ -69,5 +104,5 @@ func (c *Cache) IsVacant(span meta.Span) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	index, containsKey := c.vacancies.findSpan(span.Start)
-	return containsKey && c.vacancies[index].ContainsSpan(span)
+	return containsKey && c.vacancies.spans[index].ContainsSpan(span)
 }
