@@ -59,6 +59,9 @@ type Queue struct {
 	isClosed atomic.Bool
 
 	mutex sync.Mutex
+	// waitingCount calls of AddWhenPossible wait for slotFreed.
+	waitingCount int
+	slotFreed    sync.Cond
 	// device is nil before the first Add, and once the queue is closed and empty.
 	device    device
 	extents   [capacity]*extent
@@ -76,9 +79,15 @@ type Queue struct {
 
 // HasCapacity reports whether Add would probably succeed.
 func (q *Queue) HasCapacity() bool {
+	return q.IsAvailable() && q.hasSlot() && q.usedBytes.Load() < maxQueueBytes
+}
+
+// IsAvailable returns false if no Add will succeed any more.
+func (q *Queue) IsAvailable() bool { return hasAsynchronousIO && !q.isClosed.Load() }
+
+func (q *Queue) hasSlot() bool {
 	count := q.pendingCount.Load()
-	hasSlot := count < maxSubmittedCount || count < maxPendingCount && !q.isDelayed.Load()
-	return hasAsynchronousIO && hasSlot && !q.isClosed.Load() && q.usedBytes.Load() < maxQueueBytes
+	return count < maxSubmittedCount || count < maxPendingCount && !q.isDelayed.Load()
 }
 
 // Add queues the blocks that the last attempt has requested. If it returns false, the next attempt has to wait.
@@ -86,16 +95,29 @@ func (q *Queue) HasCapacity() bool {
 // The caller then calls Submit. The completion of an urgent set wakes a thread. That of any other costs a third as much,
 // but the caller has to repeat TakeCompletions and Submit until waiter is called.
 func (q *Queue) Add(set *Set, waiter Waiter, isUrgent bool) bool {
-	added := set.extents[set.submittedCount:]
-	if len(added) == 0 || set.isFailed || set.loadCount == maxLoadCount {
-		return false
-	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if !q.HasCapacity() || !q.tryOpenLocked() {
+	return q.addLocked(set, waiter, isUrgent)
+}
+
+// AddWhenPossible is Add that waits while too many blocks are pending. The disk is busy with those, so a read
+// by the caller's own thread would be no faster, and would take three times the CPU time.
+func (q *Queue) AddWhenPossible(set *Set, waiter Waiter, isUrgent bool) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for q.waitingCount++; set.isLoadable() && q.IsAvailable() && !q.hasSlot(); {
+		q.scheduleRetryLocked()
+		q.slotFreed.Wait()
+	}
+	q.waitingCount--
+	return q.addLocked(set, waiter, isUrgent)
+}
+
+func (q *Queue) addLocked(set *Set, waiter Waiter, isUrgent bool) bool {
+	if !set.isLoadable() || !q.HasCapacity() || !q.tryOpenLocked() {
 		return false
 	}
-	for _, e := range added {
+	for _, e := range set.extents[set.submittedCount:] {
 		if e.location == LocationRequested {
 			slot := q.freeSlots[len(q.freeSlots)-1]
 			q.extents[slot], q.freeSlots, q.unsubmitted = e, q.freeSlots[:len(q.freeSlots)-1], append(q.unsubmitted, slot)
@@ -127,7 +149,7 @@ func (q *Queue) tryOpenLocked() bool {
 		q.isClosed.Store(true)
 		return false
 	}
-	q.device, q.reportResult = opened, q.finishReadLocked
+	q.device, q.reportResult, q.slotFreed.L = opened, q.finishReadLocked, &q.mutex
 	for slot := range capacity {
 		q.freeSlots = append(q.freeSlots, slot)
 	}
@@ -173,9 +195,9 @@ func (q *Queue) submitBatch(mayWait bool) {
 	}
 }
 
-// scheduleRetryLocked keeps urgent blocks from depending on the callers whose reads fill the kernel's queue, and signal nothing.
+// scheduleRetryLocked keeps urgent blocks and AddWhenPossible from depending on the callers whose reads fill the queue, and signal nothing.
 func (q *Queue) scheduleRetryLocked() {
-	if q.hasUrgent && !q.isRetryScheduled && q.countSubmittableLocked() == 0 {
+	if !q.isRetryScheduled && (q.waitingCount > 0 || q.hasUrgent && q.countSubmittableLocked() == 0) {
 		q.isRetryScheduled = true
 		time.AfterFunc(retryInterval, func() {
 			q.mutex.Lock()
@@ -245,6 +267,9 @@ func (q *Queue) unlockAndNotify() {
 	if q.finished = q.finished[:0]; q.isClosed.Load() && q.device != nil && !q.isSubmitting && q.pendingCount.Load() == 0 {
 		q.device.closeDevice()
 		q.device = nil
+	}
+	if q.hasSlot() || q.isClosed.Load() {
+		q.slotFreed.Broadcast()
 	}
 	q.mutex.Unlock()
 	for _, waiter := range waiters {

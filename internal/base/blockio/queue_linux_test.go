@@ -249,6 +249,29 @@ func TestUrgentSetIsLoadedBehindSetsThatNobodyPolls(t *testing.T) {
 	urgent.Release()
 }
 
+func TestCallerWaitsForASlotBehindSetsThatNobodyPolls(t *testing.T) {
+	file, queue := createFile(t, 1), newQueue(t)
+	sets := make([]Set, maxPendingCount/maxSetExtentCount+1)
+	waiter := make(channelWaiter, len(sets))
+	for index := range sets {
+		for range maxSetExtentCount {
+			sets[index].RequestBytes(file, 0, 1, sectorBytes)
+		}
+		if !queue.AddWhenPossible(&sets[index], waiter, false) {
+			t.Fatalf("the queue has refused set %d", index)
+		}
+	}
+	if queue.GetLoadedCount() == 0 {
+		t.Errorf("the queue has taken %d sets before it has loaded a block", len(sets))
+	}
+	for len(waiter) < len(sets) {
+		queue.continueLoads()
+	}
+	for index := range sets {
+		sets[index].Release()
+	}
+}
+
 // hungDevice completes no read.
 type hungDevice struct {
 	device

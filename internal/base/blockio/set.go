@@ -99,6 +99,11 @@ func (s *Set) AllowWaiting() { s.mayWait = true }
 // IsFirstAttempt reports whether the set is as it was before the read.
 func (s *Set) IsFirstAttempt() bool { return s == nil || len(s.extents) == 0 }
 
+// isLoadable reports whether the last attempt has requested blocks that a Queue may load.
+func (s *Set) isLoadable() bool {
+	return len(s.extents) > s.submittedCount && !s.isFailed && s.loadCount < maxLoadCount
+}
+
 // FindBytes returns the location of the bytes [start, end) of file. For LocationSet it returns them too, valid until Release.
 func (s *Set) FindBytes(file File, start, end uint64) ([]byte, Location) {
 	if s == nil {

@@ -39,9 +39,9 @@ type deferredRead struct {
 	outcome  readOutcome
 	// queuedAt is when the read entered a missQueue, or when a large read arrived.
 	queuedAt hlc.Instant
-	// blocks is that of request from the read's first miss on. mustWait is true if the diskQueue cannot load what it lacks.
-	blocks   blockio.Set
-	mustWait bool
+	// blocks is that of request from the read's first miss on. isAttempted is true if the diskQueue has refused what it lacks.
+	blocks      blockio.Set
+	isAttempted bool
 	// isPolled is true if the read's last load counts in polledLoadCount.
 	isPolled bool
 }
@@ -93,7 +93,7 @@ func (c *connection) flushDeferred() {
 func (r *deferredRead) continueRead(outcome readOutcome) {
 	if outcome != outcomeNotCached {
 		r.blocks.Release()
-		r.request.Blocks, r.mustWait = nil, false
+		r.request.Blocks, r.isAttempted = nil, false
 	}
 	switch {
 	case outcome == outcomeAnswered:
@@ -109,7 +109,7 @@ func (r *deferredRead) continueRead(outcome readOutcome) {
 		r.queueAttempt()
 	default:
 		queue := &r.conn.service.diskQueue
-		if isAdded, isUrgent := r.tryLoad(); !isAdded {
+		if isAdded, isUrgent := r.tryLoad((*blockio.Queue).Add); !isAdded {
 			r.queueWaitingAttempt()
 		} else if isUrgent {
 			queue.Submit()
@@ -125,7 +125,7 @@ func (r *deferredRead) queueAttempt() {
 }
 
 func (r *deferredRead) queueWaitingAttempt() {
-	r.mustWait = true
+	r.isAttempted = true
 	r.queueAttempt()
 }
 

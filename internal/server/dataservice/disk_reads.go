@@ -3,12 +3,13 @@ package dataservice
 import (
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/blockio"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 )
 
 // A small read that the cache cannot answer is repeated with a blockio.Set. That attempt never waits, so the connection's
 // goroutine makes it. If the page cache lacks a block too, the service's blockio.Queue loads it, and the read is repeated again.
-// Only what the queue cannot load takes a thread, in the missQueue.
+// While that queue is full, reads wait in the missQueue. Only what it cannot load takes a thread.
 
 const (
 	// maxInlineKeyCount bounds the uncached keys that one batch of requests looks up on the connection's goroutine.
@@ -61,7 +62,7 @@ func (c *connection) tryMissInline(read *deferredRead) bool {
 	if outcome := read.tryAnswer(&c.inline); outcome != outcomeNotCached {
 		read.continueRead(outcome)
 		c.flushIfFull() // The next write fails too.
-	} else if isAdded, isUrgent := read.tryLoad(); isAdded {
+	} else if isAdded, isUrgent := read.tryLoad((*blockio.Queue).Add); isAdded {
 		batch.needsSubmit = batch.needsSubmit || isUrgent
 	} else {
 		read.queueWaitingAttempt()
@@ -70,13 +71,13 @@ func (c *connection) tryMissInline(read *deferredRead) bool {
 }
 
 // tryLoad adds the read to the diskQueue. If the load isUrgent, no loop will submit it.
-func (r *deferredRead) tryLoad() (isAdded, isUrgent bool) {
+func (r *deferredRead) tryLoad(add func(*blockio.Queue, *blockio.Set, blockio.Waiter, bool) bool) (isAdded, isUrgent bool) {
 	c := r.conn
 	// In this order, SetPolled cannot overlook the load.
 	c.polledLoadCount.Add(1)
 	isPolled := c.isPolled.Load()
 	r.isPolled = isPolled
-	if isAdded = c.service.diskQueue.Add(&r.blocks, r, !isPolled); !isAdded || !isPolled {
+	if isAdded = add(&c.service.diskQueue, &r.blocks, r, !isPolled); !isAdded || !isPolled {
 		c.polledLoadCount.Add(-1)
 	}
 	return isAdded, !isPolled

@@ -182,11 +182,16 @@ func TestMissesAreAnsweredWithAndWithoutPolling(t *testing.T) {
 	}
 }
 
-func TestMissesBeyondTheDiskQueueAreAllAnswered(t *testing.T) {
+func TestMissesBeyondTheDiskQueueWaitForItWithoutThreads(t *testing.T) {
 	const readCount = 2000
-	store := newFileStore(t)
-	_, c := connectPolled(t, store, true)
-	c.expectReplies(store.sendRandomReads(c, rand.New(rand.NewPCG(1, 1)), readCount, storedBlockCount))
+	for _, isPolled := range []bool{false, true} {
+		store := newFileStore(t)
+		_, c := connectPolled(t, store, isPolled)
+		c.expectReplies(store.sendRandomReads(c, rand.New(rand.NewPCG(1, 1)), readCount, storedBlockCount))
+		if waitingCount := store.waitingCount.Load(); waitingCount > 0 {
+			t.Errorf("with isPolled %v, %d attempts have waited, expected none", isPolled, waitingCount)
+		}
+	}
 }
 
 func TestReadWhoseReplicaChangesDuringItsLoadIsRefused(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/blockio"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/net/socket"
@@ -106,7 +107,7 @@ func (c *connection) serveMisses(queue *missQueue) {
 	}
 }
 
-// serveMissGroup first makes the attempts that do not wait, and starts their loads together.
+// serveMissGroup first makes the attempts that do not wait, and starts their loads together, as far as the diskQueue has capacity.
 func (c *connection) serveMissGroup(group []*deferredRead, cutoff hlc.Instant, replies *responder) {
 	service, keptCount, needsSubmit := c.service, 0, false
 	replies.mayReadDisk = false
@@ -114,9 +115,15 @@ func (c *connection) serveMissGroup(group []*deferredRead, cutoff hlc.Instant, r
 		read.request.Blocks, read.outcome = &read.blocks, outcomeNotCached
 		if read.queuedAt < cutoff {
 			read.outcome = replies.settleError(read.callID, &read.request, errMissesCongested)
-		} else if !read.mustWait && (service.diskQueue.HasCapacity() || !read.blocks.IsFirstAttempt()) {
-			if read.appendReply(replies); read.outcome == outcomeNotCached {
-				if isAdded, isUrgent := read.tryLoad(); isAdded {
+		} else if service.diskQueue.IsAvailable() {
+			if !read.isAttempted {
+				read.appendReply(replies)
+			}
+			if read.isAttempted = false; read.outcome == outcomeNotCached {
+				if !service.diskQueue.HasCapacity() {
+					c.flushReplies(replies)
+				}
+				if isAdded, isUrgent := read.tryLoad((*blockio.Queue).AddWhenPossible); isAdded {
 					needsSubmit = needsSubmit || isUrgent
 					continue
 				}
