@@ -27,8 +27,8 @@ type fileStore struct {
 	constantStore
 	content    []byte
 	descriptor int
-	// waitingCount counts the attempts that may wait.
-	waitingCount atomic.Int64
+	// waitingCount counts the attempts that may wait, and submittedCount the blocks that the kernel was asked for.
+	waitingCount, submittedCount atomic.Int64
 	// laterErr, unless nil, refuses each attempt after the first, as after a split or a collection.
 	laterErr *meta.Error
 }
@@ -50,7 +50,20 @@ func newFileStore(t *testing.T) *fileStore {
 	return s
 }
 
-func (s *fileStore) TryLockDescriptor() (int, bool)                { return s.descriptor, true }
+func (s *fileStore) TryLockDescriptor() (int, bool) {
+	s.submittedCount.Add(1)
+	return s.descriptor, true
+}
+
+// expectOnlyFailedLoadsWait follows the last reply. The kernel fails a load while other processes fill the disk's request queue.
+func (s *fileStore) expectOnlyFailedLoadsWait(t *testing.T, service *Service) {
+	t.Helper()
+	loadedCount, submittedCount := int64(service.diskQueue.GetLoadedCount()), s.submittedCount.Load()
+	if waitingCount := s.waitingCount.Load(); loadedCount == 0 || waitingCount > submittedCount-loadedCount {
+		t.Errorf("%d attempts have waited, and %d of %d blocks were loaded; expected a wait only after a failed load", waitingCount, loadedCount, submittedCount)
+	}
+}
+
 func (s *fileStore) UnlockDescriptor()                             {}
 func (s *fileStore) ReadPoints([]meta.PointRead, meta.PointWriter) {}
 
@@ -175,8 +188,8 @@ func TestMissesAreAnsweredWithAndWithoutPolling(t *testing.T) {
 				service.config.Time.(*steppingClock).now.Add(int64(minIdleDuration))
 				c.expectReplies(store.sendRandomReads(c, random, test.batchLength, test.blockCount))
 			}
-			if waitingCount := store.waitingCount.Load(); (waitingCount > 0) != test.expectsWaits {
-				t.Errorf("%d attempts have waited, expected %+v", waitingCount, test)
+			if store.expectOnlyFailedLoadsWait(t, service); test.expectsWaits && store.waitingCount.Load() == 0 {
+				t.Error("no attempt has waited, expected one for each read beyond the file")
 			}
 		})
 	}
