@@ -151,6 +151,8 @@ func (n *Node) recordPong(pong dataprotocol.Pong, sentAt, now hlc.Instant) {
 func (n *Node) MarkDown(cause *meta.Error, since hlc.Instant) {
 	if current := n.outage.Load(); current != nil {
 		since = current.Since
+	} else {
+		n.pool.failoverEndsAt.Store(int64(since.Add(failoverDuration)))
 	}
 	n.outage.Store(&Outage{Cause: cause, Since: since, confirmedAt: n.pool.config.Time.ReadMonotonic()})
 }

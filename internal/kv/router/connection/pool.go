@@ -58,6 +58,8 @@ type Pool struct {
 	waitingCounts [classCount]atomic.Int64
 	// overflowEndsAt is floodDuration after each of those counts has last exceeded maxWaitingCount, as an hlc.Instant.
 	overflowEndsAt [classCount]atomic.Int64
+	// failoverEndsAt is failoverDuration after the start of the latest Outage, as an hlc.Instant.
+	failoverEndsAt atomic.Int64
 	monitor        monitor
 	gatherer       gatherer
 	congestion     routepolicy.Congestion

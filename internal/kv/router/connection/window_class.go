@@ -18,6 +18,8 @@ const (
 	maxWaitingCount = 16 << 10
 	minFloodDelay   = time.Second
 	floodDuration   = 2 * time.Second
+	// Within failoverDuration of a node's failure, the other nodes have taken its leases.
+	failoverDuration = 4 * time.Second
 	// In a flood, 1/floodQueueDivisor of the limit may wait. That keeps the window full, and more would only delay each answer.
 	floodQueueDivisor = 8
 	// After RetryAfter, a probe sends 1/probeDivisor of what was in flight when the node began to refuse.
@@ -248,6 +250,15 @@ func (l *classLimiter) runChecks() {
 	}
 }
 
+// showsFlood takes a ticket that still waits at its WaitDeadline.
+func (l *classLimiter) showsFlood(ticket *Ticket, now hlc.Instant) bool {
+	// A failover releases its backlog of commits at once, and has used most of the timeout of the oldest. The others have time to wait.
+	if ticket.IsInBatch || ticket.Class.isCommit() && int64(ticket.StartedAt) < l.node.pool.failoverEndsAt.Load() {
+		return false
+	}
+	return ticket.Class.isRead() || now.Sub(ticket.StartedAt) >= minFloodDelay
+}
+
 // sweepQueueLocked removes the tickets that no longer need the node, those at their WaitDeadline, and in a flood those beyond the limit.
 func (l *classLimiter) sweepQueueLocked(now hlc.Instant) (stopped, refused []*Ticket) {
 	// The ticket that has exceeded maxWaitingCount may have been that of another node.
@@ -263,7 +274,7 @@ func (l *classLimiter) sweepQueueLocked(now hlc.Instant) (stopped, refused []*Ti
 		case isClosed || ticket.Waiter.ShouldStopWaiting(now):
 			stopped = append(stopped, ticket)
 		case now >= ticket.WaitDeadline:
-			if refused = append(refused, ticket); !ticket.IsInBatch && (ticket.Class.isRead() || now.Sub(ticket.StartedAt) >= minFloodDelay) {
+			if refused = append(refused, ticket); l.showsFlood(ticket, now) {
 				l.extendFloodLocked(now)
 			}
 		case l.isFlooded(now) && float64(keptCost) >= l.getFloodQueueLimitLocked():
