@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/transaction"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 )
 
@@ -21,10 +22,39 @@ const (
 // a put sets those below additionUnit, and an addition changes the others.
 const counterPutUnit, additionUnit = 1_000, 100_000_000
 
-// favorHotKeys follows favorTransactions.
-func (p *parameters) favorHotKeys(r random) {
-	p.hasHotKeys, p.keyCount, p.transactionInterval = true, 8, drawElement(r, 20*time.Millisecond, 60*time.Millisecond)
-	p.writeInterval = drawElement(r, 200*time.Millisecond, time.Second)
+const (
+	// hotKeysPercent of the runs with transactions have hot keys.
+	hotKeysPercent = 30
+	// Below minHotIntakeBytes a follower gets one entry per round trip, which is too few for more frequent transactions.
+	minHotIntakeBytes = 2000
+)
+
+// drawSharing follows drawProtocol.
+func (p *parameters) drawSharing(r random, favorsHotKeys bool) {
+	p.sharingPercent = drawElement(r, 0, 70, 100, 100, 100)
+	if p.hasHotKeys = favorsHotKeys || p.transactionInterval != 0 && r.drawChance(hotKeysPercent); p.hasHotKeys {
+		p.sharingPercent = max(p.sharingPercent, 90)
+	}
+	if !favorsHotKeys {
+		return
+	}
+	if p.writeInterval = drawElement(r, 200*time.Millisecond, time.Second); p.node.IntakeBytes >= minHotIntakeBytes {
+		p.transactionInterval = drawElement(r, 20*time.Millisecond, 60*time.Millisecond)
+	}
+}
+
+// canShareLocks reports whether a client may have seen clusterversion.SharedWriteLocks.
+func (s *simulation) canShareLocks() bool {
+	return !s.upgrade.isFromPreviousRelease || s.upgrade.isActive
+}
+
+// drawLockSharing draws nothing in a scenario, whose sharingPercent is 0 or 100.
+func (s *simulation) drawLockSharing(header *meta.Write) meta.LockSharing {
+	percent := s.parameters.sharingPercent
+	if percent == 0 || !s.canShareLocks() || percent < 100 && !s.random.drawChance(percent) {
+		return meta.SharingNone
+	}
+	return transaction.ChooseSharing(header)
 }
 
 func (s *simulation) isCounter(key oracle.KeyIndex) bool {
@@ -50,7 +80,7 @@ func (s *simulation) addHotKeys(whole *meta.Transaction) {
 		whole.Checks, whole.ReadKeys, whole.ReadSpans = nil, nil, nil
 	}
 	for i, write := range whole.Writes {
-		if key := oracle.KeyIndex(write.Key[0] - 'a'); s.isCounter(key) && s.random.drawChance(90) {
+		if key := oracle.KeyIndex(write.Key[0] - 'a'); s.isCounter(key) && s.canShareLocks() && s.random.drawChance(90) {
 			whole.Writes[i] = s.makeAddition(key, drawElement[int64](s.random, 1, -1))
 		}
 	}

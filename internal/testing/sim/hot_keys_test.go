@@ -19,7 +19,7 @@ const counterKey = firstKey + 1
 
 func newHotKeyParameters() parameters {
 	p := newTransactionParameters(3)
-	p.hasHotKeys = true
+	p.hasHotKeys, p.sharingPercent = true, 100
 	return p
 }
 

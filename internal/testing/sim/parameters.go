@@ -35,7 +35,9 @@ type parameters struct {
 	maxFaultDuration  time.Duration
 	// Mean intervals between events of each kind.
 	faultInterval, operationInterval, writeInterval, readInterval time.Duration
-	// hasHotKeys lets transactions share locks and have additions. Every second key is then a counter.
+	// sharingPercent is the share of the transactions that ask for shared locks. The others are from clients of earlier releases.
+	sharingPercent int
+	// hasHotKeys makes most transactions blind, and lets them have additions. Every second key is then a counter.
 	hasHotKeys bool
 	// transactionInterval is zero in a run without transactions and increments.
 	transactionInterval      time.Duration

@@ -36,7 +36,7 @@ func runRandomSeeds(t *testing.T, hidesPauses bool) {
 		CounterSnapshot, CounterFullUpdate, CounterDeletion, CounterExcision, CounterCheckpoint, CounterFailedSync, CounterEmptyDisk,
 		CounterOldDiskDetected, CounterDecommission, CounterAvailableRange, CounterKeptClosedTimestamp, CounterSyncWindowCrash,
 		CounterHistoryHold, CounterNonVoter, CounterSingleRangeCommit, CounterCrossRangeCommit, CounterRepeatedAttempt, CounterConflict,
-		CounterCoordinatorCrash, CounterPartRecovery, CounterIncrement,
+		CounterCoordinatorCrash, CounterPartRecovery, CounterIncrement, CounterAddition, CounterConfirmation,
 		CounterMerge, CounterAbortedMerge, CounterStreamedEntry,
 		CounterRollback, CounterFinalization, CounterMissedFinalization, CounterTwoRegionWrite,
 	}

@@ -70,9 +70,10 @@ func (s *simulation) newTransactor(whole *meta.Transaction, header meta.Write, p
 }
 
 func (t *transactor) createCoordinator(priority hlc.Timestamp, conflictCount uint8) {
-	if t.coordinator = transaction.NewCoordinator(t.whole, t.header, priority, conflictCount); t.simulation.parameters.hasHotKeys {
-		t.coordinator.SetSharing(transaction.ChooseSharing(&t.header))
-	}
+	sharing := t.simulation.drawLockSharing(&t.header)
+	t.coordinator = transaction.NewCoordinator(t.whole, t.header, priority, conflictCount)
+	t.coordinator.SetSharing(sharing)
+	t.call.AllowSharing(sharing)
 }
 
 func (p *parameters) favorTransactions(r random) {

@@ -44,10 +44,6 @@ func (s *simulation) drawProtocol(r random) {
 	} else {
 		s.parameters.node.IntakeBytes = drawElement(r, 200, 2000, s.parameters.node.IntakeBytes)
 	}
-	if s.parameters.hasHotKeys {
-		// One entry per round trip would not replicate the entries of such a run within progressTimeout.
-		s.parameters.node.IntakeBytes = max(s.parameters.node.IntakeBytes, 2000)
-	}
 	s.tracef("cluster version %d, intake of %d bytes", s.getFirstVersion(), s.parameters.node.IntakeBytes)
 }
 

@@ -19,19 +19,29 @@ type additionKey struct {
 	delta int64
 }
 
-// isBlind reports whether the call belongs to a transaction that neither reads nor checks its key.
-func (c *WriteCall) isBlind() bool {
+// AllowSharing records what a coordinator of the call asks for.
+func (c *TransactionCall) AllowSharing(sharing meta.LockSharing) { c.sharing = max(c.sharing, sharing) }
+
+// mayShareKey reports whether the call belongs to a transaction that asks for a shared lock, and neither reads nor checks its key.
+func (c *WriteCall) mayShareKey() bool {
+	if c == nil || c.transaction == nil || c.transaction.sharing == meta.SharingNone {
+		return false
+	}
+	if !c.write.IsIncrement && c.transaction.sharing != meta.SharingAllWrites {
+		return false
+	}
 	isOwnKey := func(check meta.Check) bool { return getKeyIndex(check.Key) == c.key }
-	return c != nil && c.transaction != nil && !slices.Contains(c.transaction.listReadKeys(), c.key) && !slices.ContainsFunc(c.transaction.whole.Checks, isOwnKey)
+	return !slices.Contains(c.transaction.listReadKeys(), c.key) && !slices.ContainsFunc(c.transaction.whole.Checks, isOwnKey)
 }
 
 // checkInsertion checks that the model may learn of the version of call at timestamp after the versions in later.
 func (c *WriteCall) checkInsertion(nodeID meta.NodeID, timestamp hlc.Timestamp, later []version) {
 	for _, v := range later {
-		isShared := !v.isStored && c.isBlind() && v.call.isBlind() && c.write.IsIncrement == v.call.write.IsIncrement
+		isShared := c.mayShareKey() && v.call.mayShareKey() && c.write.IsIncrement == v.call.write.IsIncrement
 		// The rebuild of a recovery may still apply earlier writes from an unapplied log.
 		isPlanned := v.call != nil && v.call.transaction != nil && v.call.transaction.wasUnknownToPlan
-		Require(isShared || isPlanned, "node %d commits a write to key %s at %d, below the previous write at %d", nodeID, c.key, timestamp, v.timestamp)
+		Require(!v.isStored && (isShared || isPlanned),
+			"node %d commits a write to key %s at %d, below the previous write at %d", nodeID, c.key, timestamp, v.timestamp)
 		Require(isPlanned || v.timestamp > c.acknowledgedAt,
 			"P5: node %d commits a write to key %s at %d, below the write at %d that was acknowledged before its call", nodeID, c.key, timestamp, v.timestamp)
 	}

@@ -29,6 +29,8 @@ type TransactionCall struct {
 	isPlanned bool
 	// wasUnknownToPlan is true if the model has learned of the commit from the plan of a recovery.
 	wasUnknownToPlan bool
+	// sharing is the highest level that a coordinator of the call has asked for.
+	sharing meta.LockSharing
 	// isDamaged is true once a recovery has dropped any of its versions.
 	isDamaged bool
 }
