@@ -1,0 +1,145 @@
+package restartmodel
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+var (
+	walkCount     = flag.Int("walks", 5000, "number of random walks per scenario")
+	maxStateCount = flag.Int("states", 3_000_000, "number of states at which an exhaustive search fails")
+)
+
+var (
+	allNodes    = newNodeSet(0, 1, 2, 3, 4)
+	threeVoters = []configuration{{incoming: newNodeSet(0, 1, 2)}}
+	fiveVoters  = []configuration{{incoming: allNodes}}
+	// standbySwap promotes node 3 and demotes node 2.
+	standbySwap = []configuration{threeVoters[0], {newNodeSet(0, 1, 3), newNodeSet(0, 1, 2)}, {incoming: newNodeSet(0, 1, 3)}}
+	expansion   = []configuration{threeVoters[0], {incoming: newNodeSet(0, 1, 2, 3)}, fiveVoters[0]}
+	contraction = []configuration{fiveVoters[0], {newNodeSet(0, 1, 2), allNodes}, threeVoters[0]}
+)
+
+// exhaustiveScenarios list the rules whose omission each must detect.
+var exhaustiveScenarios = []struct {
+	scenario
+	rules []rule
+}{
+	{scenario{
+		name: "three_voters", nodeCount: 3, configurations: threeVoters, hasLoggedExclusions: true,
+		budget:     budget{campaigns: 1, writes: 1, reboots: 2, exclusions: 1, epochs: 1},
+		candidates: allNodes, restored: allNodes, issuers: allNodes, subjects: allNodes,
+	}, []rule{ruleIssuerExcludes, ruleOneEpoch, ruleOneProcess, ruleLogCounts, ruleExclusionSurvives}},
+	{scenario{
+		name: "terms", nodeCount: 3, configurations: threeVoters,
+		budget:     budget{campaigns: 2, writes: 1, snapshots: 1, reboots: 1, exclusions: 1},
+		candidates: allNodes, restored: newNodeSet(0, 1), issuers: allNodes, subjects: newNodeSet(0, 1),
+	}, []rule{ruleTermCounts}},
+	{scenario{
+		name: "delayed_append", nodeCount: 3, configurations: threeVoters,
+		budget:     budget{campaigns: 1, writes: 1, reboots: 2, exclusions: 1, delays: 1},
+		candidates: allNodes, restored: allNodes, issuers: allNodes, subjects: newNodeSet(0),
+	}, []rule{ruleEarlierMessageDropped, ruleStartupDrops}},
+	{scenario{
+		name: "standby_swap", nodeCount: 4, configurations: standbySwap,
+		budget:     budget{campaigns: 2, reboots: 1, exclusions: 2},
+		candidates: newNodeSet(0, 3), restored: newNodeSet(1), issuers: newNodeSet(0, 2), subjects: newNodeSet(1),
+	}, []rule{ruleVersionKnown, ruleDirectQuorum}},
+	{scenario{
+		name: "swap_by_the_subject", nodeCount: 4, configurations: standbySwap,
+		budget:     budget{campaigns: 2, reboots: 1, exclusions: 1},
+		candidates: newNodeSet(1, 3), restored: newNodeSet(0), issuers: newNodeSet(1, 2), subjects: newNodeSet(0),
+	}, []rule{ruleNoPendingChange}},
+	{scenario{
+		name: "five_voters", nodeCount: 5, configurations: fiveVoters, lagging: newNodeSet(3, 4),
+		budget:     budget{campaigns: 1, writes: 1, reboots: 2, exclusions: 2},
+		candidates: newNodeSet(4), restored: newNodeSet(0, 1), issuers: newNodeSet(0, 2), subjects: newNodeSet(1),
+	}, []rule{ruleIssuerChecked, ruleReportersChecked}},
+	{scenario{
+		name: "expansion", nodeCount: 5, configurations: expansion,
+		budget:     budget{campaigns: 1, reboots: 1, exclusions: 1},
+		candidates: newNodeSet(2, 3), restored: newNodeSet(1), issuers: newNodeSet(0), subjects: newNodeSet(1),
+	}, nil},
+}
+
+func TestExhaustiveSearchFindsNoViolation(t *testing.T) {
+	testkit.SkipIfShort(t)
+	for _, sc := range exhaustiveScenarios {
+		t.Run(sc.name, func(t *testing.T) {
+			t.Parallel()
+			requireNoViolation(t, newModel(sc.scenario, ruleNone).exploreAllStates(*maxStateCount))
+		})
+	}
+}
+
+func TestExhaustiveSearchNeedsEveryRule(t *testing.T) {
+	testkit.SkipIfShort(t)
+	for _, sc := range exhaustiveScenarios {
+		for _, omitted := range sc.rules {
+			t.Run(string(omitted), func(t *testing.T) {
+				t.Parallel()
+				r := newModel(sc.scenario, omitted).exploreAllStates(*maxStateCount)
+				if t.Logf("%d states: %v: %v", r.stateCount, r.violation, r.trace); r.violation == violationNone {
+					t.Errorf("omitting rule %q caused no violation in scenario %s, expected one", omitted, sc.name)
+				}
+			})
+		}
+	}
+}
+
+// Every node may take every action in these walks.
+func TestRandomWalksFindNoViolation(t *testing.T) {
+	testkit.SkipIfShort(t)
+	for name, configurations := range map[string][]configuration{
+		"three_voters": threeVoters, "five_voters": fiveVoters, "standby_swap": standbySwap, "expansion": expansion, "contraction": contraction,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			nodes := slices.MaxFunc(configurations, func(a, b configuration) int { return int(a.getVoters()) - int(b.getVoters()) }).getVoters()
+			requireNoViolation(t, newModel(scenario{
+				nodeCount: nodes.countNodes(), configurations: configurations, hasDirectory: true, hasLoggedExclusions: nodes.countNodes() == 3,
+				budget:     budget{campaigns: 5, writes: 2, snapshots: 4, reboots: 5, exclusions: 8, epochs: 2, delays: 2},
+				candidates: allNodes, rebooted: allNodes, restored: allNodes, issuers: allNodes, subjects: allNodes,
+			}, ruleNone).runRandomWalks(*walkCount))
+		})
+	}
+}
+
+func requireNoViolation(t *testing.T, r result) {
+	t.Helper()
+	t.Logf("%d states, %d checks passed with certificates", r.stateCount, r.certifiedPassCount)
+	switch {
+	case r.violation != violationNone:
+		t.Errorf("violation %q, expected none; trace: %v", r.violation, r.trace)
+	case r.stateCount == *maxStateCount:
+		t.Errorf("the search stopped after %d states, expected fewer", r.stateCount)
+	case r.certifiedPassCount == 0:
+		t.Error("no check passed with certificates, expected at least one")
+	}
+}
+
+// Nodes 0 and 1 both lose a committed entry, and node 1 passes its check without learning of it from node 2. No certificate takes part.
+func TestKnownIssueTwoOldDisksAmongFiveVotersHideTheLastHolder(t *testing.T) {
+	testkit.SkipIfShort(t)
+	early := scenario{
+		name: "early_answer", nodeCount: 5, configurations: fiveVoters, lagging: newNodeSet(3, 4), lacksCertificates: true, keepsAllHolders: true,
+		budget: budget{campaigns: 1, writes: 1, reboots: 2}, candidates: newNodeSet(4), restored: newNodeSet(0, 1),
+	}
+	excluded := early
+	excluded.name, excluded.keepsAllHolders, excluded.hasLoggedExclusions = "logged_exclusion", false, true
+	excluded.budget.snapshots, excluded.budget.exclusions, excluded.issuers, excluded.subjects = 1, 1, newNodeSet(1), newNodeSet(2)
+	for _, sc := range []scenario{early, excluded} {
+		t.Run(sc.name, func(t *testing.T) {
+			t.Parallel()
+			var err error
+			if r := newModel(sc, ruleNone).exploreAllStates(*maxStateCount); r.violation != violationNone {
+				err = fmt.Errorf("%v after %d states: %v", r.violation, r.stateCount, r.trace)
+			}
+			testkit.RequireKnownIssue(t, err)
+		})
+	}
+}

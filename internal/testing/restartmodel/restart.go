@@ -1,0 +1,229 @@
+package restartmodel
+
+// rule is a rule of the certificates, which a model can omit.
+type rule string
+
+const (
+	ruleNone                  rule = ""
+	ruleIssuerExcludes        rule = "issuer_excludes_subject"
+	ruleExclusionSurvives     rule = "exclusion_survives_restart"
+	ruleOneEpoch              rule = "certificate_ends_with_a_new_epoch"
+	ruleOneProcess            rule = "certificate_ends_with_its_process"
+	ruleEarlierMessageDropped rule = "messages_of_earlier_epochs_are_dropped"
+	ruleStartupDrops          rule = "new_process_drops_them_too"
+	ruleTermCounts            rule = "certified_term_counts"
+	ruleLogCounts             rule = "certified_log_counts"
+	ruleVersionKnown          rule = "subject_knows_certified_descriptor"
+	ruleNoPendingChange       rule = "issuer_has_no_pending_change"
+	ruleDirectQuorum          rule = "direct_reports_form_a_quorum"
+	ruleIssuerChecked         rule = "issuer_has_no_check"
+	ruleReportersChecked      rule = "reporters_have_no_check"
+)
+
+func (m *model) hasRule(r rule) bool { return m.omitted != r }
+
+func (m *model) takeSnapshot(s *state, index, _ int) bool {
+	n := &s.nodes[index]
+	n.snapshot = n.disk
+	return m.restored.hasNode(index) && spendBudget(&s.budget.snapshots)
+}
+
+// excludeNode ends the subject's epoch if that is live. The issuer records the exclusion and issues a certificate, if it may.
+// An exclusion without those two would only remove executions.
+func (m *model) excludeNode(s *state, issuer, subject int) bool {
+	n := &s.nodes[issuer]
+	if !m.issuers.hasNode(issuer) || !m.subjects.hasNode(subject) {
+		return false
+	}
+	s.absent |= newNodeSet(subject)
+	if m.hasRule(ruleIssuerExcludes) {
+		n.ignored |= newNodeSet(subject)
+	}
+	if m.hasLoggedExclusions && n.check.phase == phaseEnded {
+		n.excluded |= newNodeSet(subject)
+	}
+	r := n.buildReport()
+	isChecked := n.check.phase == phaseEnded || !m.hasRule(ruleIssuerChecked)
+	if !m.lacksCertificates && isChecked && (r.loggedVersion == r.appliedVersion || !m.hasRule(ruleNoPendingChange)) {
+		s.nodes[subject].certificates[issuer] = r
+	}
+	return spendBudget(&s.budget.exclusions)
+}
+
+// readmitNode starts an epoch of subject. All nodes learn that at once, which is the earliest that they can.
+func (m *model) readmitNode(s *state, subject int) {
+	if d := &s.delayed; int(d.from) == subject && s.nodes[d.to].ignored.hasNode(subject) && m.hasRule(ruleEarlierMessageDropped) {
+		d.isRefused = d.term != 0
+	}
+	others := ^newNodeSet(subject)
+	s.absent &= others
+	for index := range m.nodeCount {
+		n := &s.nodes[index]
+		n.ignored, n.excluded, n.snapshot.excluded = n.ignored&others, n.excluded&others, n.snapshot.excluded&others
+	}
+}
+
+// startEpoch is a heartbeat of a process whose epoch has ended, or a restart that the boot marker covers.
+func (m *model) startEpoch(s *state, index, _ int) bool {
+	if !s.absent.hasNode(index) {
+		return false
+	}
+	if m.readmitNode(s, index); m.hasRule(ruleOneEpoch) {
+		s.nodes[index].certificates = [maxNodeCount]report{}
+	}
+	return spendBudget(&s.budget.epochs)
+}
+
+// rebootNode includes the first epoch of the new process. A node that is down is one that takes no action.
+func (m *model) rebootNode(s *state, index int) bool {
+	m.readmitNode(s, index)
+	n := &s.nodes[index]
+	own := n.buildReport()
+	n.stepDown()
+	n.check = check{phase: phaseWaiting, term: own.term, appliedVersion: own.appliedVersion, loggedVersion: own.loggedVersion, certificates: n.certificates}
+	if m.hasRule(ruleOneProcess) {
+		n.certificates = [maxNodeCount]report{}
+	}
+	if n.ignored = 0; m.hasRule(ruleExclusionSurvives) {
+		n.ignored = s.absent
+	}
+	if committed := &s.oracle.committed; m.hasDirectory {
+		n.check.addVersions(report{appliedVersion: committed.getVersion(committed.length)})
+	}
+	// The earliest answers of lagging nodes are the lowest, and so allow every execution that later ones do.
+	for verifier := range m.nodeCount {
+		if m.lagging.hasNode(verifier) {
+			m.answerRequest(s, verifier, index)
+		}
+	}
+	if d := &s.delayed; int(d.to) == index {
+		d.isRefused = d.isFromEarlierProcess && m.hasRule(ruleStartupDrops)
+	} else if d.term != 0 && int(d.from) == index {
+		d.isFromEarlierProcess = true
+	}
+	return spendBudget(&s.budget.reboots)
+}
+
+func (m *model) rebootOnCurrentDisk(s *state, index, _ int) bool {
+	return m.rebooted.hasNode(index) && m.rebootNode(s, index)
+}
+
+// restoreNode is not possible if no keeper would remain, because no protocol survives that.
+func (m *model) restoreNode(s *state, index, _ int) bool {
+	n, o := &s.nodes[index], &s.oracle
+	if n.snapshot.term == 0 {
+		return false
+	}
+	n.disk = n.snapshot
+	logHolders, termHolders := m.findHolders(s)
+	o.logKeepers, o.termKeepers = o.logKeepers&logHolders, o.termKeepers&termHolders
+	return o.logKeepers != 0 && o.termKeepers != 0 && m.rebootNode(s, index)
+}
+
+func (c *check) addVersions(r report) {
+	c.appliedVersion = max(c.appliedVersion, r.appliedVersion)
+	c.loggedVersion = max(c.loggedVersion, r.loggedVersion, c.appliedVersion)
+}
+
+func (n *node) addBounds(verifier int, r report) {
+	if n.check.term = max(n.check.term, r.term); r.last > n.log.getLastPosition() {
+		n.check.ends[verifier] = r.last
+	}
+}
+
+func (m *model) listCheckedConfigurations(c *check) []configuration {
+	return m.configurations[c.appliedVersion : c.loggedVersion+1]
+}
+
+func (m *model) findAwaited(n *node, index int) (awaited nodeSet) {
+	for _, c := range m.listCheckedConfigurations(&n.check) {
+		awaited |= c.getVoters()
+	}
+	return awaited &^ (newNodeSet(index) | n.check.answered | n.excluded)
+}
+
+func (m *model) answerRequest(s *state, verifier, requester int) bool {
+	v, n := &s.nodes[verifier], &s.nodes[requester]
+	if n.check.phase != phaseWaiting || !m.findAwaited(n, requester).hasNode(verifier) {
+		return false
+	}
+	r := v.buildReport()
+	n.addBounds(verifier, r)
+	n.check.addVersions(r)
+	n.check.answered, n.check.certificates[verifier] = n.check.answered|newNodeSet(verifier), report{}
+	if v.check.phase != phaseEnded && m.hasRule(ruleReportersChecked) {
+		n.check.certificates = [maxNodeCount]report{}
+	}
+	if d := &s.delayed; d.isFromEarlierProcess && int(d.from) == requester && int(d.to) == verifier {
+		d.isRefused = true // The request names the new process.
+	}
+	return true
+}
+
+func (m *model) passCheck(s *state, index, _ int) bool {
+	n := &s.nodes[index]
+	if n.check.phase != phaseWaiting || m.findAwaited(n, index) != 0 {
+		return false
+	}
+	n.enterTerm(n.check.term)
+	n.check = check{phase: phasePassed, term: n.check.term, ends: n.check.ends, appliedVersion: n.check.appliedVersion}
+	return true
+}
+
+// passWithCertificates takes a certificate for each verifier that has not answered.
+func (m *model) passWithCertificates(s *state, index, _ int) bool {
+	n := &s.nodes[index]
+	c := &n.check
+	if c.phase != phaseWaiting {
+		return false
+	}
+	for _, checked := range m.listCheckedConfigurations(c) {
+		if !checked.hasQuorum(c.answered|newNodeSet(index)) && m.hasRule(ruleDirectQuorum) {
+			return false
+		}
+	}
+	awaited := m.findAwaited(n, index)
+	for issuer, r := range c.certificates {
+		if !awaited.hasNode(issuer) {
+			continue
+		}
+		if r.term == 0 || r.appliedVersion > c.appliedVersion && m.hasRule(ruleVersionKnown) {
+			return false
+		}
+		if !m.hasRule(ruleTermCounts) {
+			r.term = 0
+		}
+		if !m.hasRule(ruleLogCounts) {
+			r.last = 0
+		}
+		n.addBounds(issuer, r)
+	}
+	c.answered |= awaited
+	return awaited != 0 && m.passCheck(s, index, 0)
+}
+
+// isBehindVerifier ignores the logs of nodes that do not vote, as restartcheck.Check.RestrictReports does.
+func (m *model) isBehindVerifier(n *node, last position) bool {
+	voters := m.configurations[max(n.check.appliedVersion, n.log.getVersion(n.applied))].getVoters()
+	for verifier, end := range n.check.ends {
+		if last < end && voters.hasNode(verifier) {
+			return true
+		}
+	}
+	return false
+}
+
+// endReachedChecks follows each action. Once no check is left, every holder counts as a keeper again.
+func (m *model) endReachedChecks(s *state) {
+	hasCheck := false
+	for index := range m.nodeCount {
+		n := &s.nodes[index]
+		if n.check.phase == phasePassed && n.log.getTerm(n.applied) >= n.check.term && !m.isBehindVerifier(n, n.log.getPosition(n.applied)) {
+			n.check = check{}
+		}
+		hasCheck = hasCheck || n.check.phase != phaseEnded
+	}
+	if !hasCheck {
+		s.oracle.logKeepers, s.oracle.termKeepers = m.findHolders(s)
+	}
+}
