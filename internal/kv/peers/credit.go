@@ -19,6 +19,8 @@ const (
 	flagCredit = 0x40
 	// flagBlocked asks for a message as soon as the receiver can grant credit.
 	flagBlocked = 0x20
+	// flagEpoch means that the header ends with Header.Epoch, which is otherwise its StartEpoch.
+	flagEpoch = 0x10
 )
 
 // creditHeaderBytes is fixed, because the header is written when the message leaves.

@@ -8,10 +8,12 @@ import (
 )
 
 // Header is the start of a ChannelRaft message: one byte with the highest Urgency of its items and the flags, a creditHeader
-// from clusterversion.PeerCredits on, StartEpoch and a sequence number. The items of any number of ranges follow, in order.
+// from clusterversion.PeerCredits on, StartEpoch, a sequence number and perhaps Epoch. The items of any number of ranges follow, in order.
 type Header struct {
 	// StartEpoch is the sender's Update.StartEpoch.
 	StartEpoch meta.Epoch
+	// Epoch is one that the sender had started when it sent the message. From clusterversion.ExclusionCertificates on, it is the last.
+	Epoch meta.Epoch
 
 	flags     uint8
 	credit    creditHeader
@@ -26,6 +28,9 @@ func DecodeHeader(decoder *wire.Decoder) (header Header) {
 		header.credit = decodeCreditHeader(decoder)
 	}
 	header.StartEpoch, header.sequence = wire.ReadInt[meta.Epoch](decoder), wire.ReadInt[peerhealth.MessageSequence](decoder)
+	if header.Epoch = header.StartEpoch; header.flags&flagEpoch != 0 {
+		header.Epoch = wire.ReadInt[meta.Epoch](decoder)
+	}
 	return header
 }
 

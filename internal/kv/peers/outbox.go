@@ -49,9 +49,11 @@ type outbox struct {
 type Outboxes struct {
 	Network  meta.Network
 	Executor eventloop.Executor
-	// Now and StartEpoch point to the owner's time, and to its Update.StartEpoch.
-	Now        *hlc.Instant
-	StartEpoch *meta.Epoch
+	// Now, StartEpoch and Epoch point to the owner's time, its Update.StartEpoch and its last epoch.
+	Now               *hlc.Instant
+	StartEpoch, Epoch *meta.Epoch
+	// HasEpochs is true once clusterversion.ExclusionCertificates is active.
+	HasEpochs bool
 	// HasCredits is true once clusterversion.PeerCredits is active. While IsIntakePaused is true, no credit is granted.
 	HasCredits, IsIntakePaused bool
 	// Deferral is the longest that an item waits, or zero if none is deferred.
@@ -80,6 +82,10 @@ func (ob *Outboxes) ReserveItem(p *Peer, level Urgency, sizeBytes int) *[]byte {
 			o.message = append(o.message, make([]byte, creditHeaderBytes)...)
 		}
 		o.message = wire.AppendInt(wire.AppendInt(o.message, *ob.StartEpoch), p.RaftStream.GetSentSequence()+1)
+		if ob.HasEpochs && *ob.Epoch != *ob.StartEpoch {
+			o.message[0] |= flagEpoch
+			o.message = wire.AppendInt(o.message, *ob.Epoch)
+		}
 	}
 	if level == UrgencyReply && ob.Deferral > 0 && *ob.Now >= o.promptUntil {
 		level = UrgencyDeferred

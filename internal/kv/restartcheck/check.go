@@ -26,6 +26,8 @@ type Check struct {
 	// applied is the newest descriptor that any replica is known to have applied, and logged holds the later ones in their logs.
 	applied *meta.Descriptor
 	logged  []*meta.Descriptor
+	// certified has the verifiers whose last answer had a Certification.
+	certified []certifiedAnswer
 
 	// requestedAt is when the verifiers were last asked, or zero if they have changed since.
 	requestedAt   hlc.Instant

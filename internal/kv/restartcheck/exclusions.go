@@ -19,6 +19,8 @@ type Exclusions struct {
 	// uncovered has the exceptions to logged, whose estimated size is uncoveredBytes.
 	uncovered      []UncoveredSpan
 	uncoveredBytes int
+	// minEpochs has the epoch of each node's last exclusion, or else the one that it had at this process's first epoch.
+	minEpochs map[meta.NodeID]meta.Epoch
 }
 
 // Absences maps nodes to the epoch that they had not started.
@@ -59,9 +61,10 @@ func (e *Exclusions) WasExcluded(nodeID meta.NodeID) bool {
 
 // ExcludeAllAbsent runs at the first epoch of self. It keeps to every exclusion that another copy of the disk may record.
 func (e *Exclusions) ExcludeAllAbsent(self meta.NodeID, getNode GetNodeFunc) {
-	e.current = Absences{}
+	e.current, e.minEpochs = Absences{}, map[meta.NodeID]meta.Epoch{}
 	getNode.visitAll(func(record meta.NodeRecord) {
 		if record.ID != self {
+			e.minEpochs[record.ID] = record.Epoch
 			e.ExcludeIfAbsent(record)
 		}
 	})
@@ -70,9 +73,12 @@ func (e *Exclusions) ExcludeAllAbsent(self meta.NodeID, getNode GetNodeFunc) {
 // ExcludeIfAbsent excludes another node if its epoch has ended. That includes a revoked one, whose logs may diverge from now on.
 func (e *Exclusions) ExcludeIfAbsent(record meta.NodeRecord) {
 	if isAbsent(record) {
-		e.current[record.ID] = record.Epoch
+		e.current[record.ID], e.minEpochs[record.ID] = record.Epoch, record.Epoch
 	}
 }
+
+// GetMinEpoch returns the epoch below which the node's messages stay excluded after its readmission, or zero.
+func (e *Exclusions) GetMinEpoch(nodeID meta.NodeID) meta.Epoch { return e.minEpochs[nodeID] }
 
 func isAbsent(record meta.NodeRecord) bool {
 	return !record.IsLive && (record.CanBeVerifier() || record.IsRevoked && record.Membership != meta.MembershipRemoved)

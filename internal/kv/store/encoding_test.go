@@ -24,9 +24,10 @@ func FuzzEnvelope(f *testing.F) {
 		e := envelope{
 			kind: kind, rangeID: 3, from: 1, to: 2, applied: 4, maxClosed: 99, origin: 5, destination: 6,
 			splitKey: []byte("m"), splits: []replica.EntryID{{Index: 3, Term: 2}},
-			message:    raftpb.Message{Type: raftpb.MsgApp, Term: 2, Index: 4, Entries: seedEntries},
-			verifier:   &restartCheckMessage{startEpoch: 2, applied: seedState.Descriptor, logged: []*meta.Descriptor{seedState.Descriptor}},
-			assignment: meta.Assignment{Replicas: []meta.NodeID{1, 2}, Leaseholder: 2},
+			message:     raftpb.Message{Type: raftpb.MsgApp, Term: 2, Index: 4, Entries: seedEntries},
+			verifier:    &restartCheckMessage{startEpoch: 2, applied: seedState.Descriptor, logged: []*meta.Descriptor{seedState.Descriptor}},
+			certificate: &certificateMessage{},
+			assignment:  meta.Assignment{Replicas: []meta.NodeID{1, 2}, Leaseholder: 2},
 		}
 		seeds = append(seeds, e.appendTo(nil))
 	}

@@ -50,6 +50,9 @@ const (
 	envelopeMergeAborted
 	// envelopeBusy tells the leaseholder that a follower has too much load for a merge.
 	envelopeBusy
+	// envelopeCertificate leaves a report for an excluded node with another voter; see restart_check_certificates.go.
+	envelopeCertificate
+	envelopeCertificateReceipt
 	envelopeKindCount
 )
 
@@ -83,6 +86,7 @@ type envelope struct {
 
 	verifier    *restartCheckMessage // the verifier kinds
 	waitVersion peers.WaitVersion    // envelopeWaiting
+	certificate *certificateMessage  // envelopeCertificate and envelopeCertificateReceipt
 
 	assignment meta.Assignment   // envelopeAssignment
 	mergeID    replica.MergeID   // envelopeMergeAborted

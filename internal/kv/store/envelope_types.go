@@ -68,5 +68,13 @@ func init() {
 		envelopeWaiting: {
 			appendBody: appendWaitingBody, decodeBody: decodeWaitingBody, handle: (*dispatcher).handleWaiting,
 		},
+		envelopeCertificate: {
+			appendBody: appendCertificateBody, decodeBody: decodeCertificateBody, handle: (*dispatcher).handleCertificate,
+			isForNode: true,
+		},
+		envelopeCertificateReceipt: {
+			appendBody: appendCertificateBody, decodeBody: decodeCertificateBody, handle: (*dispatcher).handleCertificateReceipt,
+			isForNode: true,
+		},
 	}
 }

@@ -15,10 +15,11 @@ func TestGoldenFormats(t *testing.T) {
 	f := golden.Open(t)
 	for kind := range envelopeKindCount {
 		golden.AddFormat(f, fmt.Sprintf("envelope %d", kind), func(e *envelope) []byte {
-			e.kind, e.message.Type = kind, raftpb.MsgApp
+			e.kind, e.message.Type, e.verifier.certification = kind, raftpb.MsgApp, nil
 			return e.appendTo(nil)
 		})
 	}
+	golden.AddFormat(f, "restart check report with certificates", func(m *restartCheckMessage) []byte { return m.appendTo(nil) })
 	for kind := range nodelog.KindIncarnations + 1 {
 		golden.AddFormat(f, fmt.Sprintf("log record %d", kind), func(record *nodelog.Record) []byte {
 			record.Kind = kind

@@ -30,6 +30,7 @@ type dispatcher struct {
 	replicator   *replicator
 	checks       *restartChecks
 	early        *earlyVerifiers
+	certifier    *certifier
 	lifecycle    *lifecycle
 
 	envelopes [prefetch.GroupSize]envelope
@@ -69,7 +70,7 @@ func (dp *dispatcher) handleEnvelopes(p *peers.Peer, payload []byte) error {
 		return decoder.Err()
 	}
 	p.RecordHeader(&header, dp.now)
-	group := &dp.envelopes
+	group, isExcluded := &dp.envelopes, dp.certifier.isFromExcludedEpoch(p, &header)
 	usedCount := 0
 	var firstErr error
 	for decoder.HasMore() {
@@ -82,7 +83,9 @@ func (dp *dispatcher) handleEnvelopes(p *peers.Peer, payload []byte) error {
 			}
 		}
 		for e := range visitPrefetched(group[:count], partsForMessages, func(e *envelope) *localReplica { return dp.replicas.GetReplica(e.rangeID) }) {
-			dp.routeEnvelope(p.ID, e)
+			if !isExcluded || envelopeTypes[e.kind].ignoresExclusion {
+				dp.routeEnvelope(p.ID, e)
+			}
 		}
 		usedCount = max(usedCount, count)
 	}

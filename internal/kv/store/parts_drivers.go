@@ -24,7 +24,7 @@ func (p *parts) connectPipelineParts(env *environment) {
 		merger: &p.merger, mergeReports: &p.mergeReports,
 		environment: env, replicas: &p.replicas, outboxes: &p.outboxes, outgoing: &p.outgoing, incoming: &p.incoming,
 		confirmer: &p.confirmer, roles: &p.roles, splitter: &p.splitter, elector: &p.elector, leases: &p.leases, mover: &p.mover,
-		sources: &p.sources, replicator: &p.replicator, checks: &p.checks, early: &p.early, lifecycle: &p.lifecycle,
+		sources: &p.sources, replicator: &p.replicator, checks: &p.checks, early: &p.early, certifier: &p.certifier, lifecycle: &p.lifecycle,
 	}
 	p.reconciler = reconciler{
 		merger: &p.merger, mergeReports: &p.mergeReports,

@@ -125,15 +125,20 @@ func (p *parts) connectWriteParts(env *environment) {
 
 // restartCheckParts verify replicas that may have lost state.
 type restartCheckParts struct {
-	checks restartChecks
-	early  earlyVerifiers
+	certifier certifier
+	checks    restartChecks
+	early     earlyVerifiers
 }
 
 func (p *parts) connectRestartCheckParts(env *environment) {
+	p.certifier = certifier{
+		environment: env, replicas: &p.replicas, exclusions: &p.exclusions, peers: &p.peers, outboxes: &p.outboxes,
+		sweeps: map[meta.NodeID]*certificateSweep{},
+	}
 	p.checks = restartChecks{
 		environment: env, replicas: &p.replicas, scheduler: &p.scheduler, health: &p.health, exclusions: &p.exclusions,
 		peers: &p.peers, storage: &p.storage, log: &p.log, outboxes: &p.outboxes, roles: &p.roles,
-		handleEnvelope: p.dispatcher.handleEnvelope,
+		certifier: &p.certifier, handleEnvelope: p.dispatcher.handleEnvelope,
 	}
 	p.early = earlyVerifiers{environment: env, health: &p.health, storage: &p.storage, outboxes: &p.outboxes, checks: &p.checks}
 }

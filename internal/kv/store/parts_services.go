@@ -50,7 +50,9 @@ func (p *parts) connectServiceParts(env *environment) {
 	p.watermarks = watermarkSaver{environment: env, replicas: &p.replicas, peers: &p.peers, log: &p.log}
 	p.views = viewPublisher{environment: env, replicas: &p.replicas, health: &p.health, peers: &p.peers, watermarks: &p.watermarks}
 	p.outboxes = outboxSet{environment: env, admission: &p.admission, health: &p.health, exclusions: &p.exclusions, peers: &p.peers}
-	p.outboxes.Outboxes = peers.Outboxes{Network: env.deps.Network, Executor: env.deps.Executor, Now: &env.now, StartEpoch: &p.health.startEpoch}
+	p.outboxes.Outboxes = peers.Outboxes{
+		Network: env.deps.Network, Executor: env.deps.Executor, Now: &env.now, StartEpoch: &p.health.startEpoch, Epoch: &p.health.liveness.Epoch,
+	}
 	p.closing = closer{
 		environment: env, replicas: &p.replicas, scheduler: &p.scheduler, health: &p.health, exclusions: &p.exclusions,
 		peers: &p.peers, availability: &p.availability, views: &p.views,

@@ -25,6 +25,7 @@ type restartChecks struct {
 	log        *logWriter
 	outboxes   *outboxSet
 	roles      *roleTracker
+	certifier  *certifier
 	// handleEnvelope takes the envelope that a check has deferred.
 	handleEnvelope func(r *localReplica, sender meta.Replica, e *envelope)
 
@@ -169,7 +170,7 @@ func (wc *restartChecks) advanceCheck(r *localReplica) bool {
 	verifiers := wc.listVerifiers(r)
 	c.RestrictReports(verifiers)
 	if !c.hasPassed {
-		if awaited := r.listAwaited(verifiers); len(awaited) > 0 || wc.needsDirectoryEntry(c) {
+		if awaited := r.listAwaited(verifiers); len(awaited) > 0 && !wc.useCertificates(r, verifiers) || wc.needsDirectoryEntry(c) {
 			wc.recordAwaited(r, awaited)
 			wc.requestReports(r, verifiers)
 			return false
@@ -184,6 +185,15 @@ func (wc *restartChecks) advanceCheck(r *localReplica) bool {
 	} else if wc.scheduler.scheduleRetry(r, wc.now.Add(retransmitTimeout)); r.isBehindVerifier() {
 		wc.requestReports(r, verifiers) // A verifier that has restarted may have lost the unsynced end of its log.
 	}
+	return true
+}
+
+// useCertificates first gives the verifiers the time to answer. A certificate may name a log end that its issuer has replaced since.
+func (wc *restartChecks) useCertificates(r *localReplica, verifiers []meta.Replica) bool {
+	if wc.now < wc.getOverdueTime(r.check) || wc.needsDirectoryEntry(r.check) || !r.check.UseCertificates(verifiers, &r.group) {
+		return false
+	}
+	wc.counts.CertifiedCheckCount++
 	return true
 }
 
@@ -303,4 +313,5 @@ func (wc *restartChecks) updateRestartChecks() {
 		return record.IsLive
 	})
 	wc.updateExclusions()
+	wc.certifier.updateCertificates()
 }

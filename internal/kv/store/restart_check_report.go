@@ -21,6 +21,8 @@ type restartCheckMessage struct {
 	// isAboutSplitOffRanges marks a request with the requester's descriptor as applied, and its answer with the ranges in that span as logged.
 	// Adjacent ranges share a descriptor, of which only the span counts.
 	isAboutSplitOffRanges bool
+	// certification is nil in a request, and before clusterversion.ExclusionCertificates.
+	certification *restartcheck.Certification
 }
 
 func (m *restartCheckMessage) appendTo(buffer []byte) []byte {
@@ -32,7 +34,7 @@ func (m *restartCheckMessage) appendTo(buffer []byte) []byte {
 	for _, descriptor := range m.logged {
 		buffer = descriptor.AppendTo(buffer)
 	}
-	return buffer
+	return m.certification.AppendTo(buffer)
 }
 
 func decodeRestartCheckMessage(decoder *wire.Decoder) *restartCheckMessage {
@@ -44,6 +46,7 @@ func decodeRestartCheckMessage(decoder *wire.Decoder) *restartCheckMessage {
 	for range decoder.ReadCount() {
 		m.logged = append(m.logged, meta.DecodeDescriptor(decoder))
 	}
+	m.certification = restartcheck.DecodeCertification(decoder)
 	return m
 }
 
@@ -82,6 +85,11 @@ func (wc *restartChecks) commitReportedChange(r *localReplica, e *envelope) {
 	}
 }
 
+// canReportTo returns false while Raft may hold an entry from the node that the log does not show yet.
+func (r *localReplica) canReportTo(nodeID meta.NodeID) bool {
+	return r.isInstalled() && (r.search.Leader.NodeID != nodeID || !r.group.HasReady())
+}
+
 // answerRestartCheckRequest reports on r, the local replica of the range or nil. It needs no check of its own,
 // so nodes that restart together do not wait for each other.
 func (wc *restartChecks) answerRestartCheckRequest(requester meta.Replica, r *localReplica, e *envelope) {
@@ -93,13 +101,14 @@ func (wc *restartChecks) answerRestartCheckRequest(requester meta.Replica, r *lo
 	case r == nil && wc.storage.local.WasDestroyed(e.rangeID, e.to):
 		return // Its log is gone. The requester must learn which replicas have succeeded it.
 	case r == nil:
-	case !r.isInstalled() || r.search.Leader.NodeID == requester.NodeID && r.group.HasReady():
-		return // Raft may hold an entry of the requester's previous process that the log does not show yet.
+	case !r.canReportTo(requester.NodeID):
+		return
 	default:
 		answer.report, answer.logged = r.group.BuildReport(requester.ID), r.group.ListLoggedDescriptors()
 		if r.state.Descriptor.Version > e.verifier.descriptorVersion {
 			answer.applied = r.state.Descriptor
 		}
+		answer.certification = wc.certifier.buildCertification(r, requester.NodeID, e)
 		answer.omitUnusedKeys(e.verifier.descriptorVersion)
 		if r.state.Descriptor.HasRemoved(requester.ID) {
 			wc.outboxes.sendRemovalNotice(r, requester)
@@ -126,6 +135,7 @@ func (wc *restartChecks) handleRestartCheckReport(r *localReplica, sender meta.N
 	}
 	wc.addCheckedDescriptors(r, e.verifier.applied, e.verifier.logged)
 	r.check.AddReport(sender, e.verifier.report, &r.group)
+	r.check.AddCertification(sender, e.verifier.report.Term, e.verifier.certification)
 	if sender == r.state.Lease.Holder.NodeID && e.verifier.report.Last.IsBefore(r.group.GetLastPosition()) {
 		r.search.SkipDelay() // The holder cannot campaign, and may not know of its lease.
 	}

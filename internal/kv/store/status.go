@@ -60,6 +60,8 @@ type Status struct {
 	CatchUpEntryCount uint64
 	// DelayedAppendCount counts how often the entries of a range have had to wait for the credit of a peer.
 	DelayedAppendCount uint64
+	// CertifiedCheckCount counts the restart checks that have passed with an exclusion certificate.
+	CertifiedCheckCount uint64
 	// RangeMergeCount and AbortedRangeMergeCount count the merges of ranges that the node has committed and aborted as leaseholder.
 	RangeMergeCount, AbortedRangeMergeCount uint64
 	// ExpiryCount counts the finished merges of sorted runs into the base, RunMergeCount those into another sorted run,

@@ -27,6 +27,8 @@ type Batch struct {
 	FavorsPausesAndRestores bool
 	// FavorsLongOutage gives the runs without region outages a machine that misses many writes, which one in ten has anyway.
 	FavorsLongOutage bool
+	// FavorsFailuresDuringReboots fails a voter while another is absent, and then boots that one, mostly on an old disk.
+	FavorsFailuresDuringReboots bool
 	// FavorsRegionOutages gives every run the outages of whole regions, which one in ten has anyway.
 	FavorsRegionOutages bool
 	// FavorsStandbys gives every run two replicas per region, and enough nodes for some.

@@ -62,5 +62,6 @@ func (p *process) collectCounts() {
 		CounterSplit: status.SplitCount, CounterSnapshot: status.SnapshotCount, CounterFullUpdate: status.FullUpdateCount,
 		CounterMerge: status.RangeMergeCount, CounterAbortedMerge: status.AbortedRangeMergeCount, CounterDelayedAppend: status.DelayedAppendCount, CounterStreamedEntry: status.CatchUpEntryCount,
 		CounterPartRecovery: status.TransactionRecoveryCount, CounterCheckpoint: min(p.machine.disk.storeLog.GetOldestSegment(), 1),
+		CounterCertifiedCheck: status.CertifiedCheckCount,
 	})
 }

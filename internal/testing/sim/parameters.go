@@ -28,11 +28,12 @@ type parameters struct {
 	rebootPercent int
 
 	// The remaining fields apply while faults are injected, which happens roundCount times for faultPhase.
-	roundCount        int
-	faultPhase        time.Duration
-	noise             networkNoise
-	backgroundLatency time.Duration
-	maxFaultDuration  time.Duration
+	roundCount               int
+	faultPhase               time.Duration
+	hasFailuresDuringReboots bool
+	noise                    networkNoise
+	backgroundLatency        time.Duration
+	maxFaultDuration         time.Duration
 	// Mean intervals between events of each kind.
 	faultInterval, operationInterval, writeInterval, readInterval time.Duration
 	// sharingPercent is the share of the transactions that ask for shared locks. The others are from clients of earlier releases.

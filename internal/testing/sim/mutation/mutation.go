@@ -62,6 +62,7 @@ func ListGroups() []Group {
 		{"Standbys", standbyMutations},
 		{"One lost disk", redundancyMutations},
 		{"Old disks", oldDiskMutations},
+		{"Exclusion certificates", certificateMutations},
 		{"Node and cluster identity", identityMutations},
 		{"Durability and storage", durabilityMutations},
 		{"Checkpoints and merges", historyMutations},

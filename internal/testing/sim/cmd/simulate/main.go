@@ -32,6 +32,7 @@ func main() {
 	flag.BoolVar(&batch.FavorsStandbys, "standbys", false, "give every run two replicas per region")
 	flag.BoolVar(&batch.FavorsRegionOutages, "region-outages", false, "give every run the outages of whole regions")
 	flag.BoolVar(&batch.FavorsLongOutage, "long-outage", false, "make a machine miss many writes, and catch up under faults")
+	flag.BoolVar(&batch.FavorsFailuresDuringReboots, "failures-during-reboots", false, "fail a voter while another is absent, and then boot that one on an old disk")
 	flag.StringVar((*string)(&batch.ForcedDisaster), "disaster", "", "end every run without a lasting fault in a recovery of this `kind`: loss (of nodes) or restore (from copies)")
 	isTraced := flag.Bool("trace", false, "run only the first seed, and print its trace")
 	flag.Parse()

@@ -1,0 +1,36 @@
+package mutation
+
+var (
+	failureDuringReboot = inPackage("testing/sim", "TestRangesContinueAfterAFailureDuringAReboot")
+	delayedAppend       = inPackage("testing/sim", "TestIssuerDropsADelayedAppendAfterTheReadmission")
+	certificateUse      = inPackage("kv/restartcheck", "TestUseOfCertificates")
+)
+
+// certificateMutations removes the rules of exclusion certificates.
+var certificateMutations = []Mutation{
+	newMutation("A rebooted node uses no certificate", failureDuringReboot,
+		newEdit("kv/store/restart_check.go", "wc.now < wc.getOverdueTime(r.check) ||", "true ||")),
+	newMutation("A restarted voter gets no certificate again", failureDuringReboot,
+		newEdit("kv/store/restart_check_certificates.go", "p.ID}] == p.StartEpoch", "p.ID}] != 0")),
+	newMutation("An idle range repeats its certificates", inPackage("testing/sim", "TestCertificatesAreSentOnce"),
+		newEdit("kv/store/envelope_certificate.go", "dp.certifier.recordReceipt(sender.NodeID, e)", "")),
+	newMutation("A certificate ends the wait of an old disk without bounding its votes", inPackage("testing/sim", "TestOldDiskVotesOnlyForTheCertifiedLog"),
+		newEdit("kv/restartcheck/certificate.go", "certificate.Issuer, certificate.Report, log", "certificate.Issuer, Report{}, log")),
+	newMutation("A certificate counts for a later process than its subject", inPackage("testing/sim", "TestCertificateOfAnEarlierAbsenceIsNoEvidence"),
+		newEdit("kv/store/restart_check_certificates.go", "Epoch: request.verifier.startEpoch}", "Epoch: request.verifier.startEpoch - 1}"),
+		newEdit("kv/restartcheck/held_certificates.go", "record.Epoch > subject.Epoch || ", "")),
+	newMutation("The issuer of a certificate commits a delayed append of its subject", delayedAppend,
+		newEdit("kv/restartcheck/exclusions.go", "e.current[record.ID], e.minEpochs[record.ID] = record.Epoch, record.Epoch", "e.current[record.ID] = record.Epoch")),
+	newMutation("The restarted issuer of a certificate commits a delayed append of its subject", delayedAppend,
+		newEdit("kv/restartcheck/exclusions.go", "e.minEpochs[record.ID] = record.Epoch\n", "")),
+	newMutation("A process that has outlasted its exclusion from an issuer of certificates stays out of Raft", inPackage("testing/sim", "TestReadmittedProcessTakesPartInRaft"),
+		newEdit("kv/peers/outbox.go", "ob.HasEpochs && ", "false && ")),
+	newMutation("A replica with a restart check issues and passes on certificates", inPackage("kv/store", "TestOnlyAReplicaWithoutACheckCertifies"),
+		newEdit("kv/store/restart_check_certificates.go", "r.check == nil && ", "")),
+	newMutation("A certificate counts beside the answer of a verifier with a restart check", certificateUse,
+		newEdit("kv/restartcheck/certificate.go", "if index < 0 {\n\t\t\t\treturn false", "if index < 0 {\n\t\t\t\tcontinue")),
+	newMutation("Certificates replace a quorum of the verifiers", certificateUse,
+		newEdit("kv/restartcheck/certificate.go", "return !descriptor.HasQuorum(isPresent)", "return !descriptor.HasQuorum(isPresent) && false")),
+	newMutation("A certificate with an unknown descriptor counts", certificateUse,
+		newEdit("kv/restartcheck/certificate.go", " && certificate.DescriptorVersion <= c.applied.Version", "")),
+}
