@@ -61,6 +61,8 @@ const (
 	SharedWriteLocks Version = 9
 	// ExclusionCertificates lets a store leave its reports for an excluded node with the other voters, and name its epoch in Raft messages.
 	ExclusionCertificates Version = 9
+	// RelayedBounds lets the answer to a restart check say what the verifier has learned in its own.
+	RelayedBounds Version = 9
 
 	// Oldest is the lowest version that this binary can write. It is at most the Latest of the previous release.
 	// A node opens the data of a lower version too, but not beside a node that still uses that version.

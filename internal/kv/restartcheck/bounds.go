@@ -82,9 +82,10 @@ type Bounds struct {
 }
 
 type logEnd struct {
-	nodeID    meta.NodeID
-	position  Position
-	isIgnored bool
+	nodeID meta.NodeID
+	// position ends the verifier's own log, and relayed the longest one that it has learned of in its own check.
+	position, relayed Position
+	isIgnored         bool
 }
 
 // NewBounds returns the bounds of a replica in term, in which it may have voted.
@@ -129,7 +130,7 @@ func (b *Bounds) HasReport(nodeID meta.NodeID) bool {
 // The replica must not campaign while there is one for its own log.
 func (b *Bounds) ListAhead(position Position) (nodeIDs []meta.NodeID) {
 	for _, end := range b.ends {
-		if !end.isIgnored && position.IsBefore(end.position) {
+		if !end.isIgnored && (position.IsBefore(end.position) || position.IsBefore(end.relayed)) {
 			nodeIDs = append(nodeIDs, end.nodeID)
 		}
 	}

@@ -32,51 +32,6 @@ func DecodeCertificate(decoder *wire.Decoder) Certificate {
 	}
 }
 
-// Certification ends the answer of a verifier that has no restart check of its own.
-type Certification struct {
-	// Certificates are those that it holds for the requester's process.
-	Certificates []Certificate
-}
-
-// AppendTo appends the encoding to buffer. It is empty if c is nil.
-func (c *Certification) AppendTo(buffer []byte) []byte {
-	if c == nil {
-		return buffer
-	}
-	buffer = wire.AppendInt(buffer, len(c.Certificates))
-	for index := range c.Certificates {
-		buffer = c.Certificates[index].AppendTo(buffer)
-	}
-	return buffer
-}
-
-// DecodeCertification consumes the rest of decoder.
-func DecodeCertification(decoder *wire.Decoder) *Certification {
-	if !decoder.HasMore() {
-		return nil
-	}
-	c := &Certification{}
-	for range decoder.ReadCount() {
-		c.Certificates = append(c.Certificates, DecodeCertificate(decoder))
-	}
-	return c
-}
-
-// certifiedAnswer is the part of a verifier's last answer that the use of certificates depends on.
-type certifiedAnswer struct {
-	nodeID       meta.NodeID
-	term         meta.Term
-	certificates []Certificate
-}
-
-// AddCertification follows AddReport, with the term of that report. certification may be nil.
-func (c *Check) AddCertification(nodeID meta.NodeID, term meta.Term, certification *Certification) {
-	c.certified = slices.DeleteFunc(c.certified, func(answer certifiedAnswer) bool { return answer.nodeID == nodeID })
-	if certification != nil {
-		c.certified = append(c.certified, certifiedAnswer{nodeID, term, certification.Certificates})
-	}
-}
-
 // UseCertificates adds the certified report of every verifier that has not answered, and returns true. Or else it adds none.
 func (c *Check) UseCertificates(verifiers []meta.Replica, log Log) bool {
 	var certificates []Certificate
@@ -84,11 +39,11 @@ func (c *Check) UseCertificates(verifiers []meta.Replica, log Log) bool {
 	for _, member := range verifiers {
 		if c.HasReport(member.NodeID) {
 			// A verifier with a check may have lost what it has passed on to an issuer since the certificate.
-			index := slices.IndexFunc(c.certified, func(answer certifiedAnswer) bool { return answer.nodeID == member.NodeID })
-			if index < 0 {
+			answer := c.findAnswer(member.NodeID)
+			if answer.Phase != PhaseEnded {
 				return false
 			}
-			term = max(term, c.certified[index].term) // Its first report may have preceded the end of its check.
+			term = max(term, answer.term) // Its first report may have preceded the end of its check.
 		} else if certificate, isFound := c.findCertificate(member); isFound {
 			certificates = append(certificates, certificate)
 		} else {
@@ -109,8 +64,8 @@ func (c *Check) UseCertificates(verifiers []meta.Replica, log Log) bool {
 
 // findCertificate skips a certificate whose descriptor may have voters that the check does not know.
 func (c *Check) findCertificate(issuer meta.Replica) (Certificate, bool) {
-	for _, answer := range c.certified {
-		for _, certificate := range answer.certificates {
+	for _, answer := range c.answers {
+		for _, certificate := range answer.Certificates {
 			if certificate.Issuer == issuer.NodeID && certificate.ReplicaID == issuer.ID && certificate.DescriptorVersion <= c.applied.Version {
 				return certificate, true
 			}

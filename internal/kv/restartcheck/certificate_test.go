@@ -30,12 +30,11 @@ func TestUseOfCertificates(t *testing.T) {
 	} {
 		c, log := NewCheck(meta.Replica{NodeID: 1, ID: 1}, 1, newDescriptor(2, 1, 2, 3, 4, 5)), testLog{1}
 		for _, nodeID := range slices.Concat([]meta.NodeID{2}, test.checked, test.unchecked) {
-			c.AddReport(nodeID, Report{Term: 1}, log)
-			if c.AddCertification(nodeID, 1, &Certification{}); slices.Contains(test.unchecked, nodeID) {
-				c.AddCertification(nodeID, 1, nil)
+			if c.AddAnswer(nodeID, Report{Term: 1}, VerifierStatus{Phase: PhaseEnded}, log); slices.Contains(test.unchecked, nodeID) {
+				c.AddAnswer(nodeID, Report{Term: 1}, VerifierStatus{Phase: PhaseCollected}, log)
 			}
 		}
-		c.AddCertification(2, 1, &Certification{Certificates: test.certificates})
+		c.AddAnswer(2, Report{Term: 1}, VerifierStatus{Phase: PhaseEnded, Certificates: test.certificates}, log)
 		hasPassed := c.UseCertificates(c.ListVerifiers(getNodeOfFive, func(meta.NodeID) bool { return false }), log)
 		isBound := slices.Contains(c.ListAhead(log.GetLastPosition()), 5)
 		if expected := test.isExpectedToPass; hasPassed != expected || isBound != expected || (c.GetTerm() == 3) != expected {
@@ -47,8 +46,7 @@ func TestUseOfCertificates(t *testing.T) {
 func TestCertificatesRaiseTheTermToThatOfTheLastAnswer(t *testing.T) {
 	c, log := NewCheck(meta.Replica{NodeID: 1, ID: 1}, 1, newDescriptor(1, 1, 2, 3)), testLog{1}
 	c.AddReport(2, Report{Term: 1}, log)
-	c.AddReport(2, Report{Term: 7}, log)
-	c.AddCertification(2, 7, &Certification{Certificates: []Certificate{newCertificate(3, 1)}})
+	c.AddAnswer(2, Report{Term: 7}, VerifierStatus{Phase: PhaseEnded, Certificates: []Certificate{newCertificate(3, 1)}}, log)
 	if !c.UseCertificates(c.ListVerifiers(getNodeOfFive, func(meta.NodeID) bool { return false }), log) || c.GetTerm() != 7 {
 		t.Errorf("the term is %d, expected 7", c.GetTerm())
 	}

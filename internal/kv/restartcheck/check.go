@@ -26,8 +26,7 @@ type Check struct {
 	// applied is the newest descriptor that any replica is known to have applied, and logged holds the later ones in their logs.
 	applied *meta.Descriptor
 	logged  []*meta.Descriptor
-	// certified has the verifiers whose last answer had a Certification.
-	certified []certifiedAnswer
+	answers []answer
 
 	// requestedAt is when the verifiers were last asked, or zero if they have changed since.
 	requestedAt   hlc.Instant
@@ -119,8 +118,9 @@ func (c *Check) RestrictReports(verifiers []meta.Replica) {
 
 // ListAwaited returns the verifiers that have not answered, or none if the others suffice.
 func (c *Check) ListAwaited(verifiers []meta.Replica, hasUnappliedEntries bool) (awaited []meta.NodeID) {
+	needsFinalAnswers := c.hasLargeQuorum()
 	for _, member := range verifiers {
-		if !c.HasReport(member.NodeID) {
+		if !c.HasReport(member.NodeID) || needsFinalAnswers && c.findAnswer(member.NodeID).Phase == PhaseCollecting {
 			awaited = append(awaited, member.NodeID)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/kv/nodelog"
 	"github.com/tidemark-db/tidemark/internal/kv/peers"
+	"github.com/tidemark-db/tidemark/internal/kv/restartcheck"
 	"github.com/tidemark-db/tidemark/internal/testing/golden"
 )
 
@@ -15,11 +16,16 @@ func TestGoldenFormats(t *testing.T) {
 	f := golden.Open(t)
 	for kind := range envelopeKindCount {
 		golden.AddFormat(f, fmt.Sprintf("envelope %d", kind), func(e *envelope) []byte {
-			e.kind, e.message.Type, e.verifier.certification = kind, raftpb.MsgApp, nil
+			e.kind, e.message.Type, e.verifier.status.Phase = kind, raftpb.MsgApp, restartcheck.PhaseUnknown
 			return e.appendTo(nil)
 		})
 	}
-	golden.AddFormat(f, "restart check report with certificates", func(m *restartCheckMessage) []byte { return m.appendTo(nil) })
+	for phase := restartcheck.PhaseCollecting; phase <= restartcheck.PhaseEnded; phase++ {
+		golden.AddFormat(f, fmt.Sprintf("verifier status %d", phase), func(status *restartcheck.VerifierStatus) []byte {
+			status.Phase = phase
+			return status.AppendTo(nil)
+		})
+	}
 	for kind := range nodelog.KindIncarnations + 1 {
 		golden.AddFormat(f, fmt.Sprintf("log record %d", kind), func(record *nodelog.Record) []byte {
 			record.Kind = kind

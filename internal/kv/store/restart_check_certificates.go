@@ -135,15 +135,6 @@ func (ce *certifier) recordReceipt(holder meta.NodeID, e *envelope) {
 	}
 }
 
-// buildCertification returns the end of the answer to request, or nil.
-func (ce *certifier) buildCertification(r *localReplica, requester meta.NodeID, request *envelope) *restartcheck.Certification {
-	if !r.canCertify() || request.to != r.group.GetID() || !ce.outboxes.HasEpochs {
-		return nil
-	}
-	subject := restartcheck.Subject{NodeID: requester, Epoch: request.verifier.startEpoch}
-	return &restartcheck.Certification{Certificates: ce.held.ListCertificates(subject, request.rangeID)}
-}
-
 // isFromExcludedEpoch reports whether a message of p may be missing from a certificate of this node, or of an earlier process of it.
 func (ce *certifier) isFromExcludedEpoch(p *peers.Peer, header *peers.Header) bool {
 	return header.Epoch < ce.exclusions.GetMinEpoch(p.ID) && ce.deps.Versions.IsActive(clusterversion.ExclusionCertificates)

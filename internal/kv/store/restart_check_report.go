@@ -1,6 +1,7 @@
 package store
 
 import (
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
@@ -21,8 +22,8 @@ type restartCheckMessage struct {
 	// isAboutSplitOffRanges marks a request with the requester's descriptor as applied, and its answer with the ranges in that span as logged.
 	// Adjacent ranges share a descriptor, of which only the span counts.
 	isAboutSplitOffRanges bool
-	// certification is nil in a request, and before clusterversion.ExclusionCertificates.
-	certification *restartcheck.Certification
+	// status is zero in a request.
+	status restartcheck.VerifierStatus
 }
 
 func (m *restartCheckMessage) appendTo(buffer []byte) []byte {
@@ -34,7 +35,7 @@ func (m *restartCheckMessage) appendTo(buffer []byte) []byte {
 	for _, descriptor := range m.logged {
 		buffer = descriptor.AppendTo(buffer)
 	}
-	return m.certification.AppendTo(buffer)
+	return m.status.AppendTo(buffer)
 }
 
 func decodeRestartCheckMessage(decoder *wire.Decoder) *restartCheckMessage {
@@ -46,7 +47,7 @@ func decodeRestartCheckMessage(decoder *wire.Decoder) *restartCheckMessage {
 	for range decoder.ReadCount() {
 		m.logged = append(m.logged, meta.DecodeDescriptor(decoder))
 	}
-	m.certification = restartcheck.DecodeCertification(decoder)
+	m.status = restartcheck.DecodeVerifierStatus(decoder)
 	return m
 }
 
@@ -108,7 +109,7 @@ func (wc *restartChecks) answerRestartCheckRequest(requester meta.Replica, r *lo
 		if r.state.Descriptor.Version > e.verifier.descriptorVersion {
 			answer.applied = r.state.Descriptor
 		}
-		answer.certification = wc.certifier.buildCertification(r, requester.NodeID, e)
+		answer.status = wc.buildVerifierStatus(r, requester.NodeID, e)
 		answer.omitUnusedKeys(e.verifier.descriptorVersion)
 		if r.state.Descriptor.HasRemoved(requester.ID) {
 			wc.outboxes.sendRemovalNotice(r, requester)
@@ -116,6 +117,18 @@ func (wc *restartChecks) answerRestartCheckRequest(requester meta.Replica, r *lo
 		wc.commitReportedChange(r, e)
 	}
 	wc.outboxes.sendEnvelope(requester.NodeID, &envelope{kind: envelopeRestartCheckReport, rangeID: e.rangeID, from: e.to, to: e.from, verifier: answer})
+}
+
+// buildVerifierStatus returns the end of the answer to request.
+func (wc *restartChecks) buildVerifierStatus(r *localReplica, requester meta.NodeID, request *envelope) restartcheck.VerifierStatus {
+	switch c := r.check; {
+	case c != nil && wc.deps.Versions.IsActive(clusterversion.RelayedBounds):
+		return c.BuildStatus(c.hasPassed || c.HasAllReports(wc.listVerifiers(r)) && !wc.needsDirectoryEntry(c))
+	case r.canCertify() && request.to == r.group.GetID() && wc.outboxes.HasEpochs:
+		subject := restartcheck.Subject{NodeID: requester, Epoch: request.verifier.startEpoch}
+		return restartcheck.VerifierStatus{Phase: restartcheck.PhaseEnded, Certificates: wc.certifier.held.ListCertificates(subject, request.rangeID)}
+	}
+	return restartcheck.VerifierStatus{}
 }
 
 func (wc *restartChecks) handleRestartCheckReport(r *localReplica, sender meta.NodeID, e *envelope) {
@@ -134,8 +147,7 @@ func (wc *restartChecks) handleRestartCheckReport(r *localReplica, sender meta.N
 		wc.requestSplitOffRanges(r, sender)
 	}
 	wc.addCheckedDescriptors(r, e.verifier.applied, e.verifier.logged)
-	r.check.AddReport(sender, e.verifier.report, &r.group)
-	r.check.AddCertification(sender, e.verifier.report.Term, e.verifier.certification)
+	r.check.AddAnswer(sender, e.verifier.report, e.verifier.status, &r.group)
 	if sender == r.state.Lease.Holder.NodeID && e.verifier.report.Last.IsBefore(r.group.GetLastPosition()) {
 		r.search.SkipDelay() // The holder cannot campaign, and may not know of its lease.
 	}

@@ -18,13 +18,12 @@ type scenario struct {
 	candidates, rebooted, restored, issuers, subjects nodeSet
 	// lagging nodes receive no append, and do not reboot. They answer a check at once.
 	lagging nodeSet
+	// campaignsLast allows no campaign before the last reboot.
+	campaignsLast bool
 	// hasDirectory tells a rebooted node the last committed configuration. The real directory can lag.
 	hasDirectory bool
 	// hasLoggedExclusions lets a rebooted node skip the verifiers that its own disk excludes.
 	hasLoggedExclusions bool
-	lacksCertificates   bool
-	// keepsAllHolders turns off restrictKeepers.
-	keepsAllHolders bool
 }
 
 type model struct {

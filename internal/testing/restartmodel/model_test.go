@@ -2,7 +2,6 @@ package restartmodel
 
 import (
 	"flag"
-	"fmt"
 	"slices"
 	"testing"
 
@@ -10,8 +9,9 @@ import (
 )
 
 var (
-	walkCount     = flag.Int("walks", 5000, "number of random walks per scenario")
-	maxStateCount = flag.Int("states", 3_000_000, "number of states at which an exhaustive search fails")
+	walkCount         = flag.Int("walks", 5000, "number of random walks per scenario")
+	hasEarlyCampaigns = flag.Bool("early-campaigns", false, "let the scenarios with five nodes campaign between the reboots")
+	maxStateCount     = flag.Int("states", 3_000_000, "number of states at which an exhaustive search fails")
 )
 
 var (
@@ -55,12 +55,17 @@ var exhaustiveScenarios = []struct {
 		candidates: newNodeSet(1, 3), restored: newNodeSet(0), issuers: newNodeSet(1, 2), subjects: newNodeSet(0),
 	}, []rule{ruleNoPendingChange}},
 	{scenario{
-		name: "five_voters", nodeCount: 5, configurations: fiveVoters, lagging: newNodeSet(3, 4),
+		name: "five_voters", nodeCount: 5, configurations: fiveVoters, lagging: newNodeSet(3, 4), campaignsLast: true,
 		budget:     budget{campaigns: 1, writes: 1, reboots: 2, exclusions: 2},
 		candidates: newNodeSet(4), restored: newNodeSet(0, 1), issuers: newNodeSet(0, 2), subjects: newNodeSet(1),
 	}, []rule{ruleIssuerChecked, ruleReportersChecked}},
 	{scenario{
-		name: "expansion", nodeCount: 5, configurations: expansion,
+		name: "two_old_disks_of_five", nodeCount: 5, configurations: fiveVoters, lagging: newNodeSet(3, 4), campaignsLast: true, hasLoggedExclusions: true,
+		budget:     budget{campaigns: 1, writes: 1, snapshots: 1, reboots: 2, exclusions: 1},
+		candidates: newNodeSet(4), restored: newNodeSet(0, 1), issuers: newNodeSet(1, 2), subjects: newNodeSet(1, 2),
+	}, []rule{ruleProvisionalAwaited, ruleBoundsRelayed, ruleFinalAnswerKept}},
+	{scenario{
+		name: "expansion", nodeCount: 5, configurations: expansion, campaignsLast: true,
 		budget:     budget{campaigns: 1, reboots: 1, exclusions: 1},
 		candidates: newNodeSet(2, 3), restored: newNodeSet(1), issuers: newNodeSet(0), subjects: newNodeSet(1),
 	}, nil},
@@ -71,6 +76,7 @@ func TestExhaustiveSearchFindsNoViolation(t *testing.T) {
 	for _, sc := range exhaustiveScenarios {
 		t.Run(sc.name, func(t *testing.T) {
 			t.Parallel()
+			sc.campaignsLast = sc.campaignsLast && !*hasEarlyCampaigns
 			requireNoViolation(t, newModel(sc.scenario, ruleNone).exploreAllStates(*maxStateCount))
 		})
 	}
@@ -101,7 +107,7 @@ func TestRandomWalksFindNoViolation(t *testing.T) {
 			t.Parallel()
 			nodes := slices.MaxFunc(configurations, func(a, b configuration) int { return int(a.getVoters()) - int(b.getVoters()) }).getVoters()
 			requireNoViolation(t, newModel(scenario{
-				nodeCount: nodes.countNodes(), configurations: configurations, hasDirectory: true, hasLoggedExclusions: nodes.countNodes() == 3,
+				nodeCount: nodes.countNodes(), configurations: configurations, hasDirectory: true, hasLoggedExclusions: true,
 				budget:     budget{campaigns: 5, writes: 2, snapshots: 4, reboots: 5, exclusions: 8, epochs: 2, delays: 2},
 				candidates: allNodes, rebooted: allNodes, restored: allNodes, issuers: allNodes, subjects: allNodes,
 			}, ruleNone).runRandomWalks(*walkCount))
@@ -119,27 +125,5 @@ func requireNoViolation(t *testing.T, r result) {
 		t.Errorf("the search stopped after %d states, expected fewer", r.stateCount)
 	case r.certifiedPassCount == 0:
 		t.Error("no check passed with certificates, expected at least one")
-	}
-}
-
-// Nodes 0 and 1 both lose a committed entry, and node 1 passes its check without learning of it from node 2. No certificate takes part.
-func TestKnownIssueTwoOldDisksAmongFiveVotersHideTheLastHolder(t *testing.T) {
-	testkit.SkipIfShort(t)
-	early := scenario{
-		name: "early_answer", nodeCount: 5, configurations: fiveVoters, lagging: newNodeSet(3, 4), lacksCertificates: true, keepsAllHolders: true,
-		budget: budget{campaigns: 1, writes: 1, reboots: 2}, candidates: newNodeSet(4), restored: newNodeSet(0, 1),
-	}
-	excluded := early
-	excluded.name, excluded.keepsAllHolders, excluded.hasLoggedExclusions = "logged_exclusion", false, true
-	excluded.budget.snapshots, excluded.budget.exclusions, excluded.issuers, excluded.subjects = 1, 1, newNodeSet(1), newNodeSet(2)
-	for _, sc := range []scenario{early, excluded} {
-		t.Run(sc.name, func(t *testing.T) {
-			t.Parallel()
-			var err error
-			if r := newModel(sc, ruleNone).exploreAllStates(*maxStateCount); r.violation != violationNone {
-				err = fmt.Errorf("%v after %d states: %v", r.violation, r.stateCount, r.trace)
-			}
-			testkit.RequireKnownIssue(t, err)
-		})
 	}
 }

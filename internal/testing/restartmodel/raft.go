@@ -33,6 +33,9 @@ func (m *model) startCampaign(s *state, candidate, _ int) bool {
 		!m.getConfiguration(n).getVoters().hasNode(candidate) || m.isBehindVerifier(n, n.log.getLastPosition()) {
 		return false
 	}
+	if m.campaignsLast && s.budget.reboots > 0 {
+		return false
+	}
 	n.enterTerm(n.term + 1)
 	n.role, n.hasVoted, n.votes = roleCandidate, true, newNodeSet(candidate)
 	return spendBudget(&s.budget.campaigns)
@@ -52,10 +55,8 @@ func (m *model) grantVote(s *state, voter, candidate int) bool {
 	if !m.getConfiguration(c).hasQuorum(c.votes) {
 		return true
 	}
-	c.role = roleLeader
+	c.role, c.votes = roleLeader, 0
 	m.recordElection(s, c)
-	m.restrictKeepers(&s.oracle.termKeepers, candidate, c.votes)
-	c.votes = 0
 	return c.appendEntry(false)
 }
 
@@ -101,7 +102,6 @@ func (m *model) replicateLog(s *state, leader, follower int) bool {
 		}
 		if m.getConfiguration(l).hasQuorum(holders) {
 			m.commitLog(s, l, index)
-			m.restrictKeepers(&s.oracle.logKeepers, leader, holders)
 		}
 	}
 	if l.applied == l.log.length {
@@ -118,7 +118,7 @@ func (m *model) delayAppend(s *state, leader, follower int) bool {
 	if l.role != roleLeader || l.ignored.hasNode(follower) || l.applied == l.log.length || s.delayed.term != 0 {
 		return false
 	}
-	s.delayed = delayedAppend{log: l.log, term: l.term, from: uint8(leader), to: uint8(follower)}
+	s.delayed = delayedAppend{log: l.log, term: l.term, applied: l.applied, from: uint8(leader), to: uint8(follower)}
 	return spendBudget(&s.budget.delays)
 }
 
@@ -129,7 +129,7 @@ func (m *model) deliverAppend(s *state, follower, _ int) bool {
 		!m.acceptAppend(s, follower, message.term, message.log) {
 		return false
 	}
-	s.delayed = delayedAppend{}
+	s.delayed, f.applied = delayedAppend{}, max(f.applied, message.applied)
 	if len(m.configurations) == 1 && m.configurations[0].incoming.countNodes() == 3 && message.log.length > f.applied {
 		m.commitLog(s, f, message.log.length)
 	}
@@ -166,13 +166,6 @@ func (m *model) recordElection(s *state, leader *node) {
 	if o.leaderTerms |= 1 << leader.term; leader.term > o.lastLeaderTerm {
 		o.lastLeaderTerm = leader.term
 		_, o.termKeepers = m.findHolders(s)
-	}
-}
-
-// restrictKeepers leaves only the leader if its quorum includes a node that has already lost its acknowledgement or vote.
-func (m *model) restrictKeepers(keepers *nodeSet, leader int, quorum nodeSet) {
-	if quorum&^*keepers != 0 && quorum.countNodes() > 2 && !m.keepsAllHolders {
-		*keepers &= newNodeSet(leader)
 	}
 }
 

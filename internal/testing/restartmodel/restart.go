@@ -1,6 +1,8 @@
 package restartmodel
 
-// rule is a rule of the certificates, which a model can omit.
+import "slices"
+
+// rule is a rule of the certificates or of the answers, which a model can omit.
 type rule string
 
 const (
@@ -17,6 +19,9 @@ const (
 	ruleNoPendingChange       rule = "issuer_has_no_pending_change"
 	ruleDirectQuorum          rule = "direct_reports_form_a_quorum"
 	ruleIssuerChecked         rule = "issuer_has_no_check"
+	ruleProvisionalAwaited    rule = "provisional_answer_does_not_count"
+	ruleFinalAnswerKept       rule = "provisional_answer_replaces_no_final_one"
+	ruleBoundsRelayed         rule = "answer_includes_the_verifiers_bounds"
 	ruleReportersChecked      rule = "reporters_have_no_check"
 )
 
@@ -44,7 +49,7 @@ func (m *model) excludeNode(s *state, issuer, subject int) bool {
 	}
 	r := n.buildReport()
 	isChecked := n.check.phase == phaseEnded || !m.hasRule(ruleIssuerChecked)
-	if !m.lacksCertificates && isChecked && (r.loggedVersion == r.appliedVersion || !m.hasRule(ruleNoPendingChange)) {
+	if isChecked && (r.loggedVersion == r.appliedVersion || !m.hasRule(ruleNoPendingChange)) {
 		s.nodes[subject].certificates[issuer] = r
 	}
 	return spendBudget(&s.budget.exclusions)
@@ -125,9 +130,14 @@ func (c *check) addVersions(r report) {
 	c.loggedVersion = max(c.loggedVersion, r.loggedVersion, c.appliedVersion)
 }
 
-func (n *node) addBounds(verifier int, r report) {
-	if n.check.term = max(n.check.term, r.term); r.last > n.log.getLastPosition() {
-		n.check.ends[verifier] = r.last
+// addBounds takes the end of the verifier's own log beside r, which may have a relayed one.
+func (m *model) addBounds(n *node, verifier int, r report, own position) {
+	c, last := &n.check, n.log.getLastPosition()
+	if c.term, c.ends[verifier], c.ownEnds[verifier] = max(c.term, r.term), 0, 0; r.last > last {
+		c.ends[verifier] = r.last
+	}
+	if own > last && m.nodeCount > 3 {
+		c.ownEnds[verifier] = own
 	}
 }
 
@@ -142,17 +152,37 @@ func (m *model) findAwaited(n *node, index int) (awaited nodeSet) {
 	return awaited &^ (newNodeSet(index) | n.check.answered | n.excluded)
 }
 
+// needsFinalAnswers reports whether a quorum can have a third member, beside the replica and its leader.
+func (m *model) needsFinalAnswers(c *check) bool {
+	return slices.ContainsFunc(m.listCheckedConfigurations(c), func(checked configuration) bool { return checked.getVoters().countNodes() > 3 })
+}
+
+// answerRequest can repeat an answer, which then replaces the ends of the previous one.
 func (m *model) answerRequest(s *state, verifier, requester int) bool {
 	v, n := &s.nodes[verifier], &s.nodes[requester]
-	if n.check.phase != phaseWaiting || !m.findAwaited(n, requester).hasNode(verifier) {
-		return false
+	c, r, sender := &n.check, v.buildReport(), newNodeSet(verifier)
+	isFirst := c.phase == phaseWaiting && (m.findAwaited(n, requester)|c.provisional)&sender != 0
+	isProvisional := m.nodeCount > 3 && v.check.phase == phaseWaiting && m.findAwaited(v, verifier) != 0
+	own := r.last
+	if m.nodeCount > 3 && !isProvisional && m.needsFinalAnswers(&v.check) && m.hasRule(ruleBoundsRelayed) {
+		r.term, r.last = max(r.term, v.check.term), max(r.last, slices.Max(v.check.ownEnds[:]))
 	}
-	r := v.buildReport()
-	n.addBounds(verifier, r)
-	n.check.addVersions(r)
-	n.check.answered, n.check.certificates[verifier] = n.check.answered|newNodeSet(verifier), report{}
-	if v.check.phase != phaseEnded && m.hasRule(ruleReportersChecked) {
-		n.check.certificates = [maxNodeCount]report{}
+	if !isFirst {
+		// A later answer that raises an end only removes executions.
+		if r.last >= c.ends[verifier] || isProvisional && m.needsFinalAnswers(c) && m.hasRule(ruleFinalAnswerKept) {
+			return false
+		}
+		r.term = 0
+	}
+	if m.addBounds(n, verifier, r, own); !isFirst {
+		return true
+	}
+	if c.provisional &^= sender; isProvisional {
+		c.provisional |= sender
+	}
+	c.addVersions(r)
+	if c.answered, c.certificates[verifier] = c.answered|sender, (report{}); v.check.phase != phaseEnded && m.hasRule(ruleReportersChecked) {
+		c.certificates = [maxNodeCount]report{}
 	}
 	if d := &s.delayed; d.isFromEarlierProcess && int(d.from) == requester && int(d.to) == verifier {
 		d.isRefused = true // The request names the new process.
@@ -165,8 +195,11 @@ func (m *model) passCheck(s *state, index, _ int) bool {
 	if n.check.phase != phaseWaiting || m.findAwaited(n, index) != 0 {
 		return false
 	}
+	if n.check.provisional != 0 && m.needsFinalAnswers(&n.check) && m.hasRule(ruleProvisionalAwaited) {
+		return false
+	}
 	n.enterTerm(n.check.term)
-	n.check = check{phase: phasePassed, term: n.check.term, ends: n.check.ends, appliedVersion: n.check.appliedVersion}
+	n.check.phase, n.check.answered, n.check.provisional, n.check.certificates = phasePassed, 0, 0, [maxNodeCount]report{}
 	return true
 }
 
@@ -196,9 +229,9 @@ func (m *model) passWithCertificates(s *state, index, _ int) bool {
 		if !m.hasRule(ruleLogCounts) {
 			r.last = 0
 		}
-		n.addBounds(issuer, r)
+		m.addBounds(n, issuer, r, r.last)
 	}
-	c.answered |= awaited
+	c.answered, c.provisional = c.answered|awaited, 0
 	return awaited != 0 && m.passCheck(s, index, 0)
 }
 

@@ -113,8 +113,11 @@ type check struct {
 	phase                               checkPhase
 	term, appliedVersion, loggedVersion uint8
 	// ends has the reported log ends that were ahead of the replica's own.
-	ends     [maxNodeCount]position
-	answered nodeSet
+	ends [maxNodeCount]position
+	// ownEnds has those of the verifiers' own logs, without what they have relayed. Only scenarios with over three nodes use it.
+	ownEnds [maxNodeCount]position
+	// answered are the nodes that have reported, and provisional those of them that still lacked a report themselves.
+	answered, provisional nodeSet
 	// certificates are those that the current process may use, by issuer.
 	certificates [maxNodeCount]report
 }
@@ -143,8 +146,8 @@ type node struct {
 
 // delayedAppend is absent if term is zero.
 type delayedAppend struct {
-	log            raftLog
-	term, from, to uint8
+	log                     raftLog
+	term, applied, from, to uint8
 	// isFromEarlierProcess means that the sender has rebooted since.
 	isFromEarlierProcess bool
 	// isRefused means that the receiver's current process would drop the message.

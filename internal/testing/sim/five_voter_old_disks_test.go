@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -25,33 +24,42 @@ func (s *scenario) expandWithAllVotersRunning() (leader *machine, followers []*m
 }
 
 // The keeper answers the first old disk before it gets the entry, and the leader answers it after losing the entry.
-func TestKnownIssueTwoOldDisksAmongFiveVotersHideTheLastHolder(t *testing.T) {
+func TestTwoOldDisksAmongFiveVotersKeepACommittedEntry(t *testing.T) {
+	testkit.SkipIfShort(t)
 	t.Parallel()
-	var violation error
-	runScenario(t, newOutageParameters(6), func(s *scenario) {
-		leader, followers := s.expandWithAllVotersRunning()
-		restored, keeper := followers[0], followers[1]
-		leaderBackup, backup := leader.copyDisk(), restored.copyDisk()
-		for _, lagging := range followers[2:] {
-			s.cutOneWay(leader, lagging, raftChannel|snapshotChannel, verifierOutage)
-		}
-		s.holdOneWay(leader, keeper, raftChannel, 900*time.Millisecond)
-		index := leader.getReplicaStatus(0).AppliedIndex
-		s.startPut(leader, 0)
-		s.runFor(100 * time.Millisecond)
-		restored.restoreUndetectably(backup)
-		s.cutBothWays(restored, leader, raftChannel|snapshotChannel, 1500*time.Millisecond)
-		hasOtherAnswers := s.waitUntil(750*time.Millisecond, func() bool {
-			return restored.process != nil && slices.Equal(restored.getStore().GetStatus().AwaitedNodes, []meta.NodeID{leader.disk.nodeID})
+	for name, reachesKeeper := range map[string]bool{"the leader does not reach the keeper": false, "only its check does": true} {
+		reachedCount := 0
+		runScenario(t, newOutageParameters(6), func(s *scenario) {
+			leader, followers := s.expandWithAllVotersRunning()
+			restored, keeper := followers[0], followers[1]
+			leaderBackup, backup := leader.copyDisk(), restored.copyDisk()
+			for _, lagging := range followers[2:] {
+				s.cutOneWay(leader, lagging, raftChannel|snapshotChannel, verifierOutage)
+				s.cutBothWays(keeper, lagging, storeChannels, verifierOutage)
+			}
+			s.holdOneWay(leader, keeper, raftChannel, 900*time.Millisecond)
+			index := leader.getReplicaStatus(0).AppliedIndex
+			s.startPut(leader, 0)
+			s.runFor(100 * time.Millisecond)
+			restored.restoreUndetectably(backup)
+			s.cutBothWays(restored, leader, raftChannel|snapshotChannel, 1500*time.Millisecond)
+			hasOtherAnswers := s.waitUntil(750*time.Millisecond, func() bool {
+				return restored.process != nil && slices.Equal(restored.getStore().GetStatus().AwaitedNodes, []meta.NodeID{leader.disk.nodeID})
+			})
+			if !hasOtherAnswers {
+				return // The first epoch has taken too long.
+			}
+			reachedCount++
+			s.cutBothWays(restored, keeper, storeChannels, verifierOutage)
+			s.requireEvent(2*time.Second, "the commit", func() bool { return leader.getReplicaStatus(0).AppliedIndex > index })
+			if leader.restoreUndetectably(leaderBackup); !reachesKeeper {
+				s.isolateMachine(keeper, storeChannels, verifierOutage)
+			}
+			s.runFor(verifierOutage)
+			s.requireProgress()
 		})
-		if !hasOtherAnswers {
-			return // The first epoch has taken too long.
+		if reachedCount == 0 {
+			t.Errorf("%s: no seed has got the keeper's answer before the entry", name)
 		}
-		s.cutBothWays(restored, keeper, storeChannels, verifierOutage)
-		s.requireEvent(2*time.Second, "the commit", func() bool { return leader.getReplicaStatus(0).AppliedIndex > index })
-		leader.restoreUndetectably(leaderBackup)
-		s.isolateMachine(keeper, storeChannels, verifierOutage)
-		violation = cmp.Or(s.catchViolation(" is committed", func() { s.runFor(verifierOutage) }), violation)
-	})
-	testkit.RequireKnownIssue(t, violation)
+	}
 }

@@ -2,6 +2,7 @@ package mutation
 
 var (
 	onlyVerifier      = inPackage("testing/sim", "TestOldDiskWaitsForTheOnlyVerifier")
+	twoOldDisksOfFive = inPackage("testing/sim", "TestTwoOldDisksAmongFiveVotersKeepACommittedEntry")
 	verifierLog       = inPackage("testing/sim", "TestOldDiskVotesOnlyForTheLogOfItsVerifier")
 	copyBeforeSplit   = inPackage("testing/sim", "TestOldDiskCopiedBeforeASplitWaitsInTheRightHalf")
 	restartWithOneOut = inPackage("testing/sim", "TestRollingRestartWithOneNodeDown")
@@ -17,6 +18,13 @@ var oldDiskMutations = []Mutation{
 		newEdit("kv/store/restart_check.go", "len(awaited) > 0", "len(awaited) > 1")),
 	newMutation("A replica on an old disk votes for a shorter log than its verifier's", verifierLog,
 		newEdit("kv/restartcheck/bounds.go", " || len(b.ListAhead(candidate)) > 0", "")),
+	newMutation("An old disk among five voters accepts the answer of another that has yet to ask the keeper", twoOldDisksOfFive,
+		newEdit("kv/restartcheck/check.go", "needsFinalAnswers && ", "needsFinalAnswers && false && ")),
+	newMutation("An old disk among five voters ignores the log that another has learned of from the keeper", twoOldDisksOfFive,
+		newEdit("kv/restartcheck/bounds.go", " || position.IsBefore(end.relayed)", "")),
+	newMutation("An old disk among five voters forgets the log of a verifier that has restarted before it has asked the keeper",
+		inPackage("kv/restartcheck", "TestOnlyAFinalAnswerCountsAmongFiveVoters"),
+		newEdit("kv/restartcheck/verifier_status.go", "case hasFinalAnswer && ", "case false && ")),
 	newMutation("A replica on an old disk campaigns with a shorter log than its verifier's", verifierLog,
 		newEdit("kv/store/election.go", " && !r.isBehindVerifier()", "")),
 	newMutation("A restarted member does not commit a promotion that was reported during its disk check", inPackage("cluster/system/member", "TestGroupElectsALearnerWhosePromotionTheLeaderHasForgotten"),

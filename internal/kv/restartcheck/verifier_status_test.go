@@ -1,0 +1,40 @@
+package restartcheck
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+func TestOnlyAFinalAnswerCountsAmongFiveVoters(t *testing.T) {
+	c, log := NewCheck(meta.Replica{NodeID: 1, ID: 1}, 1, newDescriptor(1, 1, 2, 3, 4, 5)), testLog{1}
+	verifiers, relayed := c.ListVerifiers(getNodeOfFive, func(nodeID meta.NodeID) bool { return nodeID > 2 }), Position{Term: 3, Index: 9}
+	for index, step := range []struct {
+		status             VerifierStatus
+		isAwaited, isAhead bool
+		expectedTerm       meta.Term
+	}{
+		{VerifierStatus{Phase: PhaseCollecting}, true, false, 1},
+		{VerifierStatus{Phase: PhaseCollected, Term: 3, Last: relayed}, false, true, 3},
+		{VerifierStatus{Phase: PhaseCollecting}, false, true, 3},
+		{VerifierStatus{Phase: PhaseCollected, Term: 4}, false, false, 3},
+	} {
+		c.AddAnswer(2, Report{Term: 1}, step.status, log)
+		isAwaited, isAhead := slices.Contains(c.ListAwaited(verifiers, false), 2), slices.Contains(c.ListAhead(log.GetLastPosition()), 2)
+		if isAwaited != step.isAwaited || isAhead != step.isAhead || c.GetTerm() != step.expectedTerm {
+			t.Errorf("after answer %d isAwaited is %t, isAhead is %t and the term is %d, expected %+v", index, isAwaited, isAhead, c.GetTerm(), step)
+		}
+		if status := c.BuildStatus(true); status.Last != (Position{}) {
+			t.Errorf("after answer %d the check relays %+v, which no verifier's own log has", index, status.Last)
+		}
+	}
+}
+
+func TestAnyAnswerCountsAmongThreeVoters(t *testing.T) {
+	c := NewCheck(meta.Replica{NodeID: 1, ID: 1}, 1, newDescriptor(1, 1, 2, 3))
+	c.AddAnswer(2, Report{Term: 1}, VerifierStatus{Phase: PhaseCollecting}, testLog{1})
+	if awaited := c.ListAwaited(c.ListVerifiers(getNodeOfFive, func(meta.NodeID) bool { return false }), false); !slices.Equal(awaited, []meta.NodeID{3}) {
+		t.Errorf("the awaited nodes are %v, expected [3]", awaited)
+	}
+}
