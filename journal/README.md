@@ -48,6 +48,7 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 - [Split records](split-records.md)
 - [Range merges](range-merges.md)
 - [Old disks](old-disks.md)
+- [Exclusion certificates](exclusion-certificates.md)
 - [Seals and boot markers](seals.md)
 - [An independent review of the cluster time, restores and holds](review-of-time-and-restores.md)
 - [A test of time and copies on real processes](test-of-time-and-copies.md)
