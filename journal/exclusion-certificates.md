@@ -3,7 +3,7 @@
 ## The problem
 
 Node Z powers off. X and W go on, X fails 15 s later, and Z boots. Z's disk [may be old](old-disks.md), so its replicas wait for X's report, although two of three voters run.
-An independent tester (a model) showed that with nine real processes: 14 of 60 ranges stopped until X returned. With certificates, all ranges took writes 1.8 s after Z's start, in one run.
+An independent tester (a model) showed that with nine real processes: 14 of 60 ranges stopped until X returned. With certificates, all ranges took writes 1.8 s after Z's start, in both of two runs.
 
 The logged exclusion covers the other order, in which X fails first. Here X has been running for all of Z's absence, and could have answered in advance.
 
@@ -89,7 +89,8 @@ Its certificates never get lost. It omits pre-votes, unsynced entries, the short
 | The same with logged exclusions | 26,145 | The three rules of [final answers](bugs/two-old-disks-of-five.md) |
 | Expansion to five voters | 1,143,716 | None |
 
-Each search is exhaustive only within its scenario's budgets and roles. Random walks let every node do everything, with five reboots, and include the contraction to three voters.
+Each search is exhaustive only within its scenario's budgets and roles. The last three allow no campaign before the last reboot; with `-early-campaigns` they have 1.5, 4.0 and 2.4 million states, and no violation either.
+Random walks let every node do everything, with five reboots, and include the contraction to three voters.
 `go test -v` prints a shortened counterexample for each omitted rule. Two that the tester's model could not show:
 
 - **Rule 2.** Z leads, and its append to X is delayed. X issues a certificate. Z boots on a disk without the entry, X readmits it, and the append arrives. X commits it early, while Z and W elect a leader without it.
