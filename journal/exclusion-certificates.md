@@ -31,6 +31,7 @@ A *certificate* is the report (term, end of the log, counted acknowledgement, de
 5. Z treats it as X's answer: it enters that term, and votes for no shorter log.
 6. Z knows an applied descriptor that is at least as new as the certificate's.
 7. The verifiers that did answer have no restart check. With Z, they are a quorum of every descriptor that Z's check knows.
+8. If the check has learned of a voter's removal, a remaining voter has reported that as applied.
 
 Z uses certificates only after a second without an answer, and after the directory's answer. It uses them for all missing verifiers or for none.
 
@@ -55,14 +56,15 @@ A restart either has a boot marker, and has lost nothing, or starts a check. Tha
 Until Z starts E, every process of X excludes it (rule 1, A1). Afterwards every process of X drops messages from below E (rule 2).
 Snapshots and catch-up streams have no epoch, but they carry only applied entries, and are excluded until the readmission too.
 
-**Lemma 3.** *Every node that has such a promise has answered, is an issuer, is excluded on Z's disk, or has been replaced as a voter by nodes that are.*
+**Lemma 3.** *Every node that has such a promise has answered, is an issuer, is excluded on Z's disk, or has been removed by a change that a remaining voter has reported as applied.*
+Rule 8 gives that for a removal that the check knows, and that voter's log has everything that the removed one has committed.
 Take the first replica change that committed before Z's reboot, and that its check does not know. A quorum of the last known descriptor committed it. By rule 7 that quorum includes Z or a verifier that has answered.
 Such a verifier has no check, so by Lemma 1 it has the change, and has reported it. That is a contradiction. So the quorum is Z with issuers and excluded nodes, and Z was its leader or acknowledged to one of them.
 With an excluded node, Z's disk has the change. With an issuer, the exchange preceded the certificate (Lemma 2), so the issuer had the change in its log.
 It was applied (rule 3), so Z knows it (rule 6). That is a contradiction too.
 
 **Theorem.** Take a promise to V. If V has answered, it had no check (rule 7), so its report covers the promise by Lemma 1, and it drops Z's earlier messages from then on.
-If V is an issuer, the promise preceded the certificate (Lemma 2), which covers it (rule 3, Lemma 1), and Z keeps to that (rule 5). If V is excluded on Z's disk, the disk has it. Lemma 3 leaves no other V.
+If V is an issuer, the promise preceded the certificate (Lemma 2), which covers it (rule 3, Lemma 1), and Z keeps to that (rule 5). If V is excluded on Z's disk, the disk has it. Lemma 3 covers every other V.
 
 The holder appears nowhere in this. It only carries the certificate, so its disk can have any age, and it need not have X's log. If it lacks that log, Z votes for nobody, and the range waits as before.
 
@@ -71,25 +73,27 @@ If Z's disk lacks the split, the right half that Z creates from the log or a sna
 The model has one range, so only this argument and the simulation cover them.
 
 **Where to attack it.** Lemma 1 rests on the rules that give a created replica a check. Lemma 2 rests on every path from Z to X's Raft state passing the exclusion.
-Lemma 3 is argued for one unknown change, and the model has three sequences of changes. A2 is needed for X's own sends: a former process of Z that still ran could commit X's later append early.
+Lemma 3 is argued for one unknown change, and the model has four sequences of changes. A2 is needed for X's own sends: a former process of Z that still ran could commit X's later append early.
 
 ## The model
 
 `internal/testing/restartmodel` has terms, votes, logs of five entries, joint changes that take effect when applied, early commit of a delayed append, logged exclusions, and reboots on any earlier state of a disk.
-Its certificates never get lost. It omits pre-votes, unsynced entries, the shorter wait of a learner, lost replicas, and the term that a lost acknowledgement raises.
+Its certificates never get lost. It omits pre-votes, unsynced entries, lost replicas, and the term that a lost acknowledgement raises.
 
 | Scenario | States | Omitted rules that it detects |
 |---|---|---|
 | Three voters, two reboots of any nodes | 169,570 | 1 (both halves), 4 (a new epoch, a second reboot), 5 (the log) |
 | Two elections, a snapshot at any time | 580,804 | 5 (the term) |
 | A delayed append | 484,817 | 2 (both halves) |
-| A standby's promotion | 1,072,938 | 6, 7 (the quorum) |
-| The same, led by the subject | 1,414,042 | 3 (the unapplied change) |
+| A standby's promotion | 1,074,750 | 6, 7 (the quorum) |
+| The same, led by the subject | 1,435,448 | 3 (the unapplied change) |
 | Five voters, two old disks | 19,499 | 3 (the check), 7 (the check) |
 | The same with logged exclusions | 26,145 | The three rules of [final answers](bugs/two-old-disks-of-five.md) |
+| A swap that removes the leader | 13,390 | 8, and its two [counterparts](bugs/removed-verifier.md) |
+| The same with two old disks | 5,345 | Counting former voters, and the learner's wait |
 | Expansion to five voters | 1,143,716 | None |
 
-Each search is exhaustive only within its scenario's budgets and roles. The last three allow no campaign before the last reboot; with `-early-campaigns` they have 1.5, 4.0 and 2.4 million states, and no violation either.
+Each search is exhaustive only within its scenario's budgets and roles. The last five allow no campaign before the last reboot. With `-early-campaigns`, the three with five voters had 1.5, 4.0 and 2.4 million states, and no violation either.
 Random walks let every node do everything, with five reboots, and include the contraction to three voters.
 `go test -v` prints a shortened counterexample for each omitted rule. Two that the tester's model could not show:
 

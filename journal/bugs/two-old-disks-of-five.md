@@ -25,8 +25,25 @@ Z awaits a final answer, and no provisional one replaces it. L asked H after its
 
 The price is that Z now waits while a rebooted L waits for a further voter, even if Z's own disk excludes that voter.
 
+## Independent test
+
+An independent tester (a model) reproduced the two cases that the first fix had left, and found three more. The rule now lives in `restartcheck.Bounds`, which ranges and the system group share.
+
+| Case | Shown by | Fix |
+|---|---|---|
+| The system group counted any answer | A scripted test: two members applied different entries at one index | Its reports have the status too. The previous release ignores those fields, so they need no cluster version, and protect the group once all its voters run this release |
+| L's old disk lacks the replica, so its empty answer was final | The simulation, with a copy from before a split, and the scripted test of the system group | L asks the voters that the request names, and relays their answers. In the system group, a probe creates the empty replica, whose check does that |
+| The check had learned that a swap was over, and so counted three voters | The model | It counts every voter that it has known. A verifier always relays, and the requester decides whether it needs that |
+| A learner took the answer of another old disk as proof that it was never promoted | The model, after the learner's shorter wait was added to it | A verifier with a check may have promoted it |
+| The leader was removed | The model, with one old disk | [Its own entry](removed-verifier.md) |
+
+A verifier without its replica has no exclusion that counts. So Z waits for a dead voter in that case, and names it, as a replica that a snapshot creates does.
+
 ## What remains
 
-- The system group has five voters and its own check, which also counts any answer. Its confirmation of exclusions should cover the second row. By its code it has the first and the third; no test shows that yet.
-- If L's old disk lacks the replica altogether, L has no check, and its empty answer counts as final.
-- Before cluster version 9, answers have no status.
+Both have a test in the model that is expected to fail.
+
+- Before cluster version 9, a range's answers have no status: the previous release rejects an envelope with further bytes. Its ranges have over three voters only during a swap.
+  Asking twice needs no status, but cannot tell a delayed first answer from the second, and leaves the second row.
+- L and Z commit a promotion without the third voter, and then an entry with the promoted H. Both boot on disks from before the promotion, and the directory has not listed it yet. Nobody asks H.
+  Awaiting learners would not end that, since H can have been added after the copies too. A change would have to be in the directory before it is proposed, which needs the system group for every change.

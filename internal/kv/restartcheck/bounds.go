@@ -79,13 +79,21 @@ func (r Report) isAcknowledgementLost(log Log) bool {
 type Bounds struct {
 	term meta.Term
 	ends []logEnd
+	// voters may be in force. knownVoterCount also counts those that have been removed during the check.
+	voters          []meta.NodeID
+	knownVoterCount int
+	// removalVersion is the argument of RecordRemoval, or zero once that is confirmed.
+	removalVersion ConfigVersion
 }
 
+// logEnd is what remains of a verifier's last answer.
 type logEnd struct {
 	nodeID meta.NodeID
-	// position ends the verifier's own log, and relayed the longest one that it has learned of in its own check.
-	position, relayed Position
-	isIgnored         bool
+	// term is the verifier's own, and position ends its own log.
+	term      meta.Term
+	position  Position
+	status    VerifierStatus
+	isIgnored bool
 }
 
 // NewBounds returns the bounds of a replica in term, in which it may have voted.
@@ -94,18 +102,35 @@ func NewBounds(term meta.Term) Bounds { return Bounds{term: term} }
 // GetTerm returns the term that the replica must enter before it takes part.
 func (b *Bounds) GetTerm() meta.Term { return b.term }
 
-// AddReport replaces the verifier's previous report, whose last entries may not have been durable.
-// Only the first raises the term. The replica has forgotten no vote in a later one, and must be able to give it.
+// RaiseTerm never lowers the result of GetTerm.
+func (b *Bounds) RaiseTerm(term meta.Term) { b.term = max(b.term, term) }
+
+// AddReport is AddAnswer without a status.
 func (b *Bounds) AddReport(nodeID meta.NodeID, report Report, log Log) {
-	if !b.HasReport(nodeID) {
-		b.term = max(b.term, report.Term)
+	b.AddAnswer(nodeID, report, VerifierStatus{}, log)
+}
+
+// AddAnswer is RecordAnswer for a replica that has a log.
+func (b *Bounds) AddAnswer(nodeID meta.NodeID, report Report, status VerifierStatus, log Log) {
+	if b.RecordAnswer(nodeID, report, status); report.isAcknowledgementLost(log) {
+		b.RaiseTerm(report.Term + 1) // Only a new term makes a Raft leader forget an acknowledgement.
 	}
-	if report.isAcknowledgementLost(log) {
-		// Only a new term makes a Raft leader forget an acknowledgement.
-		b.term = max(b.term, report.Term+1)
+}
+
+// RecordAnswer replaces the verifier's previous answer, whose last entries may not have been durable.
+// No answer after a final one raises the term. The replica has forgotten no vote in a later one, and must be able to give it.
+func (b *Bounds) RecordAnswer(nodeID meta.NodeID, report Report, status VerifierStatus) {
+	switch {
+	case b.isOutdated(status):
+		return
+	case !b.HasFinalAnswer(nodeID):
+		b.RaiseTerm(report.Term)
+		b.addRelayedTerm(status)
+	case !b.isFinal(status):
+		return // The verifier has restarted since, and has yet to learn whether another has kept the end of its log.
 	}
 	b.RemoveReports(func(other meta.NodeID) bool { return other == nodeID })
-	b.ends = append(b.ends, logEnd{nodeID: nodeID, position: report.Last})
+	b.ends = append(b.ends, logEnd{nodeID: nodeID, term: report.Term, position: report.Last, status: status})
 }
 
 // RemoveReports forgets the logs of the nodes that are no longer verifiers.
@@ -122,15 +147,21 @@ func (b *Bounds) IgnoreLogs(isIgnored func(meta.NodeID) bool) {
 }
 
 // HasReport reports whether the node has answered.
-func (b *Bounds) HasReport(nodeID meta.NodeID) bool {
-	return slices.ContainsFunc(b.ends, func(end logEnd) bool { return end.nodeID == nodeID })
+func (b *Bounds) HasReport(nodeID meta.NodeID) bool { return b.findEnd(nodeID) != nil }
+
+// findEnd returns nil unless the node has an answer that is not outdated.
+func (b *Bounds) findEnd(nodeID meta.NodeID) *logEnd {
+	if index := slices.IndexFunc(b.ends, func(end logEnd) bool { return end.nodeID == nodeID }); index >= 0 && !b.isOutdated(b.ends[index].status) {
+		return &b.ends[index]
+	}
+	return nil
 }
 
 // ListAhead returns the verifiers whose log is more up to date than one that ends at position.
 // The replica must not campaign while there is one for its own log.
 func (b *Bounds) ListAhead(position Position) (nodeIDs []meta.NodeID) {
 	for _, end := range b.ends {
-		if !end.isIgnored && (position.IsBefore(end.position) || position.IsBefore(end.relayed)) {
+		if !end.isIgnored && (position.IsBefore(end.position) || b.hasLargeQuorum() && position.IsBefore(end.status.Last)) {
 			nodeIDs = append(nodeIDs, end.nodeID)
 		}
 	}

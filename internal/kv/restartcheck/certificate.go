@@ -34,16 +34,18 @@ func DecodeCertificate(decoder *wire.Decoder) Certificate {
 
 // UseCertificates adds the certified report of every verifier that has not answered, and returns true. Or else it adds none.
 func (c *Check) UseCertificates(verifiers []meta.Replica, log Log) bool {
+	if c.HasUnconfirmedRemoval() {
+		return false
+	}
 	var certificates []Certificate
 	var term meta.Term
 	for _, member := range verifiers {
-		if c.HasReport(member.NodeID) {
+		if end := c.findEnd(member.NodeID); end != nil {
 			// A verifier with a check may have lost what it has passed on to an issuer since the certificate.
-			answer := c.findAnswer(member.NodeID)
-			if answer.Phase != PhaseEnded {
+			if end.status.Phase != PhaseEnded {
 				return false
 			}
-			term = max(term, answer.term) // Its first report may have preceded the end of its check.
+			term = max(term, end.term) // Its first report may have preceded the end of its check.
 		} else if certificate, isFound := c.findCertificate(member); isFound {
 			certificates = append(certificates, certificate)
 		} else {
@@ -55,7 +57,7 @@ func (c *Check) UseCertificates(verifiers []meta.Replica, log Log) bool {
 	if slices.ContainsFunc(c.listDescriptors(), func(descriptor *meta.Descriptor) bool { return !descriptor.HasQuorum(isPresent) }) {
 		return false
 	}
-	c.term = max(c.term, term)
+	c.RaiseTerm(term)
 	for _, certificate := range certificates {
 		c.AddReport(certificate.Issuer, certificate.Report, log)
 	}
@@ -64,8 +66,8 @@ func (c *Check) UseCertificates(verifiers []meta.Replica, log Log) bool {
 
 // findCertificate skips a certificate whose descriptor may have voters that the check does not know.
 func (c *Check) findCertificate(issuer meta.Replica) (Certificate, bool) {
-	for _, answer := range c.answers {
-		for _, certificate := range answer.Certificates {
+	for _, end := range c.ends {
+		for _, certificate := range end.status.Certificates {
 			if certificate.Issuer == issuer.NodeID && certificate.ReplicaID == issuer.ID && certificate.DescriptorVersion <= c.applied.Version {
 				return certificate, true
 			}

@@ -26,7 +26,6 @@ type Check struct {
 	// applied is the newest descriptor that any replica is known to have applied, and logged holds the later ones in their logs.
 	applied *meta.Descriptor
 	logged  []*meta.Descriptor
-	answers []answer
 
 	// requestedAt is when the verifiers were last asked, or zero if they have changed since.
 	requestedAt   hlc.Instant
@@ -35,26 +34,54 @@ type Check struct {
 
 // NewCheck starts the check of self, which is in term and has applied descriptor.
 func NewCheck(self meta.Replica, term meta.Term, descriptor *meta.Descriptor) Check {
-	return Check{Bounds: NewBounds(term), self: self, applied: descriptor}
+	c := Check{Bounds: NewBounds(term), self: self, applied: descriptor}
+	c.updateVoters()
+	return c
 }
 
 // GetDescriptorVersion returns that of the newest descriptor that is known to be applied.
 func (c *Check) GetDescriptorVersion() meta.DescriptorVersion { return c.applied.Version }
 
-// AddDescriptors takes a descriptor that some replica has applied, or nil, and the later ones in its log.
-func (c *Check) AddDescriptors(applied *meta.Descriptor, logged []*meta.Descriptor) {
+// AddDescriptors takes a descriptor that some replica has applied, or nil, and the later ones in its log. It returns the result of SetVoters.
+func (c *Check) AddDescriptors(applied *meta.Descriptor, logged []*meta.Descriptor) (hasRemovedVoter bool) {
+	hasChanged := false
 	if applied != nil && applied.Version > c.applied.Version {
-		c.applied, c.requestedAt = applied, 0
+		c.applied, hasChanged = applied, true
 	}
 	for _, descriptor := range logged {
 		isKnown := descriptor.Version <= c.applied.Version || slices.ContainsFunc(c.logged, func(other *meta.Descriptor) bool {
 			return other.Version == descriptor.Version && slices.Equal(other.Replicas, descriptor.Replicas)
 		})
 		if !isKnown {
-			c.logged, c.requestedAt = append(c.logged, descriptor), 0
+			c.logged, hasChanged = append(c.logged, descriptor), true
 		}
 	}
 	c.logged = slices.DeleteFunc(c.logged, func(descriptor *meta.Descriptor) bool { return descriptor.Version <= c.applied.Version })
+	if !hasChanged {
+		return false
+	}
+	c.requestedAt = 0
+	return c.updateVoters()
+}
+
+func (c *Check) updateVoters() (hasRemovedVoter bool) {
+	voters := make([]meta.NodeID, 0, len(c.applied.Replicas))
+	for _, descriptor := range c.listDescriptors() {
+		for _, member := range descriptor.Replicas {
+			if member.IsVoter() && !slices.Contains(voters, member.NodeID) {
+				voters = append(voters, member.NodeID)
+			}
+		}
+	}
+	return c.SetVoters(voters)
+}
+
+// GetDescriptorsToRelay returns the arguments of AddDescriptors for a verifier without a replica, or nil if its first answer is final.
+func (c *Check) GetDescriptorsToRelay() (applied *meta.Descriptor, logged []*meta.Descriptor) {
+	if !c.hasLargeQuorum() {
+		return nil, nil
+	}
+	return c.applied, slices.Clone(c.logged)
 }
 
 func (c *Check) listDescriptors() []*meta.Descriptor {
@@ -116,18 +143,24 @@ func (c *Check) RestrictReports(verifiers []meta.Replica) {
 	c.IgnoreLogs(func(nodeID meta.NodeID) bool { return !c.IsVoter(nodeID) && c.applied.CountVoters() > 1 })
 }
 
-// ListAwaited returns the verifiers that have not answered, or none if the others suffice.
+// HasAllReports reports whether every verifier has answered, in any phase.
+func (c *Check) HasAllReports(verifiers []meta.Replica) bool {
+	return !slices.ContainsFunc(verifiers, func(member meta.Replica) bool { return !c.HasReport(member.NodeID) })
+}
+
+// ListAwaited returns the verifiers that have given no final answer, or none if the others suffice.
 func (c *Check) ListAwaited(verifiers []meta.Replica, hasUnappliedEntries bool) (awaited []meta.NodeID) {
-	needsFinalAnswers := c.hasLargeQuorum()
 	for _, member := range verifiers {
-		if !c.HasReport(member.NodeID) || needsFinalAnswers && c.findAnswer(member.NodeID).Phase == PhaseCollecting {
+		if !c.HasFinalAnswer(member.NodeID) {
 			awaited = append(awaited, member.NodeID)
 		}
 	}
-	// A learner has never counted, unless the awaited voters can have promoted it among themselves. But a leader that
-	// counts on its forgotten acknowledgement could make it commit unapplied entries of another term.
+	// A learner has never counted, unless the voters that are awaited or may be on old disks can have promoted it among themselves.
+	// But a leader that counts on its forgotten acknowledgement could make it commit unapplied entries of another term.
 	mayHaveBeenPromoted := slices.ContainsFunc(c.listDescriptors(), func(descriptor *meta.Descriptor) bool {
-		return descriptor.HasQuorum(func(member meta.Replica) bool { return slices.Contains(awaited, member.NodeID) })
+		return descriptor.HasQuorum(func(member meta.Replica) bool {
+			return slices.Contains(awaited, member.NodeID) || c.isChecking(member.NodeID)
+		})
 	})
 	if c.MayVote() || mayHaveBeenPromoted || hasUnappliedEntries {
 		return awaited

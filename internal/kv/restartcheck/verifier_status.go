@@ -7,13 +7,16 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 )
 
+// maxSmallVoterCount is the largest number of voters of which a replica and its leader are always a quorum.
+const maxSmallVoterCount = 3
+
 // Phase says how far a verifier is with its own restart check.
 type Phase uint8
 
 const (
-	// PhaseUnknown is that of a verifier without a replica, and of all before cluster version 9.
+	// PhaseUnknown is that of a verifier that sends no status, as before cluster version 9.
 	PhaseUnknown Phase = iota
-	// PhaseCollecting means that it lacks a report.
+	// PhaseCollecting means that it lacks a report. A verifier whose disk may have lost the replica collects them too.
 	PhaseCollecting
 	// PhaseCollected means that it has all reports, but may lack what they name.
 	PhaseCollected
@@ -28,6 +31,8 @@ const (
 // own check then finds the entry, so the replica awaits that. See journal/bugs/two-old-disks-of-five.md.
 type VerifierStatus struct {
 	Phase Phase
+	// RequestedVersion is the newest applied configuration that the requester knew, and AppliedVersion is the verifier's.
+	RequestedVersion, AppliedVersion ConfigVersion
 	// Term and Last are the bounds of the verifier's check, in PhaseCollected.
 	Term meta.Term
 	Last Position
@@ -38,7 +43,7 @@ type VerifierStatus struct {
 // AppendTo appends the encoding to buffer. It is empty in PhaseUnknown.
 func (s *VerifierStatus) AppendTo(buffer []byte) []byte {
 	if s.Phase != PhaseUnknown {
-		buffer = wire.AppendInt(buffer, s.Phase)
+		buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, s.Phase), s.RequestedVersion), s.AppliedVersion)
 	}
 	switch s.Phase {
 	case PhaseCollected:
@@ -57,6 +62,7 @@ func (s *VerifierStatus) AppendTo(buffer []byte) []byte {
 func DecodeVerifierStatus(decoder *wire.Decoder) (s VerifierStatus) {
 	if decoder.HasMore() {
 		s.Phase = wire.ReadInt[Phase](decoder)
+		s.RequestedVersion, s.AppliedVersion = wire.ReadInt[ConfigVersion](decoder), wire.ReadInt[ConfigVersion](decoder)
 	}
 	switch s.Phase {
 	case PhaseCollected:
@@ -70,57 +76,63 @@ func DecodeVerifierStatus(decoder *wire.Decoder) (s VerifierStatus) {
 	return s
 }
 
-// answer is the last status of a verifier, and the term of that report.
-type answer struct {
-	VerifierStatus
-	nodeID meta.NodeID
-	term   meta.Term
-}
-
-// findAnswer returns a zero answer if there is none.
-func (c *Check) findAnswer(nodeID meta.NodeID) answer {
-	if index := slices.IndexFunc(c.answers, func(a answer) bool { return a.nodeID == nodeID }); index >= 0 {
-		return c.answers[index]
+// SetVoters takes ownership of the voters of all configurations that may be in force. It reports whether an earlier call had another.
+func (b *Bounds) SetVoters(voters []meta.NodeID) (hasRemovedVoter bool) {
+	hadLargeQuorum := b.hasLargeQuorum()
+	for _, nodeID := range voters {
+		if !slices.Contains(b.voters, nodeID) {
+			b.knownVoterCount++
+		}
 	}
-	return answer{}
-}
-
-// hasLargeQuorum reports whether a quorum can have a third member, beside the replica and its leader.
-func (c *Check) hasLargeQuorum() bool {
-	return slices.ContainsFunc(c.listDescriptors(), func(descriptor *meta.Descriptor) bool { return descriptor.CountVoters() > 3 })
-}
-
-// AddAnswer is AddReport with the status that follows the report.
-func (c *Check) AddAnswer(nodeID meta.NodeID, report Report, status VerifierStatus, log Log) {
-	hasFinalAnswer := c.HasReport(nodeID) && c.findAnswer(nodeID).Phase != PhaseCollecting
-	switch isFinal := status.Phase != PhaseCollecting; {
-	case hasFinalAnswer && !isFinal && c.hasLargeQuorum():
-		return // The verifier has restarted since, and has yet to learn whether another has kept the end of its log.
-	case !hasFinalAnswer && isFinal && c.hasLargeQuorum():
-		c.term = max(c.term, report.Term, status.Term)
+	hasRemovedVoter = slices.ContainsFunc(b.voters, func(nodeID meta.NodeID) bool { return !slices.Contains(voters, nodeID) })
+	if b.voters = voters; !hadLargeQuorum && b.hasLargeQuorum() {
+		for _, end := range b.ends {
+			b.RaiseTerm(max(end.term, end.status.Term))
+		}
 	}
-	c.AddReport(nodeID, report, log)
-	c.ends[len(c.ends)-1].relayed = status.Last
-	c.answers = append(slices.DeleteFunc(c.answers, func(a answer) bool { return a.nodeID == nodeID }), answer{status, nodeID, report.Term})
+	return hasRemovedVoter
 }
 
-// HasAllReports reports whether every verifier has answered, in any phase. So two checks never wait for each other.
-func (c *Check) HasAllReports(verifiers []meta.Replica) bool {
-	return !slices.ContainsFunc(verifiers, func(member meta.Replica) bool { return !c.HasReport(member.NodeID) })
+// hasLargeQuorum reports whether a quorum can have had a third member, beside the replica and its leader.
+func (b *Bounds) hasLargeQuorum() bool { return b.knownVoterCount > maxSmallVoterCount }
+
+func (b *Bounds) addRelayedTerm(status VerifierStatus) {
+	if b.hasLargeQuorum() {
+		b.RaiseTerm(status.Term)
+	}
 }
 
-// BuildStatus relays only the ends of the verifiers' own logs. A relayed one could circulate after its log has lost it.
-func (c *Check) BuildStatus(isCollected bool) VerifierStatus {
+func (b *Bounds) isFinal(status VerifierStatus) bool {
+	return status.Phase != PhaseCollecting || !b.hasLargeQuorum()
+}
+
+// HasFinalAnswer reports whether the wait for the node has ended.
+func (b *Bounds) HasFinalAnswer(nodeID meta.NodeID) bool {
+	end := b.findEnd(nodeID)
+	return end != nil && b.isFinal(end.status)
+}
+
+// IsAwaitingEmptyVerifier reports whether a verifier without a replica has yet to give its final answer. It needs the reports of all voters.
+func (b *Bounds) IsAwaitingEmptyVerifier() bool {
+	return slices.ContainsFunc(b.ends, func(end logEnd) bool { return end.term == 0 && !b.isFinal(end.status) })
+}
+
+// isChecking reports whether the node has said that it may lack something that it has verified.
+func (b *Bounds) isChecking(nodeID meta.NodeID) bool {
+	end := b.findEnd(nodeID)
+	return end != nil && (end.status.Phase == PhaseCollecting || end.status.Phase == PhaseCollected)
+}
+
+// BuildStatus takes whether the replica has its verifiers' answers, final or not. So two checks never wait for each other.
+// It relays only the ends of the verifiers' own logs. A relayed one could circulate after its log has lost it.
+func (b *Bounds) BuildStatus(isCollected bool) VerifierStatus {
 	if !isCollected {
 		return VerifierStatus{Phase: PhaseCollecting}
 	}
-	status := VerifierStatus{Phase: PhaseCollected}
-	if c.hasLargeQuorum() {
-		status.Term = c.term
-		for _, end := range c.ends {
-			if !end.isIgnored && status.Last.IsBefore(end.position) {
-				status.Last = end.position
-			}
+	status := VerifierStatus{Phase: PhaseCollected, Term: b.term}
+	for _, end := range b.ends {
+		if !end.isIgnored && status.Last.IsBefore(end.position) {
+			status.Last = end.position
 		}
 	}
 	return status

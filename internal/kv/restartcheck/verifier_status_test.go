@@ -38,3 +38,29 @@ func TestAnyAnswerCountsAmongThreeVoters(t *testing.T) {
 		t.Errorf("the awaited nodes are %v, expected [3]", awaited)
 	}
 }
+
+// The check has never seen the joint configuration, whose quorum had a third member.
+func TestOnlyAFinalAnswerCountsAfterASwap(t *testing.T) {
+	c := NewCheck(meta.Replica{NodeID: 1, ID: 1}, 1, newDescriptor(1, 1, 2, 3))
+	c.AddAnswer(2, Report{Term: 1}, VerifierStatus{Phase: PhaseCollected, Term: 4}, testLog{1})
+	hasRemovedVoter := c.AddDescriptors(newDescriptor(3, 1, 2, 4), nil)
+	c.AddAnswer(4, Report{Term: 1}, VerifierStatus{Phase: PhaseCollecting}, testLog{1})
+	if !hasRemovedVoter || c.HasFinalAnswer(4) || c.GetTerm() != 4 {
+		t.Errorf("hasRemovedVoter is %t, HasFinalAnswer is %t and the term is %d, expected true, false and 4", hasRemovedVoter, c.HasFinalAnswer(4), c.GetTerm())
+	}
+}
+
+// Nodes 1 and 2 can have promoted the learner, and node 1 can have lost that.
+func TestLearnerWaitsWhileOldDisksCanHavePromotedIt(t *testing.T) {
+	learner := meta.Replica{NodeID: 4, ID: 4, Role: meta.RoleLearner}
+	for phase, expected := range map[Phase][]meta.NodeID{PhaseCollecting: {2}, PhaseCollected: {2}, PhaseEnded: nil} {
+		descriptor := newDescriptor(1, 1, 2, 3)
+		descriptor.Replicas = append(descriptor.Replicas, learner)
+		c := NewCheck(learner, 1, descriptor)
+		c.AddAnswer(1, Report{Term: 1}, VerifierStatus{Phase: phase}, testLog{1})
+		c.AddAnswer(3, Report{Term: 1}, VerifierStatus{Phase: PhaseEnded}, testLog{1})
+		if awaited := c.ListAwaited(c.ListVerifiers(getNodeOfFive, func(meta.NodeID) bool { return false }), false); !slices.Equal(awaited, expected) {
+			t.Errorf("beside a verifier in phase %d the awaited nodes are %v, expected %v", phase, awaited, expected)
+		}
+	}
+}

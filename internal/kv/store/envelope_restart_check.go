@@ -17,7 +17,14 @@ func decodeRestartCheckBody(e *envelope, body []byte) error {
 }
 
 func (dp *dispatcher) handleRestartCheckRequest(r *localReplica, sender meta.Replica, e *envelope) {
-	dp.checks.answerRestartCheckRequest(sender, r, e)
+	switch {
+	case e.verifier.isAboutSplitOffRanges && e.verifier.applied != nil:
+		dp.checks.reportSplitOffRanges(sender, e)
+	case r != nil:
+		dp.checks.answerRestartCheckRequest(sender, r, e)
+	default:
+		dp.early.answerWithoutReplica(sender.NodeID, e)
+	}
 }
 
 func (dp *dispatcher) handleRestartCheckReport(r *localReplica, sender meta.Replica, e *envelope) {

@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/election"
@@ -149,13 +150,18 @@ func (r *localReplica) isBehindVerifier() bool {
 }
 
 func (wc *restartChecks) addCheckedDescriptors(r *localReplica, applied *meta.Descriptor, logged []*meta.Descriptor) {
-	r.check.AddDescriptors(applied, logged)
+	c := r.check
+	if c.AddDescriptors(applied, logged) && !c.hasPassed && r.state.Descriptor.Version < c.GetDescriptorVersion() &&
+		wc.deps.Versions.IsActive(clusterversion.RelayedBounds) {
+		c.RecordRemoval(restartcheck.ConfigVersion(c.GetDescriptorVersion()))
+	}
 	wc.logUncoveredReplica(r)
 }
 
+// listVerifiers includes the excluded voters while another verifier waits for them, and has no replica that could name them to the operator.
 func (wc *restartChecks) listVerifiers(r *localReplica) []meta.Replica {
 	return r.check.ListVerifiers(wc.deps.Cluster.GetNode, func(nodeID meta.NodeID) bool {
-		return wc.isExcludedVerifier(r.check, nodeID)
+		return wc.isExcludedVerifier(r.check, nodeID) && !r.check.IsAwaitingEmptyVerifier() && !r.check.HasUnconfirmedRemoval()
 	})
 }
 

@@ -105,13 +105,16 @@ func (ce *certifier) issueCertificates(sweep *certificateSweep, r *localReplica)
 	descriptor := r.state.Descriptor
 	subject, _ := descriptor.FindNode(sweep.subject.NodeID)
 	own, isMember := descriptor.FindReplica(r.group.GetID())
-	if !isMember || !own.IsVoter() || !subject.IsVoter() || !r.canCertify() || !r.canReportTo(subject.NodeID) || len(r.group.ListLoggedDescriptors()) > 0 {
+	if !isMember || !own.IsVoter() || !subject.IsVoter() || !r.canCertify() || !r.canReportTo(subject.NodeID) {
 		return
 	}
 	for _, holder := range descriptor.Replicas {
 		p := ce.peers.GetPeer(holder.NodeID)
 		if holder == own || !holder.IsVoter() || p == nil || !p.IsLive() || sweep.receipts[certificateHolder{r.getRangeID(), p.ID}] == p.StartEpoch {
 			continue
+		}
+		if len(r.group.ListLoggedDescriptors()) > 0 { // It allocates, so a sweep with nothing to send omits it.
+			return
 		}
 		sweep.hasSent = true
 		message := &certificateMessage{sweep.subject, restartcheck.Certificate{

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/restartcheck"
 )
 
 // earlyVerifiers asks the verifiers of a replica that the node does not have yet, from the first Raft message for it on.
@@ -26,6 +27,8 @@ const maxMissingReplicaCount = 16 << 10
 type missingReplica struct {
 	id      meta.ReplicaID
 	reports []earlyReport
+	// check has the latest answers, which the node relays as a verifier. It is nil until a requester needs them.
+	check *restartcheck.Check
 }
 
 type earlyReport struct {
@@ -43,6 +46,13 @@ func (ew *earlyVerifiers) requestEarlyReports(sender meta.Replica, e *envelope) 
 	if e.kind != envelopeRaft || ew.health.startEpoch <= 1 || ew.storage.local.WasDestroyed(e.rangeID, e.to) {
 		return
 	}
+	m := ew.trackMissingReplica(e)
+	ew.requestEarlyReport(e.rangeID, m, sender)
+	ew.askReportedVoters(e.rangeID, m)
+}
+
+// trackMissingReplica returns the state for the recipient of e, or for a later replica of the range.
+func (ew *earlyVerifiers) trackMissingReplica(e *envelope) *missingReplica {
 	m := ew.missing[e.rangeID]
 	if m == nil || m.id < e.to {
 		if ew.missing == nil || len(ew.missing) >= ew.checks.replicas.GetCount()+maxMissingReplicaCount {
@@ -51,16 +61,49 @@ func (ew *earlyVerifiers) requestEarlyReports(sender meta.Replica, e *envelope) 
 		m = &missingReplica{id: e.to}
 		ew.missing[e.rangeID] = m
 	}
-	ew.requestEarlyReport(e.rangeID, m, sender)
-	ew.askReportedVoters(e.rangeID, m)
+	return m
+}
+
+// answerWithoutReplica gives no answer for a destroyed replica, whose log is gone. The requester must learn which replicas have succeeded it.
+func (ew *earlyVerifiers) answerWithoutReplica(requester meta.NodeID, request *envelope) {
+	if !ew.storage.local.WasDestroyed(request.rangeID, request.to) {
+		ew.checks.sendAnswer(requester, request, &restartCheckMessage{status: ew.buildMissingStatus(request)})
+	}
+}
+
+// buildMissingStatus allows for an earlier process that has led the range: the node
+// collects and relays the voters' reports as a replica would. It asks again for each request, since a log can lose its unsynced end.
+func (ew *earlyVerifiers) buildMissingStatus(request *envelope) restartcheck.VerifierStatus {
+	if ew.health.startEpoch <= 1 {
+		return restartcheck.VerifierStatus{Phase: restartcheck.PhaseEnded}
+	}
+	if request.verifier.applied == nil {
+		return restartcheck.VerifierStatus{Phase: restartcheck.PhaseCollecting}
+	}
+	m := ew.trackMissingReplica(request)
+	if m.check == nil {
+		check := restartcheck.NewCheck(meta.Replica{NodeID: ew.config.NodeID, ID: m.id}, 0, request.verifier.applied)
+		m.check = &check
+	}
+	m.check.AddDescriptors(request.verifier.applied, request.verifier.logged)
+	verifiers := m.check.ListVerifiers(ew.deps.Cluster.GetNode, func(meta.NodeID) bool { return false })
+	m.check.RestrictReports(verifiers)
+	for _, member := range verifiers {
+		ew.sendRequest(request.rangeID, m, member)
+	}
+	return m.check.BuildStatus(m.check.HasAllReports(verifiers))
 }
 
 // requestEarlyReport also asks a learner, which may be a voter by the time of the snapshot. The check drops its report otherwise.
 func (ew *earlyVerifiers) requestEarlyReport(rangeID meta.RangeID, m *missingReplica, to meta.Replica) {
 	if to.NodeID != ew.config.NodeID && !m.hasReport(to.NodeID) {
-		request := &restartCheckMessage{startEpoch: ew.health.startEpoch}
-		ew.outboxes.sendEnvelope(to.NodeID, &envelope{kind: envelopeRestartCheckRequest, rangeID: rangeID, from: m.id, to: to.ID, verifier: request})
+		ew.sendRequest(rangeID, m, to)
 	}
+}
+
+func (ew *earlyVerifiers) sendRequest(rangeID meta.RangeID, m *missingReplica, to meta.Replica) {
+	request := &restartCheckMessage{startEpoch: ew.health.startEpoch}
+	ew.outboxes.sendEnvelope(to.NodeID, &envelope{kind: envelopeRestartCheckRequest, rangeID: rangeID, from: m.id, to: to.ID, verifier: request})
 }
 
 func (ew *earlyVerifiers) askReportedVoters(rangeID meta.RangeID, m *missingReplica) {
@@ -76,7 +119,14 @@ func (ew *earlyVerifiers) askReportedVoters(rangeID meta.RangeID, m *missingRepl
 // handleEarlyReport is handleRestartCheckReport for a range that has no replica on this node.
 func (ew *earlyVerifiers) handleEarlyReport(sender meta.NodeID, e *envelope) {
 	m := ew.missing[e.rangeID]
-	if m != nil && e.to == m.id && e.verifier.startEpoch == ew.health.startEpoch && !m.hasReport(sender) {
+	if m == nil || e.to != m.id || e.verifier.startEpoch != ew.health.startEpoch {
+		return
+	}
+	if m.check != nil {
+		m.check.AddDescriptors(e.verifier.applied, e.verifier.logged)
+		m.check.RecordAnswer(sender, e.verifier.report, e.verifier.status)
+	}
+	if !m.hasReport(sender) {
 		m.reports = append(m.reports, earlyReport{sender, e.from, e.verifier})
 		ew.askReportedVoters(e.rangeID, m)
 	}

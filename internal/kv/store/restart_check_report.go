@@ -17,6 +17,7 @@ type restartCheckMessage struct {
 	// report has only Applied in a request.
 	report restartcheck.Report
 	// applied is the verifier's applied descriptor, or nil unless it is newer than version.
+	// A request has the result of Check.GetDescriptorsToRelay as applied and logged.
 	applied *meta.Descriptor
 	logged  []*meta.Descriptor
 	// isAboutSplitOffRanges marks a request with the requester's descriptor as applied, and its answer with the ranges in that span as logged.
@@ -72,9 +73,14 @@ func copyWithSpan(descriptor meta.Descriptor, span meta.Span) *meta.Descriptor {
 }
 
 func (wc *restartChecks) requestReport(r *localReplica, to meta.Replica) {
-	wc.outboxes.sendToReplica(r, to, &envelope{kind: envelopeRestartCheckRequest, verifier: &restartCheckMessage{
+	request := &restartCheckMessage{
 		startEpoch: wc.health.startEpoch, descriptorVersion: r.check.GetDescriptorVersion(), report: restartcheck.Report{Applied: r.group.GetAppliedPosition()},
-	}})
+	}
+	if applied, logged := r.check.GetDescriptorsToRelay(); applied != nil && wc.deps.Versions.IsActive(clusterversion.RelayedBounds) {
+		request.applied, request.logged = applied, logged
+		request.omitUnusedKeys(0)
+	}
+	wc.outboxes.sendToReplica(r, to, &envelope{kind: envelopeRestartCheckRequest, verifier: request})
 }
 
 // commitReportedChange does for a verifier envelope what commitLoggedChange does for a pre-vote, which a replica that is behind
@@ -91,44 +97,43 @@ func (r *localReplica) canReportTo(nodeID meta.NodeID) bool {
 	return r.isInstalled() && (r.search.Leader.NodeID != nodeID || !r.group.HasReady())
 }
 
-// answerRestartCheckRequest reports on r, the local replica of the range or nil. It needs no check of its own,
-// so nodes that restart together do not wait for each other.
+// answerRestartCheckRequest reports on r. It needs no check of its own, so nodes that restart together do not wait for each other.
 func (wc *restartChecks) answerRestartCheckRequest(requester meta.Replica, r *localReplica, e *envelope) {
-	answer := &restartCheckMessage{startEpoch: e.verifier.startEpoch}
-	switch {
-	case e.verifier.isAboutSplitOffRanges && e.verifier.applied != nil:
-		wc.reportSplitOffRanges(requester, e)
+	if !r.canReportTo(requester.NodeID) {
 		return
-	case r == nil && wc.storage.local.WasDestroyed(e.rangeID, e.to):
-		return // Its log is gone. The requester must learn which replicas have succeeded it.
-	case r == nil:
-	case !r.canReportTo(requester.NodeID):
-		return
-	default:
-		answer.report, answer.logged = r.group.BuildReport(requester.ID), r.group.ListLoggedDescriptors()
-		if r.state.Descriptor.Version > e.verifier.descriptorVersion {
-			answer.applied = r.state.Descriptor
-		}
-		answer.status = wc.buildVerifierStatus(r, requester.NodeID, e)
-		answer.omitUnusedKeys(e.verifier.descriptorVersion)
-		if r.state.Descriptor.HasRemoved(requester.ID) {
-			wc.outboxes.sendRemovalNotice(r, requester)
-		}
-		wc.commitReportedChange(r, e)
 	}
-	wc.outboxes.sendEnvelope(requester.NodeID, &envelope{kind: envelopeRestartCheckReport, rangeID: e.rangeID, from: e.to, to: e.from, verifier: answer})
+	answer := &restartCheckMessage{report: r.group.BuildReport(requester.ID), logged: r.group.ListLoggedDescriptors()}
+	if r.state.Descriptor.Version > e.verifier.descriptorVersion {
+		answer.applied = r.state.Descriptor
+	}
+	answer.status = wc.buildVerifierStatus(r, requester.NodeID, e)
+	answer.status.AppliedVersion = restartcheck.ConfigVersion(r.state.Descriptor.Version)
+	answer.omitUnusedKeys(e.verifier.descriptorVersion)
+	if r.state.Descriptor.HasRemoved(requester.ID) {
+		wc.outboxes.sendRemovalNotice(r, requester)
+	}
+	wc.commitReportedChange(r, e)
+	wc.sendAnswer(requester.NodeID, e, answer)
+}
+
+func (wc *restartChecks) sendAnswer(requester meta.NodeID, request *envelope, answer *restartCheckMessage) {
+	answer.startEpoch, answer.status.RequestedVersion = request.verifier.startEpoch, restartcheck.ConfigVersion(request.verifier.descriptorVersion)
+	if !wc.deps.Versions.IsActive(clusterversion.RelayedBounds) {
+		answer.status = restartcheck.VerifierStatus{}
+	}
+	wc.outboxes.sendEnvelope(requester, &envelope{kind: envelopeRestartCheckReport, rangeID: request.rangeID, from: request.to, to: request.from, verifier: answer})
 }
 
 // buildVerifierStatus returns the end of the answer to request.
 func (wc *restartChecks) buildVerifierStatus(r *localReplica, requester meta.NodeID, request *envelope) restartcheck.VerifierStatus {
 	switch c := r.check; {
-	case c != nil && wc.deps.Versions.IsActive(clusterversion.RelayedBounds):
+	case c != nil:
 		return c.BuildStatus(c.hasPassed || c.HasAllReports(wc.listVerifiers(r)) && !wc.needsDirectoryEntry(c))
-	case r.canCertify() && request.to == r.group.GetID() && wc.outboxes.HasEpochs:
+	case r.canCertify() && request.to == r.group.GetID():
 		subject := restartcheck.Subject{NodeID: requester, Epoch: request.verifier.startEpoch}
 		return restartcheck.VerifierStatus{Phase: restartcheck.PhaseEnded, Certificates: wc.certifier.held.ListCertificates(subject, request.rangeID)}
 	}
-	return restartcheck.VerifierStatus{}
+	return restartcheck.VerifierStatus{Phase: restartcheck.PhaseCollected}
 }
 
 func (wc *restartChecks) handleRestartCheckReport(r *localReplica, sender meta.NodeID, e *envelope) {
@@ -147,6 +152,9 @@ func (wc *restartChecks) handleRestartCheckReport(r *localReplica, sender meta.N
 		wc.requestSplitOffRanges(r, sender)
 	}
 	wc.addCheckedDescriptors(r, e.verifier.applied, e.verifier.logged)
+	if r.check.IsVoter(sender) && !wc.isExcludedVerifier(r.check, sender) {
+		r.check.ConfirmRemoval(e.verifier.status)
+	}
 	r.check.AddAnswer(sender, e.verifier.report, e.verifier.status, &r.group)
 	if sender == r.state.Lease.Holder.NodeID && e.verifier.report.Last.IsBefore(r.group.GetLastPosition()) {
 		r.search.SkipDelay() // The holder cannot campaign, and may not know of its lease.

@@ -24,6 +24,8 @@ type scenario struct {
 	hasDirectory bool
 	// hasLoggedExclusions lets a rebooted node skip the verifiers that its own disk excludes.
 	hasLoggedExclusions bool
+	// hasLearnerPass lets a replica that votes in no configuration of its check pass without all answers.
+	hasLearnerPass bool
 }
 
 type model struct {
@@ -55,6 +57,7 @@ var actionKinds = []actionKind{
 	{"%d reboots", (*model).rebootOnCurrentDisk, false},
 	{"%d reboots on its snapshot", (*model).restoreNode, false},
 	{"%d answers %d", (*model).answerRequest, true},
+	{"%d reads the directory", (*model).readDirectory, false},
 	{"%d passes its check", (*model).passCheck, false},
 	{certifiedPassFormat, (*model).passWithCertificates, false},
 }

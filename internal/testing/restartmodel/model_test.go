@@ -2,6 +2,7 @@ package restartmodel
 
 import (
 	"flag"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -20,6 +21,7 @@ var (
 	fiveVoters  = []configuration{{incoming: allNodes}}
 	// standbySwap promotes node 3 and demotes node 2.
 	standbySwap = []configuration{threeVoters[0], {newNodeSet(0, 1, 3), newNodeSet(0, 1, 2)}, {incoming: newNodeSet(0, 1, 3)}}
+	leaderSwap  = []configuration{threeVoters[0], {newNodeSet(1, 2, 3), newNodeSet(0, 1, 2)}, {incoming: newNodeSet(1, 2, 3)}}
 	expansion   = []configuration{threeVoters[0], {incoming: newNodeSet(0, 1, 2, 3)}, fiveVoters[0]}
 	contraction = []configuration{fiveVoters[0], {newNodeSet(0, 1, 2), allNodes}, threeVoters[0]}
 )
@@ -65,6 +67,18 @@ var exhaustiveScenarios = []struct {
 		candidates: newNodeSet(4), restored: newNodeSet(0, 1), issuers: newNodeSet(1, 2), subjects: newNodeSet(1, 2),
 	}, []rule{ruleProvisionalAwaited, ruleBoundsRelayed, ruleFinalAnswerKept}},
 	{scenario{
+		name: "removal_of_the_leader", nodeCount: 4, configurations: leaderSwap, lagging: newNodeSet(1), campaignsLast: true,
+		hasDirectory: true, hasLoggedExclusions: true,
+		budget:     budget{campaigns: 1, snapshots: 1, reboots: 1, exclusions: 1},
+		candidates: newNodeSet(1), restored: newNodeSet(2), issuers: newNodeSet(2, 3), subjects: newNodeSet(2, 3),
+	}, []rule{ruleRemovalVoidsAnswers, ruleRemovalVoidsExclusions, ruleRemovalVoidsCertificates}},
+	{scenario{
+		name: "two_old_disks_in_a_swap", nodeCount: 4, configurations: leaderSwap, lagging: newNodeSet(1), campaignsLast: true,
+		hasDirectory: true, hasLearnerPass: true,
+		budget:     budget{campaigns: 1, reboots: 2, exclusions: 1},
+		candidates: newNodeSet(1), restored: newNodeSet(0, 2), issuers: newNodeSet(3), subjects: newNodeSet(2),
+	}, []rule{ruleFormerVotersCount, ruleLearnerAwaitsChecks}},
+	{scenario{
 		name: "expansion", nodeCount: 5, configurations: expansion, campaignsLast: true,
 		budget:     budget{campaigns: 1, reboots: 1, exclusions: 1},
 		candidates: newNodeSet(2, 3), restored: newNodeSet(1), issuers: newNodeSet(0), subjects: newNodeSet(1),
@@ -97,17 +111,46 @@ func TestExhaustiveSearchNeedsEveryRule(t *testing.T) {
 	}
 }
 
+// twoOldDisksInASwap lets the leader and the outgoing voter lose an entry that the incoming one keeps.
+var twoOldDisksInASwap = scenario{
+	nodeCount: 4, configurations: standbySwap, lagging: newNodeSet(1), campaignsLast: true,
+	budget:     budget{campaigns: 1, reboots: 2},
+	candidates: newNodeSet(1), restored: newNodeSet(0, 2),
+}
+
+func requireKnownLoss(t *testing.T, sc scenario, omitted rule) {
+	t.Helper()
+	var violation error
+	if r := newModel(sc, omitted).exploreAllStates(*maxStateCount); r.violation != violationNone {
+		violation = fmt.Errorf("%v: %v", r.violation, r.trace)
+	}
+	testkit.RequireKnownIssue(t, violation)
+}
+
+// Before cluster version 9, a range's answers have no status.
+func TestKnownIssueOldDisksLoseAnEntryInASwapBeforeVersion9(t *testing.T) {
+	sc := twoOldDisksInASwap
+	sc.hasDirectory = true
+	requireKnownLoss(t, sc, ruleProvisionalAwaited)
+}
+
+// No node that the old disks ask knows that the keeper votes.
+func TestKnownIssueOldDisksFromBeforeAnUnlistedSwapLoseAnEntry(t *testing.T) {
+	requireKnownLoss(t, twoOldDisksInASwap, ruleNone)
+}
+
 // Every node may take every action in these walks.
 func TestRandomWalksFindNoViolation(t *testing.T) {
 	testkit.SkipIfShort(t)
 	for name, configurations := range map[string][]configuration{
 		"three_voters": threeVoters, "five_voters": fiveVoters, "standby_swap": standbySwap, "expansion": expansion, "contraction": contraction,
+		"leader_swap": leaderSwap,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			nodes := slices.MaxFunc(configurations, func(a, b configuration) int { return int(a.getVoters()) - int(b.getVoters()) }).getVoters()
 			requireNoViolation(t, newModel(scenario{
-				nodeCount: nodes.countNodes(), configurations: configurations, hasDirectory: true, hasLoggedExclusions: true,
+				nodeCount: nodes.countNodes(), configurations: configurations, hasDirectory: true, hasLoggedExclusions: true, hasLearnerPass: true,
 				budget:     budget{campaigns: 5, writes: 2, snapshots: 4, reboots: 5, exclusions: 8, epochs: 2, delays: 2},
 				candidates: allNodes, rebooted: allNodes, restored: allNodes, issuers: allNodes, subjects: allNodes,
 			}, ruleNone).runRandomWalks(*walkCount))

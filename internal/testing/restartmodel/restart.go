@@ -6,23 +6,28 @@ import "slices"
 type rule string
 
 const (
-	ruleNone                  rule = ""
-	ruleIssuerExcludes        rule = "issuer_excludes_subject"
-	ruleExclusionSurvives     rule = "exclusion_survives_restart"
-	ruleOneEpoch              rule = "certificate_ends_with_a_new_epoch"
-	ruleOneProcess            rule = "certificate_ends_with_its_process"
-	ruleEarlierMessageDropped rule = "messages_of_earlier_epochs_are_dropped"
-	ruleStartupDrops          rule = "new_process_drops_them_too"
-	ruleTermCounts            rule = "certified_term_counts"
-	ruleLogCounts             rule = "certified_log_counts"
-	ruleVersionKnown          rule = "subject_knows_certified_descriptor"
-	ruleNoPendingChange       rule = "issuer_has_no_pending_change"
-	ruleDirectQuorum          rule = "direct_reports_form_a_quorum"
-	ruleIssuerChecked         rule = "issuer_has_no_check"
-	ruleProvisionalAwaited    rule = "provisional_answer_does_not_count"
-	ruleFinalAnswerKept       rule = "provisional_answer_replaces_no_final_one"
-	ruleBoundsRelayed         rule = "answer_includes_the_verifiers_bounds"
-	ruleReportersChecked      rule = "reporters_have_no_check"
+	ruleNone                     rule = ""
+	ruleIssuerExcludes           rule = "issuer_excludes_subject"
+	ruleExclusionSurvives        rule = "exclusion_survives_restart"
+	ruleOneEpoch                 rule = "certificate_ends_with_a_new_epoch"
+	ruleOneProcess               rule = "certificate_ends_with_its_process"
+	ruleEarlierMessageDropped    rule = "messages_of_earlier_epochs_are_dropped"
+	ruleStartupDrops             rule = "new_process_drops_them_too"
+	ruleTermCounts               rule = "certified_term_counts"
+	ruleLogCounts                rule = "certified_log_counts"
+	ruleVersionKnown             rule = "subject_knows_certified_descriptor"
+	ruleNoPendingChange          rule = "issuer_has_no_pending_change"
+	ruleDirectQuorum             rule = "direct_reports_form_a_quorum"
+	ruleIssuerChecked            rule = "issuer_has_no_check"
+	ruleProvisionalAwaited       rule = "provisional_answer_does_not_count"
+	ruleFinalAnswerKept          rule = "provisional_answer_replaces_no_final_one"
+	ruleBoundsRelayed            rule = "answer_includes_the_verifiers_bounds"
+	ruleReportersChecked         rule = "reporters_have_no_check"
+	ruleFormerVotersCount        rule = "voters_of_earlier_configurations_count"
+	ruleRemovalVoidsAnswers      rule = "removal_of_a_voter_voids_earlier_answers"
+	ruleRemovalVoidsExclusions   rule = "removal_of_a_voter_voids_exclusions"
+	ruleRemovalVoidsCertificates rule = "removal_of_a_voter_voids_certificates"
+	ruleLearnerAwaitsChecks      rule = "verifier_with_a_check_may_have_promoted_the_learner"
 )
 
 func (m *model) hasRule(r rule) bool { return m.omitted != r }
@@ -92,15 +97,9 @@ func (m *model) rebootNode(s *state, index int) bool {
 	if n.ignored = 0; m.hasRule(ruleExclusionSurvives) {
 		n.ignored = s.absent
 	}
-	if committed := &s.oracle.committed; m.hasDirectory {
-		n.check.addVersions(report{appliedVersion: committed.getVersion(committed.length)})
-	}
-	// The earliest answers of lagging nodes are the lowest, and so allow every execution that later ones do.
-	for verifier := range m.nodeCount {
-		if m.lagging.hasNode(verifier) {
-			m.answerRequest(s, verifier, index)
-		}
-	}
+	m.addVersions(s, index, own)
+	m.readDirectory(s, index, 0)
+	m.answerFromLaggingNodes(s, index)
 	if d := &s.delayed; int(d.to) == index {
 		d.isRefused = d.isFromEarlierProcess && m.hasRule(ruleStartupDrops)
 	} else if d.term != 0 && int(d.from) == index {
@@ -125,9 +124,37 @@ func (m *model) restoreNode(s *state, index, _ int) bool {
 	return o.logKeepers != 0 && o.termKeepers != 0 && m.rebootNode(s, index)
 }
 
-func (c *check) addVersions(r report) {
+// answerFromLaggingNodes takes their earliest answers, which are the lowest, and so allow every execution that later ones do.
+func (m *model) answerFromLaggingNodes(s *state, requester int) {
+	for verifier := range m.nodeCount {
+		if m.lagging.hasNode(verifier) {
+			m.answerRequest(s, verifier, requester)
+		}
+	}
+}
+
+// readDirectory happens at each reboot, and may happen again.
+func (m *model) readDirectory(s *state, index, _ int) bool {
+	if !m.hasDirectory || s.nodes[index].check.phase != phaseWaiting {
+		return false
+	}
+	m.addVersions(s, index, report{appliedVersion: s.oracle.committed.getVersion(s.oracle.committed.length)})
+	return true
+}
+
+func (m *model) addVersions(s *state, index int, r report) {
+	c := &s.nodes[index].check
+	previous := m.findVoters(c)
 	c.appliedVersion = max(c.appliedVersion, r.appliedVersion)
 	c.loggedVersion = max(c.loggedVersion, r.loggedVersion, c.appliedVersion)
+	if c.voters |= m.findVoters(c); !m.hasRule(ruleFormerVotersCount) {
+		c.voters = m.findVoters(c)
+	}
+	if previous&^m.findVoters(c) != 0 {
+		if c.removalVersion = c.appliedVersion; m.hasRule(ruleRemovalVoidsAnswers) {
+			c.outdated = c.answered
+		}
+	}
 }
 
 // addBounds takes the end of the verifier's own log beside r, which may have a relayed one.
@@ -145,16 +172,24 @@ func (m *model) listCheckedConfigurations(c *check) []configuration {
 	return m.configurations[c.appliedVersion : c.loggedVersion+1]
 }
 
-func (m *model) findAwaited(n *node, index int) (awaited nodeSet) {
-	for _, c := range m.listCheckedConfigurations(&n.check) {
-		awaited |= c.getVoters()
+func (m *model) findVoters(c *check) (voters nodeSet) {
+	for _, checked := range m.listCheckedConfigurations(c) {
+		voters |= checked.getVoters()
 	}
-	return awaited &^ (newNodeSet(index) | n.check.answered | n.excluded)
+	return voters
+}
+
+func (m *model) findAwaited(n *node, index int) nodeSet {
+	c, excluded := &n.check, n.excluded
+	if c.removalVersion != 0 && m.hasRule(ruleRemovalVoidsExclusions) {
+		excluded = 0
+	}
+	return m.findVoters(c) &^ (newNodeSet(index) | c.answered&^c.outdated | excluded)
 }
 
 // needsFinalAnswers reports whether a quorum can have a third member, beside the replica and its leader.
 func (m *model) needsFinalAnswers(c *check) bool {
-	return slices.ContainsFunc(m.listCheckedConfigurations(c), func(checked configuration) bool { return checked.getVoters().countNodes() > 3 })
+	return c.voters.countNodes() > 3
 }
 
 // answerRequest can repeat an answer, which then replaces the ends of the previous one.
@@ -164,7 +199,14 @@ func (m *model) answerRequest(s *state, verifier, requester int) bool {
 	isFirst := c.phase == phaseWaiting && (m.findAwaited(n, requester)|c.provisional)&sender != 0
 	isProvisional := m.nodeCount > 3 && v.check.phase == phaseWaiting && m.findAwaited(v, verifier) != 0
 	own := r.last
-	if m.nodeCount > 3 && !isProvisional && m.needsFinalAnswers(&v.check) && m.hasRule(ruleBoundsRelayed) {
+	if isFirst {
+		m.addVersions(s, requester, r)
+		isCounted := (m.configurations[c.appliedVersion].getVoters() &^ n.excluded).hasNode(verifier)
+		if c.outdated &^= sender; isCounted && r.appliedVersion >= c.removalVersion {
+			c.removalVersion, c.outdated = 0, 0
+		}
+	}
+	if !isProvisional && m.needsFinalAnswers(c) && m.hasRule(ruleBoundsRelayed) {
 		r.term, r.last = max(r.term, v.check.term), max(r.last, slices.Max(v.check.ownEnds[:]))
 	}
 	if !isFirst {
@@ -180,7 +222,9 @@ func (m *model) answerRequest(s *state, verifier, requester int) bool {
 	if c.provisional &^= sender; isProvisional {
 		c.provisional |= sender
 	}
-	c.addVersions(r)
+	if c.checking &^= sender; m.hasLearnerPass && v.check.phase != phaseEnded && m.hasRule(ruleLearnerAwaitsChecks) {
+		c.checking |= sender
+	}
 	if c.answered, c.certificates[verifier] = c.answered|sender, (report{}); v.check.phase != phaseEnded && m.hasRule(ruleReportersChecked) {
 		c.certificates = [maxNodeCount]report{}
 	}
@@ -192,12 +236,17 @@ func (m *model) answerRequest(s *state, verifier, requester int) bool {
 
 func (m *model) passCheck(s *state, index, _ int) bool {
 	n := &s.nodes[index]
-	if n.check.phase != phaseWaiting || m.findAwaited(n, index) != 0 {
+	awaited := m.findAwaited(n, index)
+	if m.needsFinalAnswers(&n.check) && m.hasRule(ruleProvisionalAwaited) {
+		awaited |= n.check.provisional
+	}
+	mayHaveVoted := !m.hasLearnerPass || slices.ContainsFunc(m.listCheckedConfigurations(&n.check), func(c configuration) bool {
+		return c.getVoters().hasNode(index) || c.hasQuorum(awaited|n.check.checking)
+	})
+	if n.check.phase != phaseWaiting || awaited != 0 && mayHaveVoted {
 		return false
 	}
-	if n.check.provisional != 0 && m.needsFinalAnswers(&n.check) && m.hasRule(ruleProvisionalAwaited) {
-		return false
-	}
+	n.check.checking, n.check.removalVersion, n.check.outdated = 0, 0, 0
 	n.enterTerm(n.check.term)
 	n.check.phase, n.check.answered, n.check.provisional, n.check.certificates = phasePassed, 0, 0, [maxNodeCount]report{}
 	return true
@@ -207,7 +256,7 @@ func (m *model) passCheck(s *state, index, _ int) bool {
 func (m *model) passWithCertificates(s *state, index, _ int) bool {
 	n := &s.nodes[index]
 	c := &n.check
-	if c.phase != phaseWaiting {
+	if c.phase != phaseWaiting || c.removalVersion != 0 && m.hasRule(ruleRemovalVoidsCertificates) {
 		return false
 	}
 	for _, checked := range m.listCheckedConfigurations(c) {
@@ -231,7 +280,7 @@ func (m *model) passWithCertificates(s *state, index, _ int) bool {
 		}
 		m.addBounds(n, issuer, r, r.last)
 	}
-	c.answered, c.provisional = c.answered|awaited, 0
+	c.answered, c.provisional, c.outdated = c.answered|awaited, 0, 0
 	return awaited != 0 && m.passCheck(s, index, 0)
 }
 

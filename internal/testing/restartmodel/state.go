@@ -112,12 +112,19 @@ const (
 type check struct {
 	phase                               checkPhase
 	term, appliedVersion, loggedVersion uint8
+	// voters are those of every configuration that the check has known.
+	voters nodeSet
+	// removalVersion has removed a voter, and no remaining one has reported it as applied. outdated have answered before it.
+	removalVersion uint8
+	outdated       nodeSet
 	// ends has the reported log ends that were ahead of the replica's own.
 	ends [maxNodeCount]position
 	// ownEnds has those of the verifiers' own logs, without what they have relayed. Only scenarios with over three nodes use it.
 	ownEnds [maxNodeCount]position
 	// answered are the nodes that have reported, and provisional those of them that still lacked a report themselves.
 	answered, provisional nodeSet
+	// checking are those of them that had a check. Only scenarios with hasLearnerPass use it.
+	checking nodeSet
 	// certificates are those that the current process may use, by issuer.
 	certificates [maxNodeCount]report
 }

@@ -164,6 +164,35 @@ func TestReadmittedProcessTakesPartInRaft(t *testing.T) {
 	})
 }
 
+// The node's heartbeats start an epoch of which it does not learn, so its peers drop its Raft messages.
+func TestRangesContinueBesideANodeThatDoesNotKnowItsNewEpoch(t *testing.T) {
+	t.Parallel()
+	for name, isHolder := range map[string]bool{"a follower": false, "the leaseholder": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, newTwoRangeParameters(), func(s *scenario) {
+				const duration = 40 * time.Second
+				unanswered, other := s.follower, s.holder
+				if isHolder {
+					unanswered, other = other, unanswered
+				}
+				s.isolateMachine(unanswered, systemChannels, 2*certificationTime)
+				for _, m := range s.machines {
+					if m != unanswered {
+						s.cutOneWay(m, unanswered, systemChannels, duration)
+					}
+				}
+				s.runFor(3 * certificationTime)
+				record, _ := other.process.node.GetView().GetNode(unanswered.disk.nodeID)
+				oracle.Require(record.Epoch > unanswered.getEpoch(), "%v knows of epoch %d, expected an earlier one", unanswered, record.Epoch)
+				s.requireWritable(availabilityTimeout, s.listRanges())
+				s.runFor(duration - 3*certificationTime)
+				s.requireProgress()
+				s.writeWithout(s.getLeaseholder(0), s.otherFollower, 0)
+			})
+		})
+	}
+}
+
 func TestRandomFailuresDuringRebootsReachACertificate(t *testing.T) {
 	testkit.SkipIfShort(t)
 	t.Parallel()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
@@ -23,7 +24,37 @@ func (s *scenario) expandWithAllVotersRunning() (leader *machine, followers []*m
 	return leader, slices.DeleteFunc(followers, func(m *machine) bool { return m == leader })
 }
 
-// The keeper answers the first old disk before it gets the entry, and the leader answers it after losing the entry.
+// loseEntryOnTwoOfFiveVoters has the keeper answer the first old disk before it gets an entry, and the leader after losing the entry.
+// It reports whether the answers came in that order.
+func (s *scenario) loseEntryOnTwoOfFiveVoters(key oracle.KeyIndex, leader *machine, followers []*machine, leaderBackup *disk, reachesKeeper bool) bool {
+	restored, keeper := followers[0], followers[1]
+	backup := restored.copyDisk()
+	for _, lagging := range followers[2:] {
+		s.cutOneWay(leader, lagging, raftChannel|snapshotChannel, verifierOutage)
+		s.cutBothWays(keeper, lagging, storeChannels, verifierOutage)
+	}
+	s.holdOneWay(leader, keeper, raftChannel, 900*time.Millisecond)
+	index := leader.getReplicaStatus(key).AppliedIndex
+	s.startPut(leader, key)
+	s.runFor(100 * time.Millisecond)
+	restored.restoreUndetectably(backup)
+	s.cutBothWays(restored, leader, raftChannel|snapshotChannel, 1500*time.Millisecond)
+	hasOtherAnswers := s.waitUntil(750*time.Millisecond, func() bool {
+		return restored.process != nil && slices.Equal(restored.getStore().GetStatus().AwaitedNodes, []meta.NodeID{leader.disk.nodeID})
+	})
+	if !hasOtherAnswers {
+		return false // The first epoch has taken too long.
+	}
+	s.cutBothWays(restored, keeper, storeChannels, verifierOutage)
+	s.requireEvent(2*time.Second, "the commit", func() bool { return leader.getReplicaStatus(key).AppliedIndex > index })
+	if leader.restoreUndetectably(leaderBackup); !reachesKeeper {
+		s.isolateMachine(keeper, storeChannels, verifierOutage)
+	}
+	s.runFor(verifierOutage)
+	s.requireProgress()
+	return true
+}
+
 func TestTwoOldDisksAmongFiveVotersKeepACommittedEntry(t *testing.T) {
 	testkit.SkipIfShort(t)
 	t.Parallel()
@@ -31,32 +62,34 @@ func TestTwoOldDisksAmongFiveVotersKeepACommittedEntry(t *testing.T) {
 		reachedCount := 0
 		runScenario(t, newOutageParameters(6), func(s *scenario) {
 			leader, followers := s.expandWithAllVotersRunning()
-			restored, keeper := followers[0], followers[1]
-			leaderBackup, backup := leader.copyDisk(), restored.copyDisk()
-			for _, lagging := range followers[2:] {
-				s.cutOneWay(leader, lagging, raftChannel|snapshotChannel, verifierOutage)
-				s.cutBothWays(keeper, lagging, storeChannels, verifierOutage)
+			if s.loseEntryOnTwoOfFiveVoters(0, leader, followers, leader.copyDisk(), reachesKeeper) {
+				reachedCount++
 			}
-			s.holdOneWay(leader, keeper, raftChannel, 900*time.Millisecond)
-			index := leader.getReplicaStatus(0).AppliedIndex
-			s.startPut(leader, 0)
-			s.runFor(100 * time.Millisecond)
-			restored.restoreUndetectably(backup)
-			s.cutBothWays(restored, leader, raftChannel|snapshotChannel, 1500*time.Millisecond)
-			hasOtherAnswers := s.waitUntil(750*time.Millisecond, func() bool {
-				return restored.process != nil && slices.Equal(restored.getStore().GetStatus().AwaitedNodes, []meta.NodeID{leader.disk.nodeID})
-			})
-			if !hasOtherAnswers {
-				return // The first epoch has taken too long.
+		})
+		if reachedCount == 0 {
+			t.Errorf("%s: no seed has got the keeper's answer before the entry", name)
+		}
+	}
+}
+
+// The leader's old disk lacks the right half of a split, so it has no restart check that could find the keeper's entry.
+func TestOldDiskWithoutItsReplicaAsksTheKeeperAmongFiveVoters(t *testing.T) {
+	testkit.SkipIfShort(t)
+	t.Parallel()
+	for name, reachesKeeper := range map[string]bool{"the leader does not reach the keeper": false, "only its requests do": true} {
+		reachedCount := 0
+		runScenario(t, newOutageParameters(6), func(s *scenario) {
+			const key = 1
+			leader, followers := s.expandWithAllVotersRunning()
+			leaderBackup := leader.copyDisk()
+			leader.startSplit(key)
+			s.runFor(time.Second)
+			if s.model.GetRange(key) == s.model.GetRange(0) || s.getLeaseholder(key) != leader {
+				return
 			}
-			reachedCount++
-			s.cutBothWays(restored, keeper, storeChannels, verifierOutage)
-			s.requireEvent(2*time.Second, "the commit", func() bool { return leader.getReplicaStatus(0).AppliedIndex > index })
-			if leader.restoreUndetectably(leaderBackup); !reachesKeeper {
-				s.isolateMachine(keeper, storeChannels, verifierOutage)
+			if s.loseEntryOnTwoOfFiveVoters(key, leader, followers, leaderBackup, reachesKeeper) {
+				reachedCount++
 			}
-			s.runFor(verifierOutage)
-			s.requireProgress()
 		})
 		if reachedCount == 0 {
 			t.Errorf("%s: no seed has got the keeper's answer before the entry", name)

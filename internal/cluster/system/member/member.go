@@ -96,12 +96,12 @@ func Open(config system.Config, dependencies Dependencies) (*Member, error) {
 		random:       config.NewRandom(dependencies.Time),
 	}
 	h.writer, h.incarnation = &logWriter{host: h}, liveness.Incarnation(h.random.Uint64()|1)
+	m := &Member{host: h, lastMemberID: replayed.memberID}
 	h.guard = olddisk.NewGuard(olddisk.Dependencies{
 		Config: &h.config, Time: h.Time, Logger: h.Logger, Incarnation: h.incarnation, HasBootMarker: h.BootMarker != nil,
-		GetView: h.GetView, IsPortClosed: h.IsPortClosed, SendToMember: h.sendToMember,
+		GetView: h.GetView, IsPortClosed: h.IsPortClosed, SendToMember: h.sendToMember, CreateReplica: m.createReplica,
 		RequestSync: func() { h.writer.isDirty = true }, RecordFatalError: h.recordFatalError,
 	}, replayed.memberID, replayed.absences, replayed.overridden)
-	m := &Member{host: h, lastMemberID: replayed.memberID}
 	isLogCurrent := h.BootMarker.VerifyLog(h.Log.GetCounter())
 	if !replayed.isPresent {
 		return m, nil
@@ -206,15 +206,21 @@ func (m *Member) HandleMemberMessage(from meta.NodeID, payload []byte) {
 }
 
 func (m *Member) routeToReplica(from meta.NodeID, message *protocol.MemberMessage) {
-	// A leader or a candidate addresses a higher ID only after the removal of all lower ones has committed.
 	// The candidate may need the vote of a replica that an old disk lacks.
 	to, isFromLeader := state.MemberID(message.Raft.To), message.Raft.Type == raftpb.MsgApp || message.Raft.Type == raftpb.MsgHeartbeat
-	if (isFromLeader || message.Raft.Type == raftpb.MsgPreVote) && to > m.lastMemberID && to.GetNodeID() == m.config.NodeID {
-		m.Logger.Info("creating a replica of the system group", "leader", from)
-		m.replaceReplica(to, true)
+	if isFromLeader || message.Raft.Type == raftpb.MsgPreVote {
+		m.createReplica(from, to)
 	}
 	if m.replica != nil && m.replica.id == to && m.guard.AdmitMessage(from, message) {
 		m.replica.handleMessage(message)
+	}
+}
+
+// createReplica relies on members addressing a higher ID only after the removal of all lower ones has committed.
+func (m *Member) createReplica(sender meta.NodeID, id state.MemberID) {
+	if id > m.lastMemberID && id.GetNodeID() == m.config.NodeID {
+		m.Logger.Info("creating a replica of the system group", "sender", sender)
+		m.replaceReplica(id, true)
 	}
 }
 

@@ -33,6 +33,8 @@ type diskCheck struct {
 	awaited []meta.NodeID
 	// joiningNodes have been admitted, and still ask for their IDs.
 	joiningNodes []meta.NodeID
+	// isCollected is true while no verifier is awaited for its first answer.
+	isCollected bool
 	// hasPassed is true once no verifier is awaited. Until then the replica takes no part in Raft.
 	hasPassed            bool
 	startedAt, nextProbe hlc.Instant
@@ -40,10 +42,12 @@ type diskCheck struct {
 
 func newDiskCheck(g *Guard) *diskCheck {
 	own := g.buildReport(g.id)
-	return &diskCheck{
+	c := &diskCheck{
 		guard: g, bounds: restartcheck.NewBounds(own.Term), startedAt: g.deps.Time.ReadMonotonic(),
 		reports: map[meta.NodeID]*protocol.MemberReport{g.config.NodeID: own}, newest: own,
 	}
+	c.bounds.SetVoters(state.ListMemberNodes(c.listVoters()))
+	return c
 }
 
 // IsAwaitingVerifiers reports whether the replica must take no part in Raft yet.
@@ -52,6 +56,11 @@ func (g *Guard) IsAwaitingVerifiers() bool { return g.diskCheck != nil && !g.dis
 // IsBehindVerifier reports whether the replica must not campaign.
 func (g *Guard) IsBehindVerifier() bool {
 	return g.diskCheck != nil && len(g.diskCheck.bounds.ListAhead(g.group.GetLastPosition())) > 0
+}
+
+// isRequestingReports reports whether the replica has a check whose reports are current.
+func (g *Guard) isRequestingReports() bool {
+	return g.diskCheck != nil && (!g.diskCheck.hasPassed || len(g.diskCheck.awaited) > 0)
 }
 
 func (c *diskCheck) addReport(from meta.NodeID, reply *protocol.MemberMessage) {
@@ -69,13 +78,25 @@ func (c *diskCheck) addReport(from meta.NodeID, reply *protocol.MemberMessage) {
 	}
 }
 
+// listVoters returns the voters in the newest report, and those that a later entry of any log promotes.
+func (c *diskCheck) listVoters() []state.MemberID {
+	ids := c.newest.Voters.ListAll()
+	for _, report := range c.reports {
+		for _, promotion := range report.Promotions {
+			if promotion.Index > c.newest.Applied.Index && !slices.Contains(ids, promotion.ID) {
+				ids = append(ids, promotion.ID)
+			}
+		}
+	}
+	return ids
+}
+
 // listVerifiers returns the other nodes that may be voters, apart from those that an operator has ruled out.
 // The value is the member ID, or zero if it is unknown.
 func (c *diskCheck) listVerifiers() map[meta.NodeID]state.MemberID {
 	g, view := c.guard, c.guard.deps.GetView()
-	ids := c.newest.Voters.ListAll()
 	verifiers := map[meta.NodeID]state.MemberID{}
-	if len(ids) < placement.MinSystemVoterCount && slices.Contains(ids, g.id) && g.hasState() {
+	if ids := c.newest.Voters.ListAll(); len(ids) < placement.MinSystemVoterCount && slices.Contains(ids, g.id) && g.hasState() {
 		// One or two voters add others without a third disk, so any node may have become one, even if it had not started yet.
 		// A new cluster need not wait for those: none has its ID before the first election.
 		hasLed := g.group.Log.GetLastIndex() > 1
@@ -85,13 +106,7 @@ func (c *diskCheck) listVerifiers() map[meta.NodeID]state.MemberID {
 			}
 		}
 	}
-	for _, report := range c.reports {
-		for _, promotion := range report.Promotions {
-			if promotion.Index > c.newest.Applied.Index {
-				ids = append(ids, promotion.ID)
-			}
-		}
-	}
+	ids := c.listVoters()
 	for _, id := range ids {
 		verifiers[id.GetNodeID()] = max(verifiers[id.GetNodeID()], id)
 	}
@@ -117,12 +132,31 @@ func (c *diskCheck) isRuledOut(nodeID meta.NodeID) bool {
 // listAwaited returns the verifiers that have not answered, or none if the others suffice.
 func (c *diskCheck) listAwaited(verifiers []meta.NodeID) []meta.NodeID {
 	awaited := slices.DeleteFunc(slices.Clone(verifiers), func(nodeID meta.NodeID) bool {
-		return c.reports[nodeID] != nil && !c.needsViewOf(c.reports[nodeID])
+		return c.bounds.HasReport(nodeID) && !c.needsViewOf(c.reports[nodeID])
 	})
-	if c.isBypassed || c.areExclusionsConfirmed(verifiers) {
+	if c.isBypassed || !c.bounds.HasUnconfirmedRemoval() && c.areExclusionsConfirmed(verifiers) {
 		return nil
 	}
 	return awaited
+}
+
+// listProvisional returns the voters whose answer is not final, or none if the group has gone on without this replica.
+func (c *diskCheck) listProvisional(verifiers []meta.NodeID, ids map[meta.NodeID]state.MemberID) []meta.NodeID {
+	return slices.DeleteFunc(slices.Clone(verifiers), func(nodeID meta.NodeID) bool {
+		return c.isBypassed || ids[nodeID] == 0 || c.reports[nodeID] == nil || c.bounds.HasFinalAnswer(nodeID)
+	})
+}
+
+// buildVerifierStatus takes a member without a replica for one that has yet to ask for reports, since an old disk may have lost it.
+func (g *Guard) buildVerifierStatus() restartcheck.VerifierStatus {
+	switch c := g.diskCheck; {
+	case c != nil:
+		return c.bounds.BuildStatus(c.hasPassed || c.isCollected)
+	case g.replica == nil:
+		return restartcheck.VerifierStatus{Phase: restartcheck.PhaseCollecting}
+	default:
+		return restartcheck.VerifierStatus{Phase: restartcheck.PhaseEnded}
+	}
 }
 
 // needsViewOf reports whether this replica is a sole voter whose log and view both lack node records that the sender of report has.
@@ -156,12 +190,19 @@ func (c *diskCheck) areExclusionsConfirmed(verifiers []meta.NodeID) bool {
 // anything since, its report would have ended the exclusion. A learner matters only if it has applied what a sole voter has lost.
 func (c *diskCheck) updateBounds(verifiers map[meta.NodeID]state.MemberID) {
 	g := c.guard
-	if !c.hasPassed {
-		c.bounds.RemoveReports(func(meta.NodeID) bool { return true }) // The term of the leader that bypasses the replica must count.
+	if c.bounds.SetVoters(state.ListMemberNodes(c.listVoters())) && !c.hasPassed && c.newestReply != nil {
+		c.bounds.RecordRemoval(restartcheck.ConfigVersion(c.newest.Applied.Index))
+	}
+	for nodeID, id := range verifiers {
+		if report := c.reports[nodeID]; report != nil && c.newest.Voters.GetRole(id) != state.RoleNonVoter && !g.exclusion.isExcluded(nodeID) {
+			c.bounds.ConfirmRemoval(report.GetStatus())
+		}
 	}
 	for _, nodeID := range slices.Sorted(maps.Keys(verifiers)) {
 		if report := c.reports[nodeID]; report != nil {
-			c.bounds.AddReport(nodeID, report.Report, g.group)
+			if c.bounds.AddAnswer(nodeID, report.Report, report.GetStatus(), g.group); !c.hasPassed {
+				c.bounds.RaiseTerm(report.Term) // The term of the leader that bypasses the replica must count.
+			}
 		}
 	}
 	c.bounds.IgnoreLogs(func(nodeID meta.NodeID) bool {
@@ -181,7 +222,9 @@ func (g *Guard) advanceCheck(now hlc.Instant) hlc.Instant {
 	verifiers := slices.Sorted(maps.Keys(ids))
 	c.updateBounds(ids)
 	awaited := c.listAwaited(verifiers)
-	if !c.hasPassed && len(awaited) == 0 && c.newest.Applied.Index > 0 && !g.IsMoveUncommitted() {
+	c.isCollected = len(awaited) == 0 && c.newest.Applied.Index > 0
+	awaited = append(awaited, c.listProvisional(verifiers, ids)...)
+	if !c.hasPassed && c.isCollected && len(awaited) == 0 && !g.IsMoveUncommitted() {
 		c.hasPassed = true
 		c.commitNewestReport()
 		g.replica.PermitCampaign(now)
@@ -198,7 +241,7 @@ func (g *Guard) advanceCheck(now hlc.Instant) hlc.Instant {
 	// The reports that are in hand are repeated too: a verifier that restarts may lose the unsynced end of its log.
 	if now >= c.nextProbe {
 		c.nextProbe = now.Add(g.config.TickInterval)
-		if !c.hasPassed || len(awaited) > 0 {
+		if g.isRequestingReports() {
 			c.probeNodes(verifiers, ids)
 		}
 	}

@@ -54,6 +54,8 @@ type Dependencies struct {
 	// IsPortClosed reports whether a node refuses connections.
 	IsPortClosed func(meta.NodeID) bool
 	SendToMember func(to meta.NodeID, message *protocol.MemberMessage)
+	// CreateReplica replaces the member's replica by an empty one, if id is the node's and later than its last.
+	CreateReplica func(sender meta.NodeID, id state.MemberID)
 	// RequestSync has the member log ListExclusions and ListOverriddenNodes, before it runs any task that waits for durability.
 	RequestSync func()
 	// RecordFatalError stops the member.
@@ -163,6 +165,7 @@ func (g *Guard) HandleMessage(from meta.NodeID, message *protocol.MemberMessage)
 	}
 	switch message.Kind {
 	case protocol.MessageProbe:
+		g.deps.CreateReplica(from, state.MemberID(message.Raft.To)) // Its check collects the reports that the sender may need.
 		g.answerProbe(from, message)
 	case protocol.MessageProbeReply:
 		g.handleProbeReply(from, message)

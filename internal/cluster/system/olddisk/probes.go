@@ -17,11 +17,11 @@ func (g *Guard) sendProbe(to meta.NodeID) {
 	g.deps.SendToMember(to, &protocol.MemberMessage{Kind: protocol.MessageProbe})
 }
 
-// requestReport takes a zero ID for a replica that is unknown or does not exist.
+// requestReport needs a check. It takes a zero ID for a replica that is unknown or does not exist.
 func (g *Guard) requestReport(to meta.NodeID, toID state.MemberID) {
 	g.deps.SendToMember(to, &protocol.MemberMessage{
 		Kind: protocol.MessageProbe, Raft: raftpb.Message{From: uint64(g.id), To: uint64(toID)}, Absences: g.exclusion.current,
-		Report: protocol.MemberReport{Report: restartcheck.Report{Applied: g.replica.GetAppliedPosition()}},
+		Report: protocol.MemberReport{Report: restartcheck.Report{Applied: g.replica.GetAppliedPosition()}, RequestedIndex: g.diskCheck.newest.Applied.Index},
 	})
 }
 
@@ -51,6 +51,8 @@ func (g *Guard) answerProbe(from meta.NodeID, probe *protocol.MemberMessage) {
 	} else if to != 0 && (to < g.id || to == g.id && g.replica == nil) {
 		return // That replica's log is gone. The sender must learn which voters have succeeded it.
 	}
+	reply.Report.SetStatus(g.buildVerifierStatus())
+	reply.Report.RequestedIndex = probe.Report.RequestedIndex
 	reply.Absences, reply.Report.ViewVersion = probe.Absences, g.deps.GetView().Version
 	g.deps.SendToMember(from, &reply)
 }

@@ -87,6 +87,10 @@ func (m *MemberReport) toProto() *controlv1.MemberReport {
 		IsLeader:       m.IsLeader,
 		HasPassedCheck: m.HasPassedCheck,
 		Standings:      wire.ConvertInts[uint32](m.Standings),
+		CheckPhase:     uint32(m.CheckPhase),
+		RelayedTerm:    uint64(m.RelayedTerm),
+		RelayedLast:    convertPosition(m.RelayedLast),
+		RequestedIndex: uint64(m.RequestedIndex),
 	}
 }
 
@@ -108,6 +112,10 @@ func parseMemberReport(v *wire.Validator, m *controlv1.MemberReport) MemberRepor
 		IsLeader:       m.GetIsLeader(),
 		HasPassedCheck: m.GetHasPassedCheck(),
 		Standings:      wire.ConvertList(m.GetStandings(), func(value uint32) Standing { return wire.ParseEnum(v, value, StandingEnded) }),
+		CheckPhase:     wire.ParseEnum(v, m.GetCheckPhase(), restartcheck.PhaseEnded),
+		RelayedTerm:    meta.Term(m.GetRelayedTerm()),
+		RelayedLast:    parsePosition(m.GetRelayedLast()),
+		RequestedIndex: meta.LogIndex(m.GetRequestedIndex()),
 	}
 }
 

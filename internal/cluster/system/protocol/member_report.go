@@ -41,7 +41,7 @@ func (a Absence) isSame(other Absence) bool {
 	return a.NodeID != 0 && a.NodeID == other.NodeID && a.Epoch == other.Epoch
 }
 
-// MemberReport answers a probe. It has only ViewVersion if the node has no state of the group.
+// MemberReport answers a probe. It has only ViewVersion and the fields of the check if the node has no state of the group.
 type MemberReport struct {
 	restartcheck.Report
 	// Voters is as of Applied, and promotions are in the entries after it.
@@ -57,6 +57,27 @@ type MemberReport struct {
 	IsLeader, HasPassedCheck bool
 	// Standings are those of the exclusions in the probe.
 	Standings []Standing
+
+	// CheckPhase, RelayedTerm and RelayedLast are the sender's restartcheck.VerifierStatus.
+	// They need no cluster version, because the previous release ignores them.
+	CheckPhase  restartcheck.Phase
+	RelayedTerm meta.Term
+	RelayedLast restartcheck.Position
+	// RequestedIndex is the highest applied index that the prober knew of. The reply repeats it.
+	RequestedIndex meta.LogIndex
+}
+
+// GetStatus describes the check of the sender of a reply.
+func (m *MemberReport) GetStatus() restartcheck.VerifierStatus {
+	return restartcheck.VerifierStatus{
+		RequestedVersion: restartcheck.ConfigVersion(m.RequestedIndex), AppliedVersion: restartcheck.ConfigVersion(m.Applied.Index),
+		Phase: m.CheckPhase, Term: m.RelayedTerm, Last: m.RelayedLast,
+	}
+}
+
+// SetStatus takes the result of restartcheck.Bounds.BuildStatus.
+func (m *MemberReport) SetStatus(status restartcheck.VerifierStatus) {
+	m.CheckPhase, m.RelayedTerm, m.RelayedLast = status.Phase, status.Term, status.Last
 }
 
 // ConfirmsExclusions reports whether the probe had exclusions, and the sender confirms them all.

@@ -3,6 +3,7 @@ package mutation
 var (
 	failureDuringReboot = inPackage("testing/sim", "TestRangesContinueAfterAFailureDuringAReboot")
 	delayedAppend       = inPackage("testing/sim", "TestIssuerDropsADelayedAppendAfterTheReadmission")
+	certificateIssue    = inPackage("kv/store", "TestNoCertificateIsIssuedWhileTheLogMayLackSomething")
 	certificateUse      = inPackage("kv/restartcheck", "TestUseOfCertificates")
 )
 
@@ -28,9 +29,15 @@ var certificateMutations = []Mutation{
 	newMutation("A replica with a restart check issues and passes on certificates", inPackage("kv/store", "TestOnlyAReplicaWithoutACheckCertifies"),
 		newEdit("kv/store/restart_check_certificates.go", "r.check == nil && ", "")),
 	newMutation("A certificate counts beside the answer of a verifier with a restart check", certificateUse,
-		newEdit("kv/restartcheck/certificate.go", "answer.Phase != PhaseEnded", "false")),
+		newEdit("kv/restartcheck/certificate.go", "end.status.Phase != PhaseEnded", "false")),
 	newMutation("Certificates replace a quorum of the verifiers", certificateUse,
 		newEdit("kv/restartcheck/certificate.go", "return !descriptor.HasQuorum(isPresent)", "return !descriptor.HasQuorum(isPresent) && false")),
+	newMutation("A replica with an unapplied replica change issues a certificate", certificateIssue,
+		newEdit("kv/store/restart_check_certificates.go", "len(r.group.ListLoggedDescriptors()) > 0", "false")),
+	newMutation("A certificate omits an append that the log does not show yet", certificateIssue,
+		newEdit("kv/store/restart_check_certificates.go", " || !r.canReportTo(subject.NodeID)", "")),
+	newMutation("A certificate counts after the removal of a voter that may have led", checkAfterRemoval,
+		newEdit("kv/restartcheck/certificate.go", "if c.HasUnconfirmedRemoval() {", "if false {")),
 	newMutation("A certificate with an unknown descriptor counts", certificateUse,
 		newEdit("kv/restartcheck/certificate.go", " && certificate.DescriptorVersion <= c.applied.Version", "")),
 }

@@ -7,6 +7,8 @@ var (
 	copyBeforeSplit   = inPackage("testing/sim", "TestOldDiskCopiedBeforeASplitWaitsInTheRightHalf")
 	restartWithOneOut = inPackage("testing/sim", "TestRollingRestartWithOneNodeDown")
 	memberVerifierLog = inPackage("cluster/system/member", "TestOldDiskVotesOnlyForTheLogOfItsVerifier")
+	memberTwoOldDisks = inPackage("cluster/system/member", "TestTwoOldDisksAmongFiveVotersKeepACommittedEntry")
+	checkAfterRemoval = inPackage("kv/store", "TestCheckAwaitsTheOtherVotersAfterARemoval")
 	memberExclusion   = inPackage("cluster/system/member", "TestOldExclusionIsNoEvidence")
 )
 
@@ -19,12 +21,28 @@ var oldDiskMutations = []Mutation{
 	newMutation("A replica on an old disk votes for a shorter log than its verifier's", verifierLog,
 		newEdit("kv/restartcheck/bounds.go", " || len(b.ListAhead(candidate)) > 0", "")),
 	newMutation("An old disk among five voters accepts the answer of another that has yet to ask the keeper", twoOldDisksOfFive,
-		newEdit("kv/restartcheck/check.go", "needsFinalAnswers && ", "needsFinalAnswers && false && ")),
+		newEdit("kv/restartcheck/check.go", "!c.HasFinalAnswer(member.NodeID)", "!c.HasReport(member.NodeID)")),
 	newMutation("An old disk among five voters ignores the log that another has learned of from the keeper", twoOldDisksOfFive,
-		newEdit("kv/restartcheck/bounds.go", " || position.IsBefore(end.relayed)", "")),
+		newEdit("kv/restartcheck/bounds.go", " || b.hasLargeQuorum() && position.IsBefore(end.status.Last)", "")),
 	newMutation("An old disk among five voters forgets the log of a verifier that has restarted before it has asked the keeper",
 		inPackage("kv/restartcheck", "TestOnlyAFinalAnswerCountsAmongFiveVoters"),
-		newEdit("kv/restartcheck/verifier_status.go", "case hasFinalAnswer && ", "case false && ")),
+		newEdit("kv/restartcheck/bounds.go", "case !b.isFinal(status):", "case false:")),
+	newMutation("An old disk among five voters that lacks its replica gives a final answer", inPackage("testing/sim", "TestOldDiskWithoutItsReplicaAsksTheKeeperAmongFiveVoters"),
+		newEdit("kv/store/restart_check_early.go", "m.check.HasAllReports(verifiers)", "true")),
+	newMutation("A learner on an old disk believes another old disk that it was not promoted", inPackage("kv/restartcheck", "TestLearnerWaitsWhileOldDisksCanHavePromotedIt"),
+		newEdit("kv/restartcheck/check.go", " || c.isChecking(member.NodeID)", "")),
+	newMutation("An old disk relies on an answer from before the removal of a voter that may have led", checkAfterRemoval,
+		newEdit("kv/restartcheck/removal.go", "status.Phase != PhaseUnknown &&", "false &&")),
+	newMutation("An old disk relies on an exclusion after the removal of a voter that may have led", checkAfterRemoval,
+		newEdit("kv/store/restart_check.go", " && !r.check.HasUnconfirmedRemoval()", "")),
+	newMutation("An old disk forgets that the range has had over three voters", inPackage("kv/restartcheck", "TestOnlyAFinalAnswerCountsAfterASwap"),
+		newEdit("kv/restartcheck/verifier_status.go", "b.knownVoterCount > max", "len(b.voters) > max")),
+	newMutation("A member whose check has passed refuses the decommission of a lost old disk", inPackage("cluster/system/member", "TestDecommissionIsAcceptedBetweenThePassAndTheEndOfACheck"),
+		newEdit("cluster/system/olddisk/override.go", "if g.isRequestingReports() {", "if g.diskCheck != nil {")),
+	newMutation("An old disk among five system voters accepts the answer of another that has yet to ask the keeper", memberTwoOldDisks,
+		newEdit("cluster/system/olddisk/disk_check.go", "c.isBypassed || ids[nodeID] == 0", "true || ids[nodeID] == 0")),
+	newMutation("An old disk among five system voters ignores the log that another has learned of from the keeper", memberTwoOldDisks,
+		newEdit("cluster/system/protocol/member_report.go", " Last: m.RelayedLast,", "")),
 	newMutation("A replica on an old disk campaigns with a shorter log than its verifier's", verifierLog,
 		newEdit("kv/store/election.go", " && !r.isBehindVerifier()", "")),
 	newMutation("A restarted member does not commit a promotion that was reported during its disk check", inPackage("cluster/system/member", "TestGroupElectsALearnerWhosePromotionTheLeaderHasForgotten"),

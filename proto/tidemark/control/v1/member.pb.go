@@ -255,6 +255,12 @@ type MemberReport struct {
 	IsLeader       bool                      `protobuf:"varint,11,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	HasPassedCheck bool                      `protobuf:"varint,12,opt,name=has_passed_check,json=hasPassedCheck,proto3" json:"has_passed_check,omitempty"`
 	Standings      []uint32                  `protobuf:"varint,13,rep,packed,name=standings,proto3" json:"standings,omitempty"`
+	// The phase of the sender's own restart check, and the bounds that it relays.
+	CheckPhase  uint32       `protobuf:"varint,14,opt,name=check_phase,json=checkPhase,proto3" json:"check_phase,omitempty"`
+	RelayedTerm uint64       `protobuf:"varint,15,opt,name=relayed_term,json=relayedTerm,proto3" json:"relayed_term,omitempty"`
+	RelayedLast *LogPosition `protobuf:"bytes,16,opt,name=relayed_last,json=relayedLast,proto3" json:"relayed_last,omitempty"`
+	// The highest applied index that the prober knew of. The reply repeats it.
+	RequestedIndex uint64 `protobuf:"varint,17,opt,name=requested_index,json=requestedIndex,proto3" json:"requested_index,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -378,6 +384,34 @@ func (x *MemberReport) GetStandings() []uint32 {
 		return x.Standings
 	}
 	return nil
+}
+
+func (x *MemberReport) GetCheckPhase() uint32 {
+	if x != nil {
+		return x.CheckPhase
+	}
+	return 0
+}
+
+func (x *MemberReport) GetRelayedTerm() uint64 {
+	if x != nil {
+		return x.RelayedTerm
+	}
+	return 0
+}
+
+func (x *MemberReport) GetRelayedLast() *LogPosition {
+	if x != nil {
+		return x.RelayedLast
+	}
+	return nil
+}
+
+func (x *MemberReport) GetRequestedIndex() uint64 {
+	if x != nil {
+		return x.RequestedIndex
+	}
+	return 0
 }
 
 type LogPosition struct {
@@ -511,7 +545,7 @@ const file_tidemark_control_v1_member_proto_rawDesc = "" +
 	"\aAbsence\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
-	"\fview_version\x18\x03 \x01(\x04R\vviewVersion\"\x8c\x05\n" +
+	"\fview_version\x18\x03 \x01(\x04R\vviewVersion\"\xbe\x06\n" +
 	"\fMemberReport\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x124\n" +
 	"\x04last\x18\x02 \x01(\v2 .tidemark.control.v1.LogPositionR\x04last\x12:\n" +
@@ -528,7 +562,12 @@ const file_tidemark_control_v1_member_proto_rawDesc = "" +
 	" \x01(\x04R\vviewVersion\x12\x1b\n" +
 	"\tis_leader\x18\v \x01(\bR\bisLeader\x12(\n" +
 	"\x10has_passed_check\x18\f \x01(\bR\x0ehasPassedCheck\x12\x1c\n" +
-	"\tstandings\x18\r \x03(\rR\tstandings\x1a>\n" +
+	"\tstandings\x18\r \x03(\rR\tstandings\x12\x1f\n" +
+	"\vcheck_phase\x18\x0e \x01(\rR\n" +
+	"checkPhase\x12!\n" +
+	"\frelayed_term\x18\x0f \x01(\x04R\vrelayedTerm\x12C\n" +
+	"\frelayed_last\x18\x10 \x01(\v2 .tidemark.control.v1.LogPositionR\vrelayedLast\x12'\n" +
+	"\x0frequested_index\x18\x11 \x01(\x04R\x0erequestedIndex\x1a>\n" +
 	"\tPromotion\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\x04R\bmemberId\"7\n" +
@@ -563,11 +602,12 @@ var file_tidemark_control_v1_member_proto_depIdxs = []int32{
 	3, // 3: tidemark.control.v1.MemberReport.applied:type_name -> tidemark.control.v1.LogPosition
 	3, // 4: tidemark.control.v1.MemberReport.acknowledged:type_name -> tidemark.control.v1.LogPosition
 	4, // 5: tidemark.control.v1.MemberReport.promotions:type_name -> tidemark.control.v1.MemberReport.Promotion
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	3, // 6: tidemark.control.v1.MemberReport.relayed_last:type_name -> tidemark.control.v1.LogPosition
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_tidemark_control_v1_member_proto_init() }
