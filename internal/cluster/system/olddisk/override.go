@@ -130,7 +130,7 @@ func (g *Guard) SummarizeOverride(nodeID meta.NodeID) system.NodeSummary {
 
 // listCurrentReports returns the reports of the other nodes that still answer.
 func (g *Guard) listCurrentReports(now hlc.Instant) map[meta.NodeID]*protocol.MemberReport {
-	if g.diskCheck == nil {
+	if !g.isRequestingReports() {
 		return nil
 	}
 	reports := maps.Clone(g.diskCheck.reports)
@@ -156,7 +156,7 @@ func (g *Guard) isLeaderlessMajority(lost meta.NodeID) bool {
 	}
 	return voters.HasQuorum(func(id state.MemberID) bool {
 		nodeID := id.GetNodeID()
-		if g.diskCheck != nil {
+		if g.isRequestingReports() {
 			return nodeID == g.config.NodeID || reports[nodeID] != nil
 		}
 		return nodeID == g.config.NodeID || nodeID != lost && now.Sub(g.getContact(nodeID).receivedAt) <= g.config.LivenessTTL
@@ -187,7 +187,7 @@ func (g *Guard) checkLoggedRecords(lost meta.NodeID) error {
 	for _, nodeID := range slices.Sorted(maps.Keys(g.overrides.agents)) {
 		switch {
 		case nodeID == lost || g.overrides.agents[nodeID].viewVersion <= loggedVersion:
-		case g.diskCheck == nil:
+		case !g.isRequestingReports():
 			return &system.NotLeaderError{} // It has no reports, so a member with a longer log must decide.
 		default:
 			return meta.NewError(meta.CodeConditionFailed, "node %d knows node records that no running member of the system group has logged, "+
