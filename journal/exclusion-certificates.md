@@ -104,6 +104,24 @@ Random walks let every node do everything, with five reboots, and include the co
 My wrong guesses: a breadth-first search of all scenarios at once ran out of 22 GB, so it is depth-first now, and shortens its traces afterwards.
 And a delayed append without its commit index let a follower lag two configurations behind, which a random walk reported as a lost entry without any reboot.
 
+## Independent test
+
+An independent tester (a model) read the proof against the code, and extended the model with late answers of the directory, the learner's shorter wait and a swap that removes the leader.
+
+- **Lemma 3 was false.** A [removed leader](bugs/removed-verifier.md) can have committed with an issuer after the certificate. Rule 8 is the fix.
+- With that rule, 22 further searches found no violation: swaps, expansions and contractions with one or two old disks, a snapshot at any time and an exclusion. Three of them stopped at 2.5 million states.
+- Splits, merges, `recover` and delayed messages gave no counterexample, by argument and in the simulation. Certificates are in memory only, so none outlives a `recover`.
+- A node whose heartbeats start an epoch and are never answered does not learn of that epoch. Its peers then drop its Raft messages. Its ranges go on without it, but would stop if a second voter failed meanwhile.
+
+`BenchmarkCertificateSweep` measures one step of a sweep, which runs every 200 ms for each excluded node, among 250,000 shared ranges. On three cores of an overloaded machine, in three runs:
+
+| Step | Time | Allocations |
+|---|---|---|
+| It sends 1,024 certificates | 0.8 to 1.1 ms | 2,041 |
+| All have receipts | 0.4 to 0.6 ms; before, 0.8 ms in one run | 0; before, 1,020 |
+
+A whole sweep of that many ranges takes 49 s.
+
 ## What still waits
 
 - X fails within about 5 s of Z, or before its sweep has reached the range. A sweep visits about 5,000 ranges a second.

@@ -62,6 +62,7 @@ func TestNoCertificateIsIssuedWhileTheLogMayLackSomething(t *testing.T) {
 		isIssued       bool
 	}{
 		"an unapplied entry": {func(_ *Store, r *localReplica) { appendEntry(r, raftpb.Entry{}) }, true},
+		"a restart check":    {func(_ *Store, r *localReplica) { r.check = &restartCheck{hasPassed: true} }, false},
 		"an unapplied replica change": {func(_ *Store, r *localReplica) {
 			command := replica.Command{Kind: replica.CommandChangeReplicas, Descriptor: r.state.Descriptor}
 			data, err := (&raftpb.ConfChangeV2{Context: command.AppendTo(nil)}).Marshal()

@@ -26,7 +26,7 @@ var certificateMutations = []Mutation{
 		newEdit("kv/restartcheck/exclusions.go", "e.minEpochs[record.ID] = record.Epoch\n", "")),
 	newMutation("A process that has outlasted its exclusion from an issuer of certificates stays out of Raft", inPackage("testing/sim", "TestReadmittedProcessTakesPartInRaft"),
 		newEdit("kv/peers/outbox.go", "ob.HasEpochs && ", "false && ")),
-	newMutation("A replica with a restart check issues and passes on certificates", inPackage("kv/store", "TestOnlyAReplicaWithoutACheckCertifies"),
+	newMutation("A replica with a restart check issues certificates", certificateIssue,
 		newEdit("kv/store/restart_check_certificates.go", "r.check == nil && ", "")),
 	newMutation("A certificate counts beside the answer of a verifier with a restart check", certificateUse,
 		newEdit("kv/restartcheck/certificate.go", "end.status.Phase != PhaseEnded", "false")),
