@@ -1,10 +1,11 @@
 // Command overload offers each operation at half to four times the cluster's capacity for it, beside checked reads of another process.
 //
-//	go run ./benchmarks/overload --node-flags "--max-procs 1"
+//	taskset -c 3-7 go run ./benchmarks/overload --node-cores 0-2 --node-flags "--max-procs 1"
 //	go run ./benchmarks/overload --operations count,put --baseline old/tidemark
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"flag"
@@ -12,8 +13,12 @@ import (
 	"log"
 	"net/http"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"regexp"
+	"runtime/pprof"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -35,8 +40,8 @@ var (
 // settings are the command's flags.
 type settings struct {
 	harness.Profile
-	baseline   string
-	operations []operation
+	baseline, nodeCores, profileDirectory string
+	operations                            []operation
 }
 
 func main() {
@@ -47,6 +52,8 @@ func main() {
 	s.AddFlags(flags)
 	flags.Func("operations", "`names`, separated by commas (default: "+strings.Join(listOperationNames(), ",")+")", s.selectOperations)
 	flags.StringVar(&s.baseline, "baseline", "", "`path` of a released build, whose runs alternate with those of --tidemark")
+	flags.StringVar(&s.nodeCores, "node-cores", "", "`list` of cores, as for taskset, to which the nodes move, so that the generator does not slow them")
+	flags.StringVar(&s.profileDirectory, "profile-dir", "", "`directory` for CPU profiles of the generator and the first node at the highest load")
 	harness.RunMain(flags, os.Args[1:], s.runOperations)
 }
 
@@ -85,6 +92,9 @@ func (s *settings) measureOperation(ctx context.Context, environment *harness.En
 		return err
 	}
 	defer demo.Stop()
+	if err := s.moveNodes(ctx, demo); err != nil {
+		return err
+	}
 	g, err := newGenerator(ctx, demo.Manifest, current)
 	if err != nil {
 		return err
@@ -103,7 +113,14 @@ func (s *settings) measureOperation(ctx context.Context, environment *harness.En
 	var offeredRates, goodputs []float64
 	for _, factor := range loadFactors {
 		g.sendAtRate(factor*capacity, s.WarmUp)
+		finishProfiles := func() error { return nil }
+		if s.profileDirectory != "" && factor == slices.Max(loadFactors) {
+			finishProfiles = s.startProfiles(ctx, (*harness.Node)(&demo.Manifest.Nodes[0]), current.name)
+		}
 		offeredRate, goodput := g.sendAtRate(factor*capacity, s.Duration)
+		if err := finishProfiles(); err != nil {
+			return err
+		}
 		offeredRates, goodputs = append(offeredRates, offeredRate), append(goodputs, goodput)
 	}
 	time.Sleep(recoveryDelay)
@@ -133,6 +150,28 @@ func (s *settings) measureOperation(ctx context.Context, environment *harness.En
 	log.Printf("%q", cells)
 	environment.Table.AddCells(cells...)
 	return nil
+}
+
+func (s *settings) moveNodes(ctx context.Context, demo *harness.Demo) error {
+	for index := 0; index < len(demo.Manifest.Nodes) && s.nodeCores != ""; index++ {
+		pid := strconv.Itoa(demo.Manifest.Nodes[index].PID)
+		if output, err := exec.CommandContext(ctx, "taskset", "--all-tasks", "--cpu-list", "--pid", s.nodeCores, pid).CombinedOutput(); err != nil {
+			return fmt.Errorf("taskset: %w: %s", err, output)
+		}
+	}
+	return nil
+}
+
+// startProfiles profiles node for one period, and the generator until finish.
+func (s *settings) startProfiles(ctx context.Context, node *harness.Node, name string) (finish func() error) {
+	path, nodeResult := filepath.Join(s.profileDirectory, name), make(chan error, 1)
+	go func() { nodeResult <- node.SaveCPUProfile(ctx, path+".node.pprof", s.Duration) }()
+	var profile bytes.Buffer
+	err := pprof.StartCPUProfile(&profile)
+	return func() error {
+		pprof.StopCPUProfile()
+		return errors.Join(err, <-nodeResult, os.WriteFile(path+".generator.pprof", profile.Bytes(), 0o600))
+	}
 }
 
 // logRefusals logs the counters that explain a loss of goodput.
