@@ -22,6 +22,9 @@ const (
 	maxProbation = 10 * time.Minute
 	// relapseWindow is how long after a recovery a degradation is a relapse.
 	relapseWindow = 10 * time.Minute
+	// A node whose timers are fullShedRatio times as late as its peers' sheds all its leases in one interval, and at a tenth of
+	// that ratio a hundredth of them. Its peers count as at least minPeerLateness.
+	fullShedRatio, minPeerLateness = 45, 2 * time.Millisecond
 )
 
 // DegradationDetector decides whether its own node is degraded, by comparing the node's service with that of its peers (journal/degraded-nodes.md).
@@ -44,17 +47,51 @@ type DegradationDetector struct {
 	unhealthyAt, recoveredAt hlc.Instant
 	// impairedAt is when IsImpaired last became true.
 	impairedAt hlc.Instant
+	// shedShare is the share of the leases that should have left since the node became degraded. It can exceed 1.
+	shedShare float64
 	durations  []time.Duration
 }
 
 // GetDegradation returns nil while the node is healthy.
 func (j *DegradationDetector) GetDegradation() *Degradation { return j.degradation }
 
-// IsDegraded reports whether leases should leave the node.
+// IsDegraded reports whether the node should get no lease.
 func (j *DegradationDetector) IsDegraded() bool { return j.degradation != nil }
 
 // IsImpaired reports whether the node is degraded, and not merely on probation.
 func (j *DegradationDetector) IsImpaired() bool { return j.degradation.IsOngoing() }
+
+// GetShedShare returns the share of its leases that the node should pass on, from 0 to 1. It is 0 once the cause has ended.
+func (j *DegradationDetector) GetShedShare() float64 {
+	if !j.IsImpaired() {
+		return 0
+	}
+	return min(j.shedShare, 1)
+}
+
+// ExpectsToShedAll reports whether all leases are leaving the node, or may soon.
+func (j *DegradationDetector) ExpectsToShedAll() bool {
+	return j.GetShedShare() == 1 || j.isSuspect && !j.IsImpaired()
+}
+
+// CanRelieve reports whether a lease would be better off on a peer with that service.
+// One whose timers are nearly as late has no capacity to spare, and would pass the lease back.
+func (j *DegradationDetector) CanRelieve(peer *Service) bool {
+	if j.IsImpaired() && j.degradation.Cause == CauseCPU && outlierRatio*peer[CauseCPU] > j.degradation.Measured {
+		return false
+	}
+	return !j.reported.IsShortOfCPU() || !peer.IsShortOfCPU()
+}
+
+// computeShedStep returns the share of the leases that one interval above the limit moves. A burst of load delays the
+// timers of all nodes, and some several times more than others. Moving all their leases would only move the burst.
+func computeShedStep(sustained *Degradation) float64 {
+	if sustained.Cause != CauseCPU {
+		return 1
+	}
+	severity := float64(sustained.Measured) / float64(fullShedRatio*max(sustained.PeerMedian, minPeerLateness))
+	return severity * severity
+}
 
 // GetImpairedAt returns when IsImpaired last became true.
 func (j *DegradationDetector) GetImpairedAt() hlc.Instant { return j.impairedAt }
@@ -96,9 +133,9 @@ func (j *DegradationDetector) FinishInterval(peers []*Peer, now hlc.Instant) (ha
 			j.impairedAt = now
 		}
 		found.sustained.Probation = j.probation
-		j.degradation = found.sustained
+		j.degradation, j.shedShare = found.sustained, j.shedShare+computeShedStep(found.sustained)
 	case wasDegraded && now.Sub(j.unhealthyAt) >= j.probation:
-		j.degradation, j.recoveredAt = nil, now
+		j.degradation, j.recoveredAt, j.shedShare = nil, now, 0
 	case wasImpaired && !found.isNearLimit:
 		ended := *j.degradation
 		ended.HasEnded = true

@@ -180,3 +180,31 @@ func TestFalseSamplesDoNotLowerTheBaseline(t *testing.T) {
 		t.Errorf("the baseline is %v, expected %v", link.baseline, normalRoundTrip)
 	}
 }
+
+func TestLeasesLeaveALateNodeAsFastAsItIsWorseThanItsPeers(t *testing.T) {
+	for _, test := range []struct {
+		name                   string
+		lateness, peerLateness time.Duration
+		minShare, maxShare     float64
+	}{
+		{"burst", 65 * time.Millisecond, 15 * time.Millisecond, 0.1, 0.3},
+		{"starved node", 90 * time.Millisecond, time.Millisecond, 1, 1},
+	} {
+		n := newEvaluatedNode(4)
+		n.setStatuses(4, Status{Service: Service{CauseCPU: test.peerLateness}})
+		n.service[CauseCPU] = test.lateness
+		n.runUntilChange(time.Minute)
+		n.runUntilChange(4 * time.Second)
+		share := n.GetShedShare()
+		if share < test.minShare || share > test.maxShare || n.ExpectsToShedAll() != (share == 1) {
+			t.Errorf("%s: the share after 4s is %.2f, expected %.2f to %.2f; ExpectsToShedAll is %t", test.name, share, test.minShare, test.maxShare, n.ExpectsToShedAll())
+		}
+		if !n.CanRelieve(&Service{CauseCPU: test.peerLateness}) || n.CanRelieve(&Service{CauseCPU: test.lateness / 2}) {
+			t.Errorf("%s: expected a lease to go to a peer that is late by %v, and to none that is late by %v", test.name, test.peerLateness, test.lateness/2)
+		}
+		n.service[CauseCPU] = test.peerLateness
+		if n.runUntilChange(2 * time.Second); !n.IsDegraded() || n.GetShedShare() != 0 || n.ExpectsToShedAll() {
+			t.Errorf("%s: after the cause, IsDegraded is %t and the share is %.2f; expected a probation without moves", test.name, n.IsDegraded(), n.GetShedShare())
+		}
+	}
+}

@@ -68,7 +68,7 @@ func (fd *failureDetector) evaluateNode() {
 	}
 	hasChanged := detector.FinishInterval(fd.evaluatedPeers, fd.now)
 	fd.reportDegradedNodes()
-	if fd.health.isSuspect.Store(detector.IsSuspect()); !hasChanged {
+	if fd.health.isSuspect.Store(detector.ExpectsToShedAll()); !hasChanged {
 		return
 	}
 	if degradation := detector.GetDegradation(); degradation != nil {

@@ -58,7 +58,7 @@ type health struct {
 	observeDegradedNodes func([]meta.NodeID)
 	// passDueAt is the deadline that the last pass returned.
 	passDueAt hlc.Instant
-	// isSuspect is a copy of detector.IsSuspect for other goroutines.
+	// isSuspect is a copy of detector.ExpectsToShedAll for other goroutines.
 	isSuspect atomic.Bool
 }
 

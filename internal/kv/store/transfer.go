@@ -162,12 +162,17 @@ func (h *handover) isEagerFor(to meta.Replica) bool {
 	return h != nil && h.isEager && to.ID == h.target.ID
 }
 
-// shedLease hands the lease of a draining node to any other replica, and that of a degraded node, or one in a crash loop, to a healthier one.
+// shedLease hands the lease of a draining node to any other replica, and that of an impaired node, or one in a crash loop, to a healthier one.
 func (ls *leaseManager) shedLease(r *localReplica) {
-	if !ls.health.isDraining() && !ls.health.isInCrashLoop() && !ls.health.detector.IsDegraded() || !ls.availability.canProposeControl(r) {
+	mustShedAll := ls.health.isDraining() || ls.health.isInCrashLoop()
+	if !mustShedAll && !ls.health.detector.IsImpaired() || !ls.availability.canProposeControl(r) {
 		return
 	}
-	successor := ls.peers.chooseSuccessor(r, ls.peers.IsFit)
+	if !mustShedAll && r.getShedRank() >= ls.health.detector.GetShedShare() {
+		ls.scheduler.wakeAfter(r, retransmitTimeout)
+		return
+	}
+	successor := ls.peers.chooseSuccessor(r, func(nodeID meta.NodeID) bool { return ls.peers.IsFit(nodeID) && (mustShedAll || ls.canRelieve(nodeID)) })
 	if successor == nil && ls.awaitsFitFollower(r) || ls.awaitsLargeWrite(r) {
 		ls.scheduler.wakeAfter(r, tickInterval)
 		return
@@ -185,11 +190,14 @@ func (ls *leaseManager) shedLease(r *localReplica) {
 	}
 }
 
-// canRelieve reports whether a peer that is not fit may still take a lease of this draining or impaired node.
-// If both are short of CPU time, that would only move the overload, and the peer would pass the lease back.
+// getShedRank spreads the ranges evenly over [0, 1), by Fibonacci hashing. The lowest leave an impaired node first.
+func (r *localReplica) getShedRank() float64 {
+	return float64(uint32(r.getRangeID())*0x9e3779b9) / (1 << 32)
+}
+
+// canRelieve reports whether a peer, which need not be fit, may take a lease of this draining or impaired node.
 func (ls *leaseManager) canRelieve(nodeID meta.NodeID) bool {
-	service := ls.health.detector.GetService()
-	return ls.peers.IsFitOrOnProbation(nodeID) && (!service.IsShortOfCPU() || !ls.peers.GetPeer(nodeID).Status.Service.IsShortOfCPU())
+	return ls.peers.IsFitOrOnProbation(nodeID) && ls.health.detector.CanRelieve(&ls.peers.GetPeer(nodeID).Status.Service)
 }
 
 // awaitsLargeWrite reports whether the replication of one write of r may be the cause of the node's degradation.
