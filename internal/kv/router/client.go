@@ -66,6 +66,8 @@ type Client struct {
 	commits   commitState
 	watches   watchState
 	memory    *budget.Budget
+	// followerKeys and leaseholderKeys count the keys of the large gets in progress.
+	followerKeys, leaseholderKeys budget.Semaphore
 	// readOverload tells a stall from a lasting overload.
 	readOverload overloadPeriod
 	// clock follows the pongs of all nodes.
@@ -149,6 +151,8 @@ func newClient(config Config, source hlc.Source, local *directory.Local) *Client
 	c.directory = directory.New(directory.Config{
 		Time: source, Lifetime: c.lifetime, Token: config.Token, Addresses: config.Addresses, Nodes: c.nodes, Ranges: c.ranges, Local: local,
 	})
+	c.followerKeys.SetLimit(maxKeysInFlight)
+	c.leaseholderKeys.SetLimit(maxKeysInFlight)
 	c.waiting.client = c
 	c.readCalls.New = newGetCall
 	c.getBatches.New = newGetBatch

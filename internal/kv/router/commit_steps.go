@@ -91,7 +91,7 @@ func (a *commitAttempt) handleAnswer(step *stepCall, vote *meta.Vote, err *Error
 	}
 	requests, isLast := a.advanceCoordinator(step.request, vote, err)
 	if a.sendSteps(requests); isLast {
-		step.client.releaseTickets(a.tickets, err == nil)
+		step.client.releaseTickets(a.tickets, err == nil, a.coordinator.HasLatePart())
 		close(a.finished)
 	}
 }

@@ -112,17 +112,19 @@ func (c *commitCall) acquireTickets(parts []transaction.Part) ([]commitTicket, *
 			refusal = ticket.refusal
 		}
 		if !ticket.IsHeld() {
-			c.client.releaseTickets(tickets[:i], false)
+			c.client.releaseTickets(tickets[:i], false, false)
 			return nil, cmp.Or(refusal, errCanceled)
 		}
 	}
 	return tickets, nil
 }
 
-func (c *Client) releaseTickets(tickets []commitTicket, isAnswered bool) {
+func (c *Client) releaseTickets(tickets []commitTicket, isAnswered, isLate bool) {
 	for i := range tickets {
 		if ticket := &tickets[i]; ticket.refusal != nil {
 			ticket.node.ReleaseRefused(&ticket.Ticket, ticket.refusal, c.time.ReadMonotonic())
+		} else if isLate {
+			ticket.node.ReleaseLate(&ticket.Ticket, c.time.ReadMonotonic())
 		} else {
 			ticket.Release(isAnswered)
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/rangecache"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 )
 
 // GetMany implements client.Client.GetMany.
@@ -96,6 +97,13 @@ func (c *Client) readKeys(ctx context.Context, keys [][]byte, options *ReadOptio
 	multi, err := c.beginMultiRead(ctx, options)
 	if err != nil {
 		return ReadResult{}, err
+	}
+	if len(keys) > dataprotocol.MaxSmallReadRows && c.gateway == nil {
+		release, err := multi.admitKeys(len(keys))
+		if err != nil {
+			return ReadResult{}, err
+		}
+		defer release()
 	}
 	reply, err := multi.beginReply(budget.ReplyToGet, len(keys))
 	if err != nil {

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -21,7 +22,31 @@ const (
 	minReadWait = 80 * time.Millisecond
 	// These reads wait for the same part of their timeout as in a node. The callers of a gateway did not cause each other's refusals.
 	longReadWaitDivisor, gatewayPageWaitDivisor = 4, 8
+	// maxKeysInFlight bounds the large gets of a client. That is 2.5 million keys a second over a round trip of 50 ms.
+	maxKeysInFlight, largeGetWaitDivisor = 128 << 10, 8
 )
+
+var errTooManyKeys = meta.NewOverloadedError(meta.ReasonReads, "the get has waited too long behind other large gets of this client")
+
+// admitKeys precedes any work on the keys of a large get. Its parts are small reads, which are refused one by one,
+// so under overload nearly every get would lose one after the client has sorted its keys and the nodes have read the rest.
+func (m *multiRead) admitKeys(keyCount int) (release func(), _ *Error) {
+	limit, maxWait := &m.client.followerKeys, m.plan.deadline.Sub(m.startedAt)/largeGetWaitDivisor
+	if m.plan.needsLeaseholder() {
+		limit, maxWait = &m.client.leaseholderKeys, m.plan.deadline.Sub(m.startedAt)/2 // These can wait for a failover.
+	}
+	if !limit.TryAcquire(int64(keyCount)) {
+		ctx, cancel := context.WithTimeout(m.ctx, maxWait)
+		defer cancel()
+		if limit.Acquire(ctx, int64(keyCount)) != nil {
+			if m.ctx.Err() != nil {
+				return nil, errCanceled
+			}
+			return nil, errTooManyKeys
+		}
+	}
+	return func() { limit.Release(int64(keyCount)) }, nil
+}
 
 func newWriteTicket(write *writeCall, sizeBytes int) connection.Ticket {
 	class := connection.ClassWrite

@@ -88,6 +88,9 @@ func (c *Coordinator) GetStatus() Status { return c.status }
 // It is nil after an abort by a recovery or by a split, which needs no backoff.
 func (c *Coordinator) GetLastError() *meta.Error { return c.err }
 
+// HasLatePart reports, at StatusNeedsAttempt, whether the last attempt has ended because a part was still in transit.
+func (c *Coordinator) HasLatePart() bool { return c.hasLatePart }
+
 // GetResult returns the outcome at StatusDone. After any error but meta.CodeOutcomeUnknown, the call never takes effect.
 func (c *Coordinator) GetResult() (hlc.Timestamp, *meta.Error) { return c.timestamp, c.err }
 

@@ -11,6 +11,8 @@ import (
 // A gateway bounds its callers by their memory instead.
 const maxPagesInFlight = 1024
 
+var errCommitsLate = meta.NewOverloadedError(meta.ReasonTransactions, "the commits of this client delay each other until recoveries abort them")
+
 // Class is a kind of request that a node refuses independently of the others. So each has its own limit in the window.
 type Class uint8
 
@@ -82,8 +84,8 @@ type Ticket struct {
 	limiter *classLimiter
 	// refusalCount is that of limiter when the ticket was granted. sequence makes the order of the queue total.
 	refusalCount, sequence uint64
-	// isTrial is true for a ticket that has passed the limit because none was held.
-	isTrial bool
+	// isTrial is true for a ticket that has passed the limit because none was held. wasLimited is true if a limit applied to it.
+	isTrial, wasLimited bool
 }
 
 // Acquire takes a ticket, or refuses it. If it does neither, ticket.Waiter is called, possibly before Acquire returns.
@@ -142,6 +144,15 @@ func (n *Node) ReleaseRefused(ticket *Ticket, refusal *meta.Error, now hlc.Insta
 	limiter.mutex.Lock()
 	defer limiter.mutex.Unlock()
 	limiter.recordRefusalLocked(n, ticket, refusal, now)
+}
+
+// ReleaseLate returns the held ticket of a commit whose attempt took so long that a recovery aborted it.
+// The other commits in flight have delayed it, so its retry waits for one of them.
+func (n *Node) ReleaseLate(ticket *Ticket, now hlc.Instant) {
+	if otherCost := ticket.limiter.inFlightCost.Load() - int64(ticket.Cost); otherCost > 0 {
+		ticket.limiter.lowerLimit(n, float64(otherCost), errCommitsLate, now)
+	}
+	ticket.Release(false)
 }
 
 // RequeueRefused is ReleaseRefused for a request that has had no effect. If it returns true, the ticket waits again.

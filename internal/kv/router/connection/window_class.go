@@ -24,8 +24,9 @@ const (
 	floodQueueDivisor = 8
 	// After RetryAfter, a probe sends 1/probeDivisor of what was in flight when the node began to refuse.
 	probeDivisor = 4
-	// commitGrowth is about that of a node's transaction.Window. A refused commit wastes its other parts, so it does not double.
-	commitGrowth = 0.25
+	// A refused commit wastes its other parts, so that limit does not double. commitGrowth is about that of a node's limit.
+	// After the refusal of a commit within the limit, that is near the node's, and all that it adds will be refused.
+	commitGrowth, refusedCommitGrowth = 1.0 / 4, 1.0 / 16
 	// sweepInterval bounds the time for which an abandoned or rerouted request stays in the queue.
 	sweepInterval = PingInterval
 	queueDegree   = 16
@@ -52,8 +53,12 @@ type classLimiter struct {
 	// The limit is raised to admit probeCost more at probeAt.
 	limit, probeCost float64
 	probeAt          hlc.Instant
+	// hasCommitted is true if a commit has been answered since the last probe, which then is not needed.
+	hasCommitted bool
 	// probeCost is not lowered before probeCostUntil, because each of a series of refusals finds less in flight.
 	probeCostUntil hlc.Instant
+	// Until slowGrowthUntil, refusedCommitGrowth applies.
+	slowGrowthUntil hlc.Instant
 	// No trial is sent before trialAt.
 	trialAt hlc.Instant
 	queue   *btree.BTreeG[*Ticket]
@@ -86,19 +91,24 @@ func (l *classLimiter) extendFloodLocked(now hlc.Instant) {
 }
 
 func (l *classLimiter) grantTicket(ticket *Ticket) {
-	ticket.limiter, ticket.refusalCount, ticket.isTrial = l, l.refusalCount.Load(), false
+	ticket.limiter, ticket.refusalCount, ticket.isTrial, ticket.wasLimited = l, l.refusalCount.Load(), false, l.isLimited.Load()
 	l.inFlightCost.Add(int64(ticket.Cost))
 }
 
 // hasCapacityLocked also holds for a node that is down, because a request then finds another one.
-func (l *classLimiter) hasCapacityLocked() bool {
-	return float64(l.inFlightCost.Load()) < l.limit || !l.isLimited.Load() || l.node.GetOutage() != nil
+// A commit must fit whole, unless it is the only one. Otherwise any growth would double the load of large ones.
+func (l *classLimiter) hasCapacityLocked(ticket *Ticket) bool {
+	cost := l.inFlightCost.Load()
+	if cost > 0 && ticket.Class.isCommit() {
+		cost += int64(ticket.Cost) - 1
+	}
+	return float64(cost) < l.limit || !l.isLimited.Load() || l.node.GetOutage() != nil
 }
 
 func (l *classLimiter) acquireTicket(ticket *Ticket, now hlc.Instant) (isHeld bool, refusal *meta.Error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.updateLimitLocked(now); l.queue.Len() == 0 && l.hasCapacityLocked() {
+	if l.updateLimitLocked(now); l.queue.Len() == 0 && l.hasCapacityLocked(ticket) {
 		l.grantTicket(ticket)
 		return true, nil
 	}
@@ -127,7 +137,10 @@ func (l *classLimiter) updateLimitLocked(now hlc.Instant) {
 		l.isLimited.Store(false)
 	}
 	// What is in flight may never be answered, such as a write to an unavailable range.
-	l.limit, l.probeAt = max(l.limit, float64(l.inFlightCost.Load())+l.probeCost), now.Add(l.refusal.RetryAfter)
+	if !l.hasCommitted {
+		l.limit = max(l.limit, float64(l.inFlightCost.Load())+l.probeCost)
+	}
+	l.probeAt, l.hasCommitted = now.Add(l.refusal.RetryAfter), false
 }
 
 // recordRefusalLocked releases ticket.
@@ -140,7 +153,12 @@ func (l *classLimiter) recordRefusalLocked(node *Node, ticket *Ticket, refusal *
 	if now >= l.probeCostUntil {
 		l.probeCost, l.probeCostUntil = 0, now.Add(refusal.RetryAfter)
 	}
-	l.probeCost = max(l.probeCost, refusedCost/probeDivisor)
+	if l.probeCost = max(l.probeCost, refusedCost/probeDivisor); ticket.Class.isCommit() {
+		l.probeCost = max(l.probeCost, float64(ticket.Cost))
+	}
+	if ticket.wasLimited {
+		l.slowGrowthUntil = now.Add(floodDuration)
+	}
 	if ticket.isTrial {
 		l.trialAt = now.Add(refusal.RetryAfter)
 	}
@@ -171,12 +189,15 @@ func (l *classLimiter) lowerLimitLocked(node *Node, limit float64, refusal *meta
 
 func (l *classLimiter) releaseTicket(ticket *Ticket, isAnswered bool) {
 	l.mutex.Lock()
-	wasFull := !l.hasCapacityLocked()
+	wasFull := !l.hasCapacityLocked(ticket)
 	remainingCost := l.inFlightCost.Add(-int64(ticket.Cost))
+	l.hasCommitted = l.hasCommitted || isAnswered && ticket.Class.isCommit()
 	if isAnswered && wasFull && ticket.refusalCount == l.refusalCount.Load() {
 		growth := 1.0
 		if ticket.Class.isCommit() {
-			growth = commitGrowth
+			if growth = commitGrowth; l.node.pool.config.Time.ReadMonotonic() < l.slowGrowthUntil {
+				growth = refusedCommitGrowth
+			}
 		}
 		l.limit += growth * float64(ticket.Cost)
 	}
@@ -219,8 +240,11 @@ func (l *classLimiter) grantAndUnlock() {
 	if l.isGranting {
 		return
 	}
-	for l.isGranting = true; l.queue.Len() > 0 && l.hasCapacityLocked(); l.mutex.Lock() {
+	for l.isGranting = true; l.queue.Len() > 0; l.mutex.Lock() {
 		ticket, _ := l.queue.Min()
+		if !l.hasCapacityLocked(ticket) {
+			break
+		}
 		l.removeTicketLocked(ticket)
 		l.grantTicket(ticket)
 		l.mutex.Unlock()
