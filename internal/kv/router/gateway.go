@@ -22,6 +22,8 @@ type LocalNode interface {
 	// ReadInline appends the reply frame of a read that needs no wait, and returns false for any other read.
 	// A large reply is charged to memory while it is built, unless that is nil.
 	ReadInline(request *dataprotocol.ReadRequest, buffer []byte, memory *budget.Reservation) ([]byte, bool)
+	// RunInTurn calls work, which must not block, on one of the processors for large reads, or returns a refusal.
+	RunInTurn(memory *budget.Reservation, operation *meta.Operation, work func()) *Error
 	// ReadPoints answers those of reads that need no wait and meet no error.
 	ReadPoints(reads []meta.PointRead, output meta.PointWriter)
 	// Connect returns an in-process connection that speaks the data protocol.
@@ -83,6 +85,16 @@ func NewGateway(config GatewayConfig) *Client {
 func (c *Client) SetGatewayLimits(maxPendingBytes, maxWatchCount int) {
 	c.memory.SetLimit(maxPendingBytes)
 	c.watches.maxServedCount.Store(int64(maxWatchCount))
+}
+
+// EncodeInTurn calls encode, which turns a large result into a response and must not block. On a gateway it precedes the reads
+// that have not begun, and leaves processor time to the rest of the node.
+func (c *Client) EncodeInTurn(ctx context.Context, encode func()) {
+	if caller := c.findReservation(ctx); caller != nil {
+		_ = c.gateway.Local.RunInTurn(caller, &meta.Operation{HasResults: true}, encode) // It has no timeout, so it is not refused.
+	} else {
+		encode()
+	}
 }
 
 // CheckTimeOfDay refuses a read at an RFC 3339 time while a gateway's wall clock is off the cluster time.

@@ -157,7 +157,7 @@ func (m *multiRead) runBatch(callCount, requestBytes int, startCall func(index i
 	if current.startedAt >= m.plan.deadline {
 		return meta.NewError(meta.CodeUnavailable, "the read did not cover all its ranges before its timeout")
 	}
-	m.describeOperation(current)
+	m.describeOperation(&current.operation)
 	current.remainingCount.Store(int32(callCount))
 	for index := 0; index < callCount && !current.isFinished(); index++ {
 		startCall(index, current)
@@ -178,8 +178,7 @@ func (m *multiRead) runBatch(callCount, requestBytes int, startCall func(index i
 	return current.err
 }
 
-func (m *multiRead) describeOperation(batch *partBatch) {
-	operation := &batch.operation
+func (m *multiRead) describeOperation(operation *connection.Operation) {
 	operation.StartedAt, operation.IsLong, operation.Canceled = m.startedAt, m.isLong, m.ctx.Done()
 	operation.HasResults.Store(m.hasResults)
 	if !m.plan.hasProgressTimeout {

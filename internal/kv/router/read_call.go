@@ -106,6 +106,8 @@ func (r *readCall) runInline(local LocalNode) ([]byte, bool) {
 	r.request.DefersLargeReply = false
 	if userCall := r.GetOperation(); userCall != nil {
 		r.request.Operation = new(userCall.DescribeAt(r.client.time.ReadMonotonic()))
+		// The node has admitted the read of a caller in beginReply.
+		r.request.Operation.HasResults = r.request.Operation.HasResults || r.callerMemory != nil
 	}
 	r.inlineBuffer, isAnswered = local.ReadInline(&r.request, r.inlineBuffer[:0], r.callerMemory)
 	r.request.DefersLargeReply = defersLargeReply

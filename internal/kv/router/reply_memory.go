@@ -3,10 +3,13 @@ package router
 import (
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/router/connection"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 )
 
 // A gateway reserves the memory of a reply before it reads the rows, by the size of the caller's last reply. Reads that
@@ -41,6 +44,15 @@ func (m *multiRead) beginReply(kind budget.ReplyKind, rowCount int) (replyMemory
 	}
 	if m.plan.needsLeaseholder() && !caller.MarkWaiting() {
 		return replyMemory{}, budget.ErrExhausted
+	}
+	// A large read waits for its node before it takes memory, so a queue of them shortens no page.
+	// It yields in that turn. The other callers then wait in the node's scheduler, and not in the runtime's, ahead of small reads and heartbeats.
+	if rowCount > dataprotocol.MaxSmallReadRows {
+		var operation connection.Operation
+		m.describeOperation(&operation)
+		if err := m.client.gateway.Local.RunInTurn(caller, new(operation.DescribeAt(m.client.time.ReadMonotonic())), runtime.Gosched); err != nil {
+			return replyMemory{}, err
+		}
 	}
 	return replyMemory{caller: caller, kind: kind, rowCount: rowCount, rowBytes: caller.BeginRead(kind)}, nil
 }

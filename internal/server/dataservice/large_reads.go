@@ -3,6 +3,7 @@ package dataservice
 import (
 	"runtime"
 
+	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/processors"
 	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
@@ -46,22 +47,31 @@ func (r *deferredRead) runLarge(turn *flowcontrol.Turn, needsDisk bool) {
 }
 
 // tryReadInTurn is tryRead on the goroutine of a gateway's caller.
-func (r *responder) tryReadInTurn(request *dataprotocol.ReadRequest) readOutcome {
+func (r *responder) tryReadInTurn(request *dataprotocol.ReadRequest) (outcome readOutcome) {
 	if !request.IsLarge() || request.Mode == meta.ReadStrong {
 		return r.tryRead(0, request)
 	}
-	turn, requestErr := r.service.largeReads.RequestTurn(flowcontrol.TurnRequest{
-		Caller: r.memory.GetShare(), Operation: request.Operation, ReceivedAt: r.service.config.Time.ReadMonotonic(),
+	if requestErr := r.service.RunInTurn(r.memory, request.Operation, func() { outcome = r.tryRead(0, request) }); requestErr != nil {
+		return r.settleError(0, request, requestErr)
+	}
+	return outcome
+}
+
+// RunInTurn implements client.LocalNode.
+func (s *Service) RunInTurn(memory *budget.Reservation, operation *meta.Operation, work func()) *meta.Error {
+	turn, requestErr := s.largeReads.RequestTurn(flowcontrol.TurnRequest{
+		Caller: memory.GetShare(), Operation: operation, ReceivedAt: s.config.Time.ReadMonotonic(),
 	})
 	if requestErr == nil {
 		requestErr = waitForTurn(turn)
 	}
 	if requestErr != nil {
-		return r.settleError(0, request, requestErr)
+		return requestErr
 	}
 	defer turn.ReleaseBuffer()
 	defer turn.ReleaseWorker()
-	return r.tryRead(0, request)
+	work()
+	return nil
 }
 
 func waitForTurn(turn *flowcontrol.Turn) *meta.Error {

@@ -14,6 +14,7 @@ import (
 // Planner has the methods of router.Client that neither read nor write data.
 type Planner interface {
 	GetTimeout(ctx context.Context, elapsed time.Duration) time.Duration
+	EncodeInTurn(ctx context.Context, encode func())
 	ReadClock() router.Timestamp
 	CheckTimeOfDay(options *router.ReadOptions) error
 	GetTimeOfDayOffset() time.Duration

@@ -32,13 +32,13 @@ func (h *handler) writeAggregateResult(w http.ResponseWriter, r *http.Request, r
 	if !reserveResponse(w, size) {
 		return budget.ErrExhausted
 	}
-	isLarge := size > maxUngatedBytes
-	if isLarge {
-		h.encodingGate.Enter()
-	}
-	body, err := appendAggregateResult(make([]byte, 0, size), result, encoding, hasValues)
-	if isLarge {
-		h.encodingGate.Leave()
+	var body []byte
+	var err error
+	encode := func() { body, err = appendAggregateResult(make([]byte, 0, size), result, encoding, hasValues) }
+	if size > maxSmallBodyBytes {
+		h.gateway.EncodeInTurn(r.Context(), encode)
+	} else {
+		encode()
 	}
 	if err == nil {
 		h.sendBody(w, r, body)

@@ -71,7 +71,7 @@ func TestAggregateBodyIsAdmittedBeforeItIsAllocated(t *testing.T) {
 	writer := &admittedWriter{ResponseWriter: httptest.NewRecorder(), conn: &clientConn{memory: budget.NewPool(poolBytes).NewShare().NewReservation()}}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	err := (&handler{encodingGate: budget.NewGate()}).writeAggregateResult(writer, httptest.NewRequest(http.MethodGet, "/v1/aggregate", nil), &result, EncodingText, true)
+	err := (&handler{}).writeAggregateResult(writer, httptest.NewRequest(http.MethodGet, "/v1/aggregate", nil), &result, EncodingText, true)
 	runtime.ReadMemStats(&after)
 	if allocatedBytes := after.TotalAlloc - before.TotalAlloc; !errors.Is(err, budget.ErrExhausted) || allocatedBytes > poolBytes {
 		t.Errorf("error is %v after %d allocated bytes, expected overloaded within %d", err, allocatedBytes, poolBytes)

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"context"
 	"net/http"
 	"strconv"
 	"strings"
@@ -13,10 +14,10 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/bufferpool"
 )
 
-// maxUngatedBytes is the largest response that is encoded without handler.encodingGate, and that is never compressed.
-const maxUngatedBytes = 16 << 10
+// maxSmallBodyBytes is the largest response that is encoded without EncodeInTurn, and that is never compressed.
+const maxSmallBodyBytes = 16 << 10
 
-// compressors holds writers of about a megabyte each. handler.encodingGate bounds how many are in use.
+// compressors holds writers of about a megabyte each. EncodeInTurn bounds how many are in use.
 var compressors = sync.Pool{New: func() any {
 	compressor, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // The level is valid.
 	return compressor
@@ -26,12 +27,12 @@ var compressors = sync.Pool{New: func() any {
 // It compresses a large body if the client accepts that, and the memory for a second copy is free.
 func (h *handler) sendBody(w http.ResponseWriter, r *http.Request, body []byte) {
 	header := w.Header()
-	if len(body) > maxUngatedBytes {
+	if len(body) > maxSmallBodyBytes {
 		header.Add("Vary", "Accept-Encoding")
 		if memory := budget.GetReservation(r.Context()); acceptsGzip(r.Header) && (memory == nil || memory.Reserve(len(body))) {
 			buffer := bufferpool.TakeBuffer(bufferpool.RoundSize(len(body)))
 			defer bufferpool.RecycleBuffer(buffer)
-			body = h.appendCompressed(buffer, body)
+			body = h.appendCompressed(r.Context(), buffer, body)
 			header.Set("Content-Encoding", "gzip")
 		}
 	}
@@ -40,16 +41,17 @@ func (h *handler) sendBody(w http.ResponseWriter, r *http.Request, body []byte) 
 	_, _ = w.Write(body)
 }
 
-func (h *handler) appendCompressed(buffer, body []byte) []byte {
-	h.encodingGate.Enter()
-	defer h.encodingGate.Leave()
-	output, compressor := bytes.NewBuffer(buffer), compressors.Get().(*gzip.Writer)
-	compressor.Reset(output)
-	// A bytes.Buffer returns no error.
-	_, _ = compressor.Write(body)
-	_ = compressor.Close()
-	compressor.Reset(nil)
-	compressors.Put(compressor)
+func (h *handler) appendCompressed(ctx context.Context, buffer, body []byte) []byte {
+	output := bytes.NewBuffer(buffer)
+	h.gateway.EncodeInTurn(ctx, func() {
+		compressor := compressors.Get().(*gzip.Writer)
+		compressor.Reset(output)
+		// A bytes.Buffer returns no error.
+		_, _ = compressor.Write(body)
+		_ = compressor.Close()
+		compressor.Reset(nil)
+		compressors.Put(compressor)
+	})
 	return output.Bytes()
 }
 

@@ -3,7 +3,6 @@ package httpapi
 import (
 	"net/http"
 
-	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
 	"github.com/tidemark-db/tidemark/internal/net/security"
 	"github.com/tidemark-db/tidemark/internal/server/gateway"
@@ -12,8 +11,6 @@ import (
 type handler struct {
 	gateway  *gateway.Gateway
 	callHold HoldFunc
-	// encodingGate leaves processor time for the rest of the node while large responses wait to be encoded.
-	encodingGate *budget.Gate
 }
 
 // operations lists the data endpoints, each with the role that its path needs.
@@ -58,7 +55,7 @@ func ListPaths() (paths []string) {
 // Register adds the data endpoints to mux. The caller authorizes the requests with AddRoles,
 // and bounds their memory with EnableAdmission.
 func Register(mux *http.ServeMux, client *router.Client, callHold HoldFunc) {
-	h := &handler{gateway: gateway.New(client), callHold: callHold, encodingGate: budget.NewGate()}
+	h := &handler{gateway: gateway.New(client), callHold: callHold}
 	for _, operation := range operations {
 		serve := func(w http.ResponseWriter, r *http.Request) error { return operation.serve(h, w, r) }
 		mux.Handle(operation.method+" "+operation.path, serveData(serve))

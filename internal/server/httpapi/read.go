@@ -87,39 +87,53 @@ func (h *handler) writeReadResult(w http.ResponseWriter, r *http.Request, result
 			overheadBytes += fieldsBytes / 2
 		}
 	}
-	size := overheadBytes + dataBytes*4/3
-	isLarge := size > maxUngatedBytes
-	if isLarge {
-		h.encodingGate.Enter()
-		size = overheadBytes
-		for _, item := range result.Items {
-			size += encoding.countEncodedBytes(item.Key) + encoding.countEncodedBytes(item.Value)
-		}
+	var encoded encodedResult
+	if size := overheadBytes + dataBytes*4/3; size <= maxSmallBodyBytes {
+		encoded = encodeResult(w, result, encoding, omitsValues, size)
+	} else {
+		encoded = h.encodeLargeResult(w, r, *result, encoding, omitsValues, overheadBytes)
 	}
-	if !reserveResponse(w, size) {
-		if isLarge {
-			h.encodingGate.Leave()
-		}
-		return budget.ErrExhausted
-	}
-	buffer := bufferpool.TakeBuffer(bufferpool.RoundSize(size))
-	defer bufferpool.RecycleBuffer(buffer)
-	body, err := appendReadResult(buffer, result, encoding, omitsValues)
-	if isLarge {
-		h.encodingGate.Leave()
-	}
+	defer bufferpool.RecycleBuffer(encoded.buffer)
 	if admitted, isAdmitted := w.(*admittedWriter); isAdmitted {
 		admitted.conn.memory.RecycleRowBuffers()
 	}
-	if err != nil {
-		return err
+	if encoded.err != nil {
+		return encoded.err
 	}
 	// Escapes can make a small body several times its estimate.
-	if !reserveResponse(w, max(size, len(body))) {
+	if !reserveResponse(w, max(encoded.reservedBytes, len(encoded.body))) {
 		return budget.ErrExhausted
 	}
-	h.sendBody(w, r, body)
+	h.sendBody(w, r, encoded.body)
 	return nil
+}
+
+// encodedResult has a body, or an error. The body starts in buffer, which is from the pool or nil.
+type encodedResult struct {
+	buffer, body  []byte
+	reservedBytes int
+	err           error
+}
+
+func encodeResult(w http.ResponseWriter, result *router.ReadResult, encoding Encoding, omitsValues bool, size int) encodedResult {
+	if !reserveResponse(w, size) {
+		return encodedResult{err: budget.ErrExhausted}
+	}
+	encoded := encodedResult{buffer: bufferpool.TakeBuffer(bufferpool.RoundSize(size)), reservedBytes: size}
+	encoded.body, encoded.err = appendReadResult(encoded.buffer, result, encoding, omitsValues)
+	return encoded
+}
+
+// encodeLargeResult adds the exact size of the keys and values to overheadBytes. It takes a copy of result, so that a small one stays on the stack.
+func (h *handler) encodeLargeResult(w http.ResponseWriter, r *http.Request, result router.ReadResult, encoding Encoding, omitsValues bool, overheadBytes int) (encoded encodedResult) {
+	h.gateway.EncodeInTurn(r.Context(), func() {
+		size := overheadBytes
+		for _, item := range result.Items {
+			size += encoding.countEncodedBytes(item.Key) + encoding.countEncodedBytes(item.Value)
+		}
+		encoded = encodeResult(w, &result, encoding, omitsValues, size)
+	})
+	return encoded
 }
 
 // appendReadResult writes the JSON by hand: encoding/json would copy every value to a string,

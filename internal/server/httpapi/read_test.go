@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
+	"github.com/tidemark-db/tidemark/internal/server/gateway"
 )
 
 func TestEscapesAreAdmittedBeforeTheyAreAllocated(t *testing.T) {
@@ -20,7 +21,7 @@ func TestEscapesAreAdmittedBeforeTheyAreAllocated(t *testing.T) {
 	writer := &admittedWriter{ResponseWriter: httptest.NewRecorder(), conn: &clientConn{memory: budget.NewPool(poolBytes).NewShare().NewReservation()}}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	err := (&handler{encodingGate: budget.NewGate()}).writeReadResult(writer, httptest.NewRequest(http.MethodGet, "/v1/get", nil), &result, EncodingText, false)
+	err := (&handler{gateway: gateway.New(&router.Client{})}).writeReadResult(writer, httptest.NewRequest(http.MethodGet, "/v1/get", nil), &result, EncodingText, false)
 	runtime.ReadMemStats(&after)
 	if allocatedBytes := after.TotalAlloc - before.TotalAlloc; !errors.Is(err, budget.ErrExhausted) || allocatedBytes > poolBytes {
 		t.Errorf("error is %v after %d allocated bytes, expected overloaded within %d", err, allocatedBytes, poolBytes)
