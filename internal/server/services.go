@@ -49,9 +49,10 @@ func (p *process) createServices(r *runningNode, front *servers) {
 		FetchStoreStatus:        r.monitor.FetchStoreStatus,
 	})
 	p.limiter.SetCache(r.node.Store.GetData().GetCache(), p.plan)
+	p.limiter.ObserveShortage(r.node.Store.SetMemoryShortage)
 	getRestarts := func() hlc.Restarts { return r.node.GetView().Restarts }
 	r.data = dataservice.New(r.monitor.InstrumentDataService(dataservice.Config{
-		ClusterID: clusterID, NodeID: r.id, Time: r.node.Clock, Store: p.limiter.WrapStore(r.node.Store),
+		ClusterID: clusterID, NodeID: r.id, Time: r.node.Clock, Store: r.node.Store,
 		MaxPendingBytes: p.plan.ClientBytes, GetRestarts: getRestarts, Loops: &r.socketLoops,
 	}))
 	r.node.Store.ObserveDegradedNodes(r.data.SetDegradedNodes)

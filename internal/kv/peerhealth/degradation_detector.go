@@ -49,7 +49,7 @@ type DegradationDetector struct {
 	impairedAt hlc.Instant
 	// shedShare is the share of the leases that should have left since the node became degraded. It can exceed 1.
 	shedShare float64
-	durations  []time.Duration
+	durations []time.Duration
 }
 
 // GetDegradation returns nil while the node is healthy.

@@ -9,18 +9,18 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
-	"github.com/tidemark-db/tidemark/internal/kv/transaction"
 	"github.com/tidemark-db/tidemark/internal/testing/fakecluster"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
-// windowedLeaseholder prepares every part that its transaction.Window admits. It has no other limit.
+// windowedLeaseholder prepares every part that its controller admits. It has no other limit.
 type windowedLeaseholder struct {
-	mutex     sync.Mutex
-	window    transaction.Window
-	updatedAt hlc.Instant
-	slots     map[meta.PartID]*transaction.WindowSlot
+	mutex      sync.Mutex
+	controller flowcontrol.Controller
+	updatedAt  hlc.Instant
+	slots      map[meta.PartID]*flowcontrol.HeldPart
 }
 
 func (l *windowedLeaseholder) admitStep(request *meta.StepRequest) bool {
@@ -29,17 +29,17 @@ func (l *windowedLeaseholder) admitStep(request *meta.StepRequest) bool {
 	now := hlc.Instant(time.Now().UnixNano())
 	if now.Sub(l.updatedAt) >= 200*time.Millisecond {
 		l.updatedAt = now
-		l.window.UpdateSize(now)
+		l.controller.UpdateLimits(now, 0, 100*time.Millisecond)
 	}
 	switch {
 	case request.Kind == meta.StepDecide:
 		l.slots[request.ID].Release()
 		delete(l.slots, request.ID)
 	case request.Kind == meta.StepQuery:
-	case l.window.IsFull():
+	case l.controller.Admit(flowcontrol.Request{Class: flowcontrol.ClassPart}) != nil:
 		return false
 	default:
-		l.slots[request.ID] = l.window.TakeSlot(0, now)
+		l.slots[request.ID] = l.controller.HoldPart(0, now)
 	}
 	return true
 }
@@ -66,7 +66,7 @@ func TestBacklogOfAFailoverFailsNoCommit(t *testing.T) {
 	config := fakecluster.Config{Regions: slices.Repeat(fakecluster.ThreeRegions, 3), SplitKeys: formatKeys(1, rangeCount)}
 	runInVirtualTime(t, config, func(t *testing.T, cluster *fakecluster.Cluster) {
 		for nodeID := range router.NodeID(nodeCount) {
-			cluster.GetNode(nodeID + 1).HandleSteps((&windowedLeaseholder{slots: map[meta.PartID]*transaction.WindowSlot{}}).handleStep)
+			cluster.GetNode(nodeID + 1).HandleSteps((&windowedLeaseholder{slots: map[meta.PartID]*flowcontrol.HeldPart{}}).handleStep)
 		}
 		for index := range rangeCount {
 			getNodeID := func(offset int) router.NodeID { return router.NodeID((index+offset)%nodeCount + 1) }

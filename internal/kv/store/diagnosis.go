@@ -23,7 +23,7 @@ type diagnostics struct {
 	merges       *historyCompactor
 	replicas     *replicaIndex
 	scheduler    *scheduler
-	admission    *flowcontrol.Admission
+	admission    *flowcontrol.Controller
 	health       *health
 	peers        *peerSet
 	availability *availability

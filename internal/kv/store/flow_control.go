@@ -31,7 +31,7 @@ var errFollowersSlow = meta.NewOverloadedError(meta.ReasonRange, "the followers 
 // their memory. So a burst waits here, without timestamps, and enters the logs through a window (journal/overload.md).
 type flowControl struct {
 	*environment
-	admission    *flowcontrol.Admission
+	admission    *flowcontrol.Controller
 	peers        *peerSet
 	availability *availability
 	storage      *storage
@@ -86,8 +86,8 @@ func isSlowFollower(p *peers.Peer) bool {
 
 // mustShed reports whether a request must be refused because its range has no majority without slow followers.
 // Such requests wait for seconds, so they get only half of the limit, and the ranges with a healthy majority keep the rest.
-func (fc *flowControl) mustShed(r *localReplica, isRead bool) bool {
-	if !fc.hasSlowAndFastPeers || r.leader == nil || !fc.admission.IsHalfFull(isRead) {
+func (fc *flowControl) mustShed(r *localReplica, class flowcontrol.Class) bool {
+	if !fc.hasSlowAndFastPeers || r.leader == nil || !fc.admission.IsHalfFull(class) {
 		return false
 	}
 	voterCount, fastCount := 1, 1
@@ -111,7 +111,7 @@ func (fc *flowControl) recordSync(duration time.Duration) {
 
 // throttleWrites reports whether the replica's waiting writes must go on waiting, and if so queues it for resumeWrites.
 func (fc *flowControl) throttleWrites(r *localReplica) bool {
-	if !fc.window.IsFull() && !fc.isEngineBusy() || !fc.availability.isWritable(r) {
+	if !fc.window.IsFull() && !fc.isPaused() || !fc.availability.isWritable(r) {
 		return false
 	}
 	waiting := r.waiting
@@ -121,7 +121,7 @@ func (fc *flowControl) throttleWrites(r *localReplica) bool {
 			return true
 		}
 	}
-	if fc.isOverdue(&waiting.writes[0]) && !fc.isEngineBusy() {
+	if fc.isOverdue(&waiting.writes[0]) && !fc.isPaused() {
 		return false
 	}
 	if !r.isThrottled {
@@ -135,10 +135,12 @@ func (fc *flowControl) isOverdue(pending *pendingWrite) bool {
 	return fc.now.Sub(pending.admittedAt) >= maxThrottleDelay
 }
 
-// isEngineBusy reports whether the engine is overloaded, and isEngineBehind whether it has been for engineGracePeriod.
-func (fc *flowControl) isEngineBusy() bool {
-	return fc.storage.versions.IsOverloaded() && !fc.isEngineBehind()
+// isPaused reports whether all writes wait, because the engine or the heap has just become overloaded.
+func (fc *flowControl) isPaused() bool {
+	return fc.storage.versions.IsOverloaded() && !fc.isEngineBehind() || fc.admission.MustDelayWrites(fc.now)
 }
+
+// isEngineBehind reports whether the engine has been overloaded for engineGracePeriod.
 func (fc *flowControl) isEngineBehind() bool {
 	return fc.now.Sub(fc.engineReadyAt) >= engineGracePeriod
 }
@@ -156,12 +158,13 @@ func (fc *flowControl) releaseCapacity() {
 	if !fc.storage.versions.IsOverloaded() {
 		fc.engineReadyAt = fc.now
 	}
+	fc.admission.ObserveShortage(fc.now)
 	fc.window.ReleaseEntries(fc.now, fc.isReplicated)
 }
 
 // takeThrottled returns the replica that has waited longest, or nil if none may propose.
 func (fc *flowControl) takeThrottled() *localReplica {
-	if len(fc.throttled) == 0 || fc.window.IsFull() || fc.isEngineBusy() {
+	if len(fc.throttled) == 0 || fc.window.IsFull() || fc.isPaused() {
 		return nil
 	}
 	r := fc.throttled[0]

@@ -53,7 +53,7 @@ func TestWindowWaitsForASlowFollowerOnlyUnderOverload(t *testing.T) {
 		if test.isOverloaded {
 			for range 2 {
 				s.admission.RecordAcknowledgement(meta.MaxRequestBytes, time.Second)
-				s.admission.UpdateLimit(s.now, s.config.PendingBytes)
+				s.admission.UpdateLimits(s.now, s.config.PendingBytes, 0)
 			}
 		}
 		if s.pipeline.resumeWrites(); s.flow.window.IsFull() != test.isExpectedFull {
@@ -119,10 +119,10 @@ func TestRangesWithoutAFastMajorityGetOnlyHalfOfTheLimit(t *testing.T) {
 			}
 		}
 		s.flow.surveyPeers()
-		s.admission.AdmitRequest(s.config.PendingBytes*test.pendingPercent/100, true)
+		s.admission.Admit(flowcontrol.Request{SizeBytes: s.config.PendingBytes * test.pendingPercent / 100, IsExempt: true})
 		r := s.replicas.GetReplica(1)
-		if isShed := s.flow.mustShed(r, false); isShed != test.isExpectedShed || s.flow.mustShed(r, true) {
-			t.Errorf("%s: writes are refused: %t, expected %t; reads: %t, expected false", test.name, isShed, test.isExpectedShed, s.flow.mustShed(r, true))
+		if isShed := s.flow.mustShed(r, flowcontrol.ClassWrite); isShed != test.isExpectedShed || s.flow.mustShed(r, flowcontrol.ClassLeaseRead) {
+			t.Errorf("%s: writes are refused: %t, expected %t; reads: %t, expected false", test.name, isShed, test.isExpectedShed, s.flow.mustShed(r, flowcontrol.ClassLeaseRead))
 		}
 	}
 }

@@ -1,5 +1,7 @@
 package store
 
+import "github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
+
 // MemoryLimits holds new values for the fields of Config with the same names.
 type MemoryLimits struct {
 	BufferBytes, RetainedLogBytes, CopiedRecordBytes, PendingBytes, MinWindowBytes, IncomingSnapshotBytes int64
@@ -12,3 +14,6 @@ func (s *Store) LimitMemory(limits MemoryLimits) {
 	s.flow.window.MinBytes = limits.MinWindowBytes
 	s.outgoing.MemoryBytes, s.incoming.MemoryBytes = limits.IncomingSnapshotBytes, limits.IncomingSnapshotBytes
 }
+
+// SetMemoryShortage limits the rate of writes until it is called with nil. It is safe for concurrent use.
+func (s *Store) SetMemoryShortage(shortage *flowcontrol.Shortage) { s.admission.SetShortage(shortage) }

@@ -42,18 +42,18 @@ func (s *Store) CloseTimestamp(read *meta.Read, done func(hlc.Timestamp, *meta.E
 	}
 	// The keys of one read can exceed the whole limit. Their connection is charged for all of them.
 	sizeBytes = min(sizeBytes, meta.MaxValueBytes)
-	if requestErr := s.admission.AdmitRead(sizeBytes, read.IsBelowFairShare); requestErr != nil {
+	if requestErr := s.admission.Admit(flowcontrol.Request{Class: flowcontrol.ClassLeaseRead, SizeBytes: sizeBytes, IsExempt: read.IsBelowFairShare}); requestErr != nil {
 		done(0, requestErr)
 		return
 	}
 	request := &closeRequest{owner: &s.promises, read: read, done: func(timestamp hlc.Timestamp, requestErr *meta.Error) {
-		s.admission.ReleaseRead(sizeBytes)
+		s.admission.Release(flowcontrol.ClassLeaseRead, sizeBytes)
 		done(timestamp, requestErr)
 	}}
 	task := s.replicas.bindToReplica(read.RangeID, read.GetFirstKey(), request.failRequest, func(r *localReplica) {
 		request.replica = r
 		s.load.countLeaseholderRequest(r)
-		if s.flow.mustShed(r, true) && (read.Mode == meta.ReadStrong || read.Timestamp > r.getClosed()) {
+		if s.flow.mustShed(r, flowcontrol.ClassLeaseRead) && (read.Mode == meta.ReadStrong || read.Timestamp > r.getClosed()) {
 			request.failRequest(errFollowersSlow)
 			return
 		}

@@ -30,7 +30,7 @@ const (
 // outboxSet addresses envelopes, and decides who may get them and how soon.
 type outboxSet struct {
 	*environment
-	admission  *flowcontrol.Admission
+	admission  *flowcontrol.Controller
 	health     *health
 	exclusions *restartcheck.Exclusions
 	peers      *peerSet

@@ -15,7 +15,7 @@ type serviceParts struct {
 	replicas     replicaIndex
 	scheduler    scheduler
 	pacer        pacer
-	admission    flowcontrol.Admission
+	admission    flowcontrol.Controller
 	health       health
 	exclusions   restartcheck.Exclusions
 	peers        peerSet

@@ -9,7 +9,7 @@ type lockParts struct {
 
 func (p *parts) connectLockParts(env *environment) {
 	p.locks = lockManager{
-		environment: env, replicas: &p.replicas, scheduler: &p.scheduler, health: &p.health, availability: &p.availability, storage: &p.storage, results: &p.results,
+		environment: env, admission: &p.admission, replicas: &p.replicas, scheduler: &p.scheduler, health: &p.health, availability: &p.availability, storage: &p.storage, results: &p.results,
 		startRecovery: p.resolver.startRecovery, unansweredRanges: map[meta.RangeID]bool{},
 		keyValidations: scanQueue{extraWorkerCount: maxLoadWorkers - maxBackgroundScans},
 	}

@@ -18,7 +18,7 @@ type proposer struct {
 	*environment
 	replicas  *replicaIndex
 	scheduler *scheduler
-	admission *flowcontrol.Admission
+	admission *flowcontrol.Controller
 	health    *health
 	closing   *closer
 	results   *writeResults

@@ -20,13 +20,13 @@ func (s *Store) ResolveTimestamp(request *meta.Resolve, done func(meta.ResolveRe
 		return
 	}
 	sizeBytes := int64(flowcontrol.RequestOverheadBytes + resolveRangeBytes*len(request.Ranges))
-	if requestErr := s.admission.AdmitRead(sizeBytes, request.IsBelowFairShare); requestErr != nil {
+	if requestErr := s.admission.Admit(flowcontrol.Request{Class: flowcontrol.ClassLeaseRead, SizeBytes: sizeBytes, IsExempt: request.IsBelowFairShare}); requestErr != nil {
 		done(meta.ResolveResult{}, requestErr)
 		return
 	}
 	s.postTask(func() {
 		s.promises.resolveStrong(request, func(result meta.ResolveResult) {
-			s.admission.ReleaseRead(sizeBytes)
+			s.admission.Release(flowcontrol.ClassLeaseRead, sizeBytes)
 			done(result, nil)
 		})
 	})

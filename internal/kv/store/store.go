@@ -81,7 +81,7 @@ func (s *Store) Process() (hlc.Instant, error) {
 	if isCloseDue {
 		s.detector.detectFailures()
 		s.updatePacing()
-		s.admission.UpdateLimit(s.now, s.config.PendingBytes)
+		s.admission.UpdateLimits(s.now, s.config.PendingBytes, s.peers.FindShortestRoundTrip())
 		s.flow.window.UpdateCapacity(s.now)
 		s.writer.releaseIdleBuffers()
 		s.flow.surveyPeers()
@@ -89,7 +89,6 @@ func (s *Store) Process() (hlc.Instant, error) {
 		s.storage.data.GetCache().SetRetention(s.getRetention())
 		s.sweeper.runSweeps()
 		s.mergeReports.runReviews()
-		s.locks.window.UpdateSize(s.now)
 		s.checkpoints.scheduleMerges()
 		s.load.rollLoadWindow()
 		s.outgoing.ExpireTransfers()

@@ -133,7 +133,7 @@ func TestPendingReadsAreBounded(t *testing.T) {
 	const admittedCount, readCount = 10, 25
 	s := openFollowerStore(t)
 	s.deps.Executor = stoppedExecutor{}
-	s.admission.UpdateLimit(s.now, admittedCount*flowcontrol.RequestOverheadBytes)
+	s.admission.UpdateLimits(s.now, admittedCount*flowcontrol.RequestOverheadBytes, 0)
 	refusedCount := 0
 	for range readCount {
 		s.CloseTimestamp(&meta.Read{RangeID: 1}, func(_ hlc.Timestamp, requestErr *meta.Error) {

@@ -10,7 +10,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
-	"github.com/tidemark-db/tidemark/internal/kv/transaction"
 )
 
 const (
@@ -37,12 +36,11 @@ type lockManager struct {
 	availability *availability
 	storage      *storage
 	results      *writeResults
+	admission    *flowcontrol.Controller
 	// startRecovery makes the leaseholder decide a prepared part without its coordinator.
 	startRecovery func(*localReplica, *rangeLock)
 
-	budget         lockBudget
-	window         transaction.Window
-	windowVerdicts flowcontrol.AttemptVerdicts
+	budget lockBudget
 	// unansweredRanges holds the participants for which a recovery has waited long.
 	unansweredRanges map[meta.RangeID]bool
 	// keyValidations and spanValidations read from storage what the cache lacks.
@@ -144,8 +142,6 @@ func (lm *lockManager) checkStep(r *localReplica, step *pendingStep) *meta.Error
 		return nil
 	case lm.clock.IsBeyondBound(step.Part.ReadTimestamp):
 		return lm.newBeyondBoundError("read_timestamp", step.Part.ReadTimestamp)
-	case step.Kind == meta.StepPrepare && !lm.windowVerdicts.JudgePart(&step.Step, !lm.window.IsFull(), lm.now):
-		return meta.NewOverloadedError(meta.ReasonTransactions, "node %d has reached its limit of %d undecided parts of transactions", lm.config.NodeID, lm.window.GetSize())
 	case step.Kind == meta.StepPrepare && r.leader.locks.preparedBytes >= maxPreparedBytes:
 		return meta.NewOverloadedError(meta.ReasonRange, "range %d has %d bytes of undecided transactions", r.getRangeID(), r.leader.locks.preparedBytes)
 	}
@@ -154,7 +150,10 @@ func (lm *lockManager) checkStep(r *localReplica, step *pendingStep) *meta.Error
 			return meta.NewError(meta.CodeUnavailable, "the transaction needs range %d, which is unavailable", participant.RangeID)
 		}
 	}
-	return nil
+	if step.Kind != meta.StepPrepare {
+		return nil
+	}
+	return lm.admission.Admit(flowcontrol.Request{Class: flowcontrol.ClassPart, Priority: flowcontrol.GetPriority(&step.Step)})
 }
 
 // isUnavailable reports whether a part that is prepared now would probably wait for participant, and with it the readers of its range.
@@ -250,7 +249,7 @@ func (lm *lockManager) recordProposal(r *localReplica, pending *pendingWrite, st
 		locks.addPart(lock, &step.Step, stamped.Timestamp, lm.now)
 		locks.trackNextEntry(r, lock)
 		lock.Owner.senderActiveAt = step.senderActiveAt
-		lock.Owner.slot, pending.lock = lm.window.TakeSlot(lock.Owner.sizeBytes, lm.now), nil
+		lock.Owner.slot, pending.lock = lm.admission.HoldPart(lock.Owner.sizeBytes, lm.now), nil
 	default:
 		locks.removeReservations(func(reservation *rangeLock) bool { return reservation.Priority == lock.Priority })
 	}

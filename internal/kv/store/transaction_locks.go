@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
 	"github.com/tidemark-db/tidemark/internal/kv/transaction"
 )
 
@@ -51,7 +52,7 @@ type lockOwner struct {
 	id         meta.PartID
 	preparedAt hlc.Timestamp
 	heldSince  hlc.Instant
-	slot       *transaction.WindowSlot
+	slot       *flowcontrol.HeldPart
 	// senderActiveAt is that of meta.StepRequest. It is nil for a part of an earlier term.
 	senderActiveAt *atomic.Int64
 	// decisionLease is the lease under which a decision is in the log at index, or zero. Entries that follow it meet no lock.

@@ -64,7 +64,7 @@ func (tr *transactionResolver) superviseTransactions(r *localReplica) {
 			continue
 		}
 		// An overload makes many parts late whose coordinators will decide them. Their recoveries would add to it.
-		if busyDueAt := min(getIdleTime(lock.Owner.senderActiveAt), lock.Owner.heldSince.Add(busyRecoveryDelay)); busyDueAt > tr.now && tr.locks.window.IsBusy() {
+		if busyDueAt := min(getIdleTime(lock.Owner.senderActiveAt), lock.Owner.heldSince.Add(busyRecoveryDelay)); busyDueAt > tr.now && tr.locks.admission.HasManyParts() {
 			tr.scheduler.scheduleWake(r, busyDueAt)
 			continue
 		}

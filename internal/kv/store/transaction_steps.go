@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 	"github.com/tidemark-db/tidemark/internal/kv/transaction"
 )
@@ -68,8 +69,8 @@ func (wt *writer) submitStep(rangeID meta.RangeID, request *meta.StepRequest, do
 	pending := &pendingWrite{write: &step.header, step: step, admittedAt: wt.deps.Time.ReadMonotonic()}
 	stamped := pending.convertToStamped(0)
 	pending.sizeBytes = getAdmissionBytes(pending.write) + int64(stamped.EstimateSize()+transaction.EstimateLockBytes(&step.Part))
-	if !wt.admission.AdmitPart(&step.Step, pending.sizeBytes, wt.isExempt(pending.write, pending.sizeBytes), pending.admittedAt) {
-		done(meta.Vote{}, wt.newRefusal())
+	if requestErr := wt.admitWrite(pending.write, pending.sizeBytes, flowcontrol.GetPriority(&step.Step)); requestErr != nil {
+		done(meta.Vote{}, requestErr)
 		return
 	}
 	pending.callback = meta.NewWriteCallback(func(result meta.WriteResult) { done(step.vote, result.Err) })

@@ -36,7 +36,7 @@ type writer struct {
 	locks        *lockManager
 	pacer        *pacer
 	log          *logWriter
-	admission    *flowcontrol.Admission
+	admission    *flowcontrol.Controller
 
 	command replica.Command
 	rounds  writeRounds
@@ -80,7 +80,7 @@ func (s *Store) StartWrites(calls []meta.WriteCall) {
 	for i := range calls {
 		call := &calls[i]
 		sizeBytes := getAdmissionBytes(&call.Write)
-		requestErr := wt.admitWrite(&call.Write, sizeBytes)
+		requestErr := wt.admitWrite(&call.Write, sizeBytes, 0)
 		if requestErr == nil && isPlainWrite(&call.Write) {
 			continue
 		}
@@ -95,19 +95,12 @@ func (s *Store) StartWrites(calls []meta.WriteCall) {
 }
 
 // admitWrite reserves sizeBytes until the write is answered. It is safe for concurrent use.
-func (wt *writer) admitWrite(write *meta.Write, sizeBytes int64) *meta.Error {
-	if !wt.admission.AdmitRequest(sizeBytes, wt.isExempt(write, sizeBytes)) {
-		return wt.newRefusal()
+func (wt *writer) admitWrite(write *meta.Write, sizeBytes int64, priority hlc.Timestamp) *meta.Error {
+	request := flowcontrol.Request{Class: flowcontrol.ClassWrite, SizeBytes: sizeBytes, IsExempt: write.IsBelowFairShare, IsRepeat: write.IsRetry, Priority: priority}
+	if refusal := wt.admission.Admit(request); refusal != nil {
+		return wt.health.newCapacityError(refusal)
 	}
 	return nil
-}
-
-func (wt *writer) isExempt(write *meta.Write, sizeBytes int64) bool {
-	return write.IsBelowFairShare || write.IsRetry && wt.admission.HasRepeatCapacity(sizeBytes)
-}
-
-func (wt *writer) newRefusal() *meta.Error {
-	return wt.health.newCapacityError(wt.admission.NewOverloadedError(wt.config.NodeID))
 }
 
 // submitPlainWrites copies admitted writes to the inbox. It is safe for concurrent use.
@@ -259,7 +252,7 @@ func (wt *writer) checkCapacity(r *localReplica, pending *pendingWrite) *meta.Er
 	if wt.flow.isEngineBehind() {
 		return wt.health.newCapacityError(meta.NewOverloadedError(meta.ReasonStorage, "the storage of node %d is behind on compactions", wt.config.NodeID))
 	}
-	if wt.flow.mustShed(r, false) {
+	if wt.flow.mustShed(r, flowcontrol.ClassWrite) {
 		return errFollowersSlow
 	}
 	if pending.write.IsRangeDelete && !wt.flow.hasRangeTombstoneCapacity() {
@@ -268,6 +261,9 @@ func (wt *writer) checkCapacity(r *localReplica, pending *pendingWrite) *meta.Er
 	}
 	if descriptor := r.state.Descriptor; !wt.peers.hasQuorumWithSpace(descriptor) && new(pending.convertToStamped(0)).HasPut() {
 		return meta.NewOverloadedError(meta.ReasonDiskSpace, "node %d is low on disk space, and range %d has no quorum without it", wt.peers.findLowDisk(descriptor), r.getRangeID())
+	}
+	if wt.admission.IsShortOfMemory() && (pending.write.Nonce != 0 || pending.step != nil) {
+		return wt.admission.Admit(flowcontrol.Request{Class: flowcontrol.ClassRecord, SizeBytes: 1})
 	}
 	return nil
 }

@@ -14,7 +14,7 @@ const minBackgroundSteps = 128
 // writeResults collects the answers of one stage of a pass. Delivered together, they take one wake-up and one socket write per connection.
 type writeResults struct {
 	*environment
-	admission *flowcontrol.Admission
+	admission *flowcontrol.Controller
 
 	pending   []meta.WriteResult
 	stepCount int

@@ -9,13 +9,13 @@ import (
 
 func TestAnswersAreDeliveredTogether(t *testing.T) {
 	for _, count := range []int{2, minBackgroundSteps} {
-		var a flowcontrol.Admission
+		var a flowcontrol.Controller
 		executor, doneCount := &slowDiskExecutor{}, 0
 		results := writeResults{environment: &environment{deps: Dependencies{Executor: executor}}, admission: &a}
 		a.SetLimit(1 << 30)
 		for i := range count {
 			sizeBytes := int64(1 + i%2*(1<<20))
-			a.ReserveBytes(sizeBytes)
+			a.Admit(flowcontrol.Request{SizeBytes: sizeBytes})
 			callback := meta.NewWriteCallback(func(meta.WriteResult) { doneCount++ })
 			results.finishWrite(&pendingWrite{callback: callback, step: &pendingStep{}, sizeBytes: sizeBytes}, 0, nil)
 		}

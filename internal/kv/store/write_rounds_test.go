@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
@@ -177,7 +178,7 @@ func TestSlowDiskRefusesNoPlainWriteBelowItsFairShare(t *testing.T) {
 			RangeID: 1, Write: meta.Write{Key: formatVirtualKey(0, 0), IsBelowFairShare: isBelowFairShare},
 			Callback: meta.NewWriteCallback(func(result meta.WriteResult) { rt.results[0] = result }),
 		}
-		s.admission.AdmitRequest(getAdmissionBytes(&call.Write), true)
+		s.admission.Admit(flowcontrol.Request{SizeBytes: getAdmissionBytes(&call.Write), IsExempt: true})
 		s.writer.submitPlainWrites([]meta.WriteCall{call}, s.now.Add(-maxThrottleDelay))
 		s.writer.requestRound()
 		s.writer.runRound(s.pipeline.processNow)

@@ -7,12 +7,12 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/placement"
+	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
 )
 
 const (
@@ -27,6 +27,8 @@ const (
 	minRequestBytes = 4 << 20
 	// requestRecordBytes bounds what a write with a nonce leaves on each replica for meta.MaxNonceLifetime, an index entry included.
 	requestRecordBytes = 128
+	// bytesPerWriteRate is the memory for one write a second. A node also follows the writes that its peers admit.
+	bytesPerWriteRate = placement.VoterCount * requestRecordBytes * int64(meta.MaxNonceLifetime/time.Second)
 	// staleSampleAge is when a node that is short of memory collects, to learn whether it still is.
 	staleSampleAge = 10 * time.Second
 )
@@ -34,20 +36,20 @@ const (
 // Limiter keeps the Go runtime's memory within a budget. It is safe for concurrent use.
 //
 // After each collection it sets the runtime's soft limit, and lets requests in progress have a part of the headroom
-// that is left. When little is left, it holds writes for a moment, and then limits their rate, since their records cannot be evicted.
+// that is left. When little is left, the store limits the rate of writes, since their records cannot be evicted.
 // Nor can replicas and the directory. A limit below their size would make the collector run without pause,
 // until the node misses its heartbeats, so they may exceed the budget.
 type Limiter struct {
 	logger  *slog.Logger
-	isShort atomic.Bool
-	// writeAllowance is the number of writes left for this second, while isShort.
-	writeAllowance atomic.Int64
-	held           heldWrites
+	checker shortageChecker
 
-	mutex        sync.Mutex
-	budgetBytes  int64
-	requestPools []*budget.Pool
-	loan         cacheLoan
+	mutex   sync.Mutex
+	isShort bool
+	// observeShortage may be nil.
+	observeShortage func(*flowcontrol.Shortage)
+	budgetBytes     int64
+	requestPools    []*budget.Pool
+	loan            cacheLoan
 	// residentBytes is that of the Plan, or zero.
 	residentBytes int64
 	// nativeBytes is the decaying peak of measureNativeBytes, less the cache's loan. Single samples vary by 20 MiB.
@@ -62,7 +64,7 @@ type Limiter struct {
 // StartLimiter adjusts the limits after every collection, until StopAdjusting. With GOMEMLIMIT it does nothing.
 func StartLimiter(plan Plan, logger *slog.Logger) *Limiter {
 	limiter := &Limiter{budgetBytes: plan.goHeapBytes, residentBytes: plan.residentBytes, logger: logger, isStopped: os.Getenv("GOMEMLIMIT") != ""}
-	limiter.held.collectGarbage = runtime.GC
+	limiter.checker.collectGarbage = runtime.GC
 	limiter.handleCollection()
 	return limiter
 }
@@ -84,6 +86,13 @@ func (l *Limiter) AddRequestPool(pool *budget.Pool) {
 	l.requestPools = append(l.requestPools, pool)
 }
 
+// ObserveShortage replaces the function that is told of a shortage, or with nil of its absence, after each collection.
+func (l *Limiter) ObserveShortage(observe func(*flowcontrol.Shortage)) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.observeShortage = observe
+}
+
 func (l *Limiter) handleCollection() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -93,7 +102,6 @@ func (l *Limiter) handleCollection() {
 	l.nativeBytes = max(measureNativeBytes()-l.loan.lentBytes, l.nativeBytes-l.nativeBytes/1024)
 	l.neededBytes, l.adjustedAt = measureNeededBytes(), time.Now()
 	l.applyLimitsLocked()
-	l.held.setShort(l.isShort.Load())
 	// The next collection finds this object unreachable. A pointer keeps it out of the allocator's shared tiny blocks.
 	runtime.AddCleanup(new(*Limiter), (*Limiter).handleCollection, l)
 }
@@ -130,10 +138,16 @@ func (l *Limiter) ApplyPlan(plan Plan) {
 
 func (l *Limiter) limitRequestsLocked(neededBytes int64) {
 	capacityBytes := l.budgetBytes - neededBytes
-	l.isShort.Store(capacityBytes < l.getRecordReserveBytes())
+	l.isShort = capacityBytes < l.getRecordReserveBytes()
+	l.checker.setShort(l.isShort)
 	var shortage *budget.Shortage
-	if l.isShort.Load() {
-		shortage = &budget.Shortage{MaxRequestBytes: (capacityBytes + l.residentBytes/toleranceDivisor) / writeCopyCount, OnRefusal: l.held.recheckShortage}
+	var writeShortage *flowcontrol.Shortage
+	if l.isShort {
+		writeShortage = &flowcontrol.Shortage{RecordsPerSecond: l.getRecordReserveBytes() / bytesPerWriteRate, Recheck: l.checker.recheckShortage}
+		shortage = &budget.Shortage{MaxRequestBytes: (capacityBytes + l.residentBytes/toleranceDivisor) / writeCopyCount, OnRefusal: l.checker.recheckShortage}
+	}
+	if l.observeShortage != nil {
+		l.observeShortage(writeShortage)
 	}
 	// The requests in progress are part of neededBytes, with their copies.
 	for _, pool := range l.requestPools {
@@ -151,12 +165,9 @@ func (l *Limiter) getRecordReserveBytes() int64 { return l.budgetBytes / 8 }
 
 // StartSecond is called about once a second.
 func (l *Limiter) StartSecond() {
-	// A node also follows the writes that its peers admit.
-	const bytesPerWriteRate = placement.VoterCount * requestRecordBytes * int64(meta.MaxNonceLifetime/time.Second)
 	l.mutex.Lock()
-	l.writeAllowance.Store(l.getRecordReserveBytes() / bytesPerWriteRate)
 	l.loan.decayPeak()
-	isStale := l.isShort.Load() && time.Since(l.adjustedAt) > staleSampleAge
+	isStale := l.isShort && time.Since(l.adjustedAt) > staleSampleAge
 	l.mutex.Unlock()
 	if l.ExtendCacheLoan(); isStale {
 		runtime.GC()

@@ -9,8 +9,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
-	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/server/dataservice"
+	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
 	"github.com/tidemark-db/tidemark/internal/storage/engine/pebbleengine"
 )
 
@@ -30,58 +29,27 @@ func TestHeapLimitStaysAboveLiveHeap(t *testing.T) {
 	runtime.KeepAlive(live)
 }
 
-// fixedResultStore ends every write with result.
-type fixedResultStore struct {
-	dataservice.Store
-	result     *meta.Error
-	writeCount int
-}
-
-func (s *fixedResultStore) StartWrites(calls []meta.WriteCall) {
-	for _, call := range calls {
-		s.writeCount++
-		call.Fail(s.result)
-	}
-}
-
-// countAdmittedWrites returns how many of 1,000 writes with a request ID reach a store that ends them with result.
-func countAdmittedWrites(limiter *Limiter, result *meta.Error) int {
-	store := &fixedResultStore{result: result}
-	for range 1000 {
-		limiter.WrapStore(store).StartWrites([]meta.WriteCall{{Write: meta.Write{Nonce: 1}, Callback: meta.NewWriteCallback(func(meta.WriteResult) {})}})
-	}
-	return store.writeCount
-}
-
-func TestOnlyWritesThatLeaveARecordCountTowardsTheRate(t *testing.T) {
-	limiter := &Limiter{budgetBytes: 100 << 20}
-	limiter.limitRequestsLocked(95 << 20)
-	for code, expectedCount := range map[meta.Code]int{
-		meta.CodeNotLeaseholder: 1000, meta.CodeUnavailable: 1000, meta.CodeConditionFailed: 568, meta.CodeOutcomeUnknown: 568,
-	} {
-		limiter.StartSecond()
-		if writeCount := countAdmittedWrites(limiter, &meta.Error{Code: code}); writeCount != expectedCount {
-			t.Errorf("%d writes that end with %s are admitted, expected %d", writeCount, code, expectedCount)
-		}
-	}
-}
-
 func TestShortMemoryLimitsRequestsAndWrites(t *testing.T) {
 	const budgetBytes = 100 << 20
 	limiter := &Limiter{budgetBytes: budgetBytes, logger: slog.New(slog.DiscardHandler)}
 	pool := budget.NewPool(budgetBytes)
 	limiter.AddRequestPool(pool)
+	var writeRate int
+	limiter.ObserveShortage(func(shortage *flowcontrol.Shortage) {
+		if writeRate = 0; shortage != nil {
+			writeRate = int(shortage.RecordsPerSecond)
+		}
+	})
 	for _, test := range []struct {
-		neededBytes                                  int64
-		expectedRequestMebibytes, expectedWriteCount int
+		neededBytes                                 int64
+		expectedRequestMebibytes, expectedWriteRate int
 	}{
-		{20 << 20, 6, 1000},
+		{20 << 20, 6, 0},
 		{95 << 20, 1, 568},
 		{500 << 20, 1, 568},
-		{60 << 20, 3, 1000},
+		{60 << 20, 3, 0},
 	} {
 		limiter.limitRequestsLocked(test.neededBytes)
-		limiter.StartSecond()
 		// A connection gets a third of the pool's limit.
 		share, requests := pool.NewShare(), []*budget.Reservation{}
 		for request := new(share.NewReservation()); request.Reserve(1 << 20); request = new(share.NewReservation()) {
@@ -91,9 +59,8 @@ func TestShortMemoryLimitsRequestsAndWrites(t *testing.T) {
 			request.Close()
 		}
 		requestMebibytes := len(requests)
-		writeCount := countAdmittedWrites(limiter, nil)
-		if requestMebibytes != test.expectedRequestMebibytes || writeCount != test.expectedWriteCount {
-			t.Errorf("%d MiB of requests and %d writes are admitted, expected %+v", requestMebibytes, writeCount, test)
+		if requestMebibytes != test.expectedRequestMebibytes || writeRate != test.expectedWriteRate {
+			t.Errorf("%d MiB of requests and %d writes a second (0 for any) are admitted, expected %+v", requestMebibytes, writeRate, test)
 		}
 	}
 }

@@ -147,5 +147,5 @@ var stallMutations = []Mutation{
 	newMutation("Clients keep reading remotely after the local replica is back", inPackage("kv/router", "TestReadsLeaveAFailedReplicaAndReturn"),
 		newEdit("kv/router/routing.go", "\t\tcandidate.StartProbe(now)\n", "")),
 	newMutation("Reads that fall back to a leaseholder queue without bound", inPackage("kv/store", "TestPendingReadsAreBounded"),
-		newEdit("kv/flowcontrol/admission.go", "if pendingBytes <= limitBytes", "if pendingBytes > 0")),
+		newEdit("kv/flowcontrol/controller.go", "return usedBytes <= limitBytes", "return usedBytes > 0")),
 }

@@ -84,8 +84,6 @@ var regressionMutations = []Mutation{
 		newEdit("kv/router/call.go", "c.isMisrouted(target) || ", "")),
 	newMutation("A batched read trusts an entry that names a removed node", inPackage("kv/router", "TestBatchedReadsCorrectAnEntryThatNamesARemovedNode"),
 		newEdit("kv/router/get_batch.go", "router.isMisrouted(router.target) || ", "")),
-	newMutation("Refused attempts use up the write rate of a nearly full heap", inPackage("server/memory", "TestOnlyWritesThatLeaveARecordCountTowardsTheRate"),
-		newEdit("server/memory/limited_store.go", "l.writeAllowance.Add(1)", "")),
 	newMutation("The backlog for a peer allocates several times its size", inPackage("net/socket", "TestBacklogAllocatesAboutItsSizeAndKeepsTheOrder"),
 		newEdit("net/socket/backlog_socket.go", "backlogChunkBytes = 128 << 10", "backlogChunkBytes = 1 << 30")),
 }
