@@ -119,7 +119,7 @@ func TestRangesWithoutAFastMajorityGetOnlyHalfOfTheLimit(t *testing.T) {
 			}
 		}
 		s.flow.surveyPeers()
-		s.admission.Admit(flowcontrol.Request{SizeBytes: s.config.PendingBytes * test.pendingPercent / 100, IsExempt: true})
+		_ = s.admission.Admit(flowcontrol.Request{SizeBytes: s.config.PendingBytes * test.pendingPercent / 100, IsExempt: true})
 		r := s.replicas.GetReplica(1)
 		if isShed := s.flow.mustShed(r, flowcontrol.ClassWrite); isShed != test.isExpectedShed || s.flow.mustShed(r, flowcontrol.ClassLeaseRead) {
 			t.Errorf("%s: writes are refused: %t, expected %t; reads: %t, expected false", test.name, isShed, test.isExpectedShed, s.flow.mustShed(r, flowcontrol.ClassLeaseRead))

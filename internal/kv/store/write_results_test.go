@@ -15,7 +15,7 @@ func TestAnswersAreDeliveredTogether(t *testing.T) {
 		a.SetLimit(1 << 30)
 		for i := range count {
 			sizeBytes := int64(1 + i%2*(1<<20))
-			a.Admit(flowcontrol.Request{SizeBytes: sizeBytes})
+			_ = a.Admit(flowcontrol.Request{SizeBytes: sizeBytes})
 			callback := meta.NewWriteCallback(func(meta.WriteResult) { doneCount++ })
 			results.finishWrite(&pendingWrite{callback: callback, step: &pendingStep{}, sizeBytes: sizeBytes}, 0, nil)
 		}

@@ -178,7 +178,7 @@ func TestSlowDiskRefusesNoPlainWriteBelowItsFairShare(t *testing.T) {
 			RangeID: 1, Write: meta.Write{Key: formatVirtualKey(0, 0), IsBelowFairShare: isBelowFairShare},
 			Callback: meta.NewWriteCallback(func(result meta.WriteResult) { rt.results[0] = result }),
 		}
-		s.admission.Admit(flowcontrol.Request{SizeBytes: getAdmissionBytes(&call.Write), IsExempt: true})
+		_ = s.admission.Admit(flowcontrol.Request{SizeBytes: getAdmissionBytes(&call.Write), IsExempt: true})
 		s.writer.submitPlainWrites([]meta.WriteCall{call}, s.now.Add(-maxThrottleDelay))
 		s.writer.requestRound()
 		s.writer.runRound(s.pipeline.processNow)

@@ -8,7 +8,7 @@ var (
 // degradedNodeMutations removes what moves leases and replicas off a slow or full node, and what keeps them from oscillating.
 var degradedNodeMutations = []Mutation{
 	newMutation("A degraded node keeps its leases", leasesLeaveOnce,
-		newEdit("kv/store/transfer.go", " && !ls.health.detector.IsDegraded()", "")),
+		newEdit("kv/store/transfer.go", "!mustShedAll && !ls.health.detector.IsImpaired() ||", "!mustShedAll ||")),
 	newMutation("Most nodes can be degraded together", leasesStay,
 		newEdit("kv/peerhealth/degradation_detector.go", "2*healthyCount > len(peers)+1", "healthyCount >= 0")),
 	newMutation("A degraded node ends writes as overloaded", inPackage("testing/sim", "TestNodeThatAloneIsBehindRefusesWritesAsUnavailable"),

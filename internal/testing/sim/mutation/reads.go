@@ -52,7 +52,7 @@ var readPathMutations = []Mutation{
 		newEdit("storage/rowcache/cleaner.go", "< s.limit/youngShareDivisor", "< 0")),
 	newMutation("The cache keeps memory that the heap needs", inPackage("server/memory", "TestCacheBorrowsOnlyWhatTheHeapDoesNotNeed"),
 		newEdit("server/memory/cache_loan.go", "min(spareBytes, usefulBytes,", "min(max(spareBytes, usefulBytes),")),
-	newMutation("The gate of large reads keeps the size that it had at the start", inPackage("base/budget", "TestGateAdmitsAtMostHalfOfTheCurrentProcessors"),
+	newMutation("Large reads keep the processors that they had at the start", inPackage("base/processors", "TestHalfCountFollowsTheCurrentProcessors"),
 		newEdit("base/processors/processors.go", "(runtime.GOMAXPROCS(0) + 1) / 2", "16")),
 }
 

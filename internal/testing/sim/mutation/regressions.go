@@ -48,7 +48,7 @@ var regressionMutations = []Mutation{
 		newEdit("cluster/system/leader/membership.go", "next := slices.Concat(l.replica.GetVoters().Current, learners)\n\tif len(next) < placement.MinSystemVoterCount && len(next) != len(target) {",
 			"learners = learners[:min(len(learners), 1)]\n\tnext := slices.Concat(l.replica.GetVoters().Current, learners)\n\tif len(next) < 2 {")),
 	newMutation("A whole burst gets timestamps at once", inPackage("testing/sim", "TestBurstEntersTheLogsInTurnsAndBeforeClientsTimeOut"),
-		newEdit("kv/store/flow_control.go", "!fc.window.IsFull() && !fc.isEngineBusy() ||", "!fc.isEngineBusy() ||")),
+		newEdit("kv/store/flow_control.go", "!fc.window.IsFull() && !fc.isPaused() ||", "!fc.isPaused() ||")),
 	newMutation("A write waits for the window until its client times out", inPackage("testing/sim", "TestBurstEntersTheLogsInTurnsAndBeforeClientsTimeOut"),
 		newEdit("kv/store/flow_control.go", "maxThrottleDelay = 2 * time.Second", "maxThrottleDelay = time.Hour")),
 	newMutation("A write that waits for the window is refused as unavailable", inPackage("testing/sim", "TestBurstEntersTheLogsInTurnsAndBeforeClientsTimeOut"),
