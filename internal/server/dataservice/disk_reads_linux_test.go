@@ -199,11 +199,9 @@ func TestMissesBeyondTheDiskQueueWaitForItWithoutThreads(t *testing.T) {
 	const readCount = 2000
 	for _, isPolled := range []bool{false, true} {
 		store := newFileStore(t)
-		_, c := connectPolled(t, store, isPolled)
+		service, c := connectPolled(t, store, isPolled)
 		c.expectReplies(store.sendRandomReads(c, rand.New(rand.NewPCG(1, 1)), readCount, storedBlockCount))
-		if waitingCount := store.waitingCount.Load(); waitingCount > 0 {
-			t.Errorf("with isPolled %v, %d attempts have waited, expected none", isPolled, waitingCount)
-		}
+		store.expectOnlyFailedLoadsWait(t, service)
 	}
 }
 
