@@ -241,7 +241,8 @@ func TestKnownIssueOnePauseDelaysAFastConsumerBehindSlowOnes(t *testing.T) {
 // The probe fills the socket, whose backlog then takes longer than slowHoldDuration to drain.
 func TestBacklogOfACompletedProbeMakesNoStreamSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const batchCount, readDuration = 5 * probeBatchCount, 400 * time.Millisecond
+		// No batch of the probe ends at a multiple of slowHoldDuration, where endProbeIfIdle could run before the next one begins.
+		const batchCount, readDuration = 5 * probeBatchCount, 410 * time.Millisecond
 		pool := NewStreamPool(8 * speedTestBatchBytes)
 		consumer, write := newSocketConsumer(4, readDuration)
 		batch := pool.NewStream(consumer).NewReservation()
