@@ -75,10 +75,7 @@ func (c *commitCall) runCommit(request *CommitRequest) (_ Timestamp, err *Error)
 	}
 	defer c.client.memory.Release(c.sizeBytes)
 	c.key, c.isBulk = c.header.Key, c.client.isBulkCaller(c.ctx, nil) || c.client.gateway != nil && c.sizeBytes > minBulkBytes
-	sharing := meta.SharingNone
-	if c.client.isVersionActive(clusterversion.SharedWriteLocks) {
-		sharing = transaction.ChooseSharing(&c.header)
-	}
+	sharing := c.chooseSharing()
 	c.chooseClass(c.client.commits.writers.addWriter(&c.whole, sharing, 1))
 	defer c.client.commits.writers.addWriter(&c.whole, sharing, -1)
 	// A renewal writes nothing, so it has no order among the writes of its keys.
@@ -95,13 +92,20 @@ func (c *commitCall) runCommit(request *CommitRequest) (_ Timestamp, err *Error)
 	c.header.PreviousCommit = max(c.header.PreviousCommit, c.client.getEarlierCommitBound())
 	conflictCount := uint8(min(request.ConflictCount, math.MaxUint8))
 	c.coordinator = transaction.NewCoordinator(&c.whole, c.header, request.FirstReadTimestamp, conflictCount)
-	c.coordinator.SetSharing(sharing)
+	c.coordinator.SetSharing(c.chooseSharing()) // planAttempt may have learned of a finalization.
 	timestamp, err := c.runAttempts(parts)
 	c.client.memory.Release(c.partitionBytes)
 	if !isRenewal {
 		c.updateFences(timestamp, err)
 	}
 	return timestamp, err
+}
+
+func (c *commitCall) chooseSharing() meta.LockSharing {
+	if !c.client.isVersionActive(clusterversion.SharedWriteLocks) {
+		return meta.SharingNone
+	}
+	return transaction.ChooseSharing(&c.header)
 }
 
 // waitForEarlierWrites waits for the fences of all written keys, and for the MinTimestamp.
