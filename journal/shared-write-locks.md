@@ -78,3 +78,38 @@ Three nodes, round trips of 64 to 146 ms, single runs at the lowest priority on 
 ## What remains
 
 Commits that read a hot key still lock their other keys while they wait for it. Puts with a request ID share no lock.
+
+## Independent test
+
+An independent tester (a model) found no loss and no wrong answer.
+
+| Trial on three real nodes | Result |
+|---|---|
+| A tracking application with 200,000 shipments adds to 5,600 counters in its transactions, at 500 or 1,000 events a second. Nodes are killed, paused and partitioned | In over 200 snapshots, the counters equaled an aggregate of an index. After the runs they equaled a scan of the shipments |
+| Python, Node.js and HTTP add to two totals, and repeat by request ID, during those faults, splits and lease transfers | 39,309 acknowledged, and as many added. A watch delivered each sum once. A restore to a middle timestamp had that sum |
+| `delta` from the command line, HTTP, Python and Node.js, to release 0.6, a mixed cluster and one at version 8 | Refused without an effect |
+| A distant transaction reads a total beside 400 callers that add to it | It commits in its fifth run, after 2.4 to 2.8 s. The additions fall from 2,100 to 1,200 a second; other commits keep their latency |
+
+Overflow, expiry and 10,000 additions in one commit behaved as documented. Merges and `recover` ran only in the simulation.
+The commits that discovered a finalization took exclusive locks. That is fixed.
+
+### The refusals during failovers
+
+They came from the client. A transaction's reads wait for the failover, and leave its commit about a second to wait for a ticket. When the first such ticket expired, the client took that for a flood,
+and refused the whole backlog: 1,495 commits in one sweep. Additions only made that likelier, because they add parts.
+A commit that starts before a node's failure, or within 4 s after it, now shows no flood.
+
+| Refused of 13,000 events, with two nodes restarted 4 s apart; alternating runs | Before | After |
+|---|---|---|
+| Eight cores, 5 s timeout | 1,908; 2,460; 3,025 | 1,692; 161; 204 |
+| Three cores of a busy machine, 5 s | 4,497; 3,171; 2,015 | 2,775; 1,027; 5,106 |
+| The same, 10 s | 2,661; 4,552 | 953; 22 |
+
+The rest waits too long for the node's window of undecided parts. A failover shrinks it to 512, and it takes 2 s to grow to the 2,400 that the backlog needs.
+A partition between nodes is no failure to the client, so that case is unchanged.
+
+### The simulation
+
+Four in five default seeds now share locks, and 30% of those with transactions have hot keys. A quarter of the `-hot-keys` seeds had sent their additions to version 8, which only refused them.
+Those seeds have the smallest intake again, with fewer transactions. The oracle had accepted a version below a later one for any two blind writes, and below any commit that a recovery had planned.
+It now requires that both calls have asked to share, and that no node has stored the later version. 3,000 default seeds passed, and 1,300 with `-hot-keys`, 600 of them with a disaster.
