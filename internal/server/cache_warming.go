@@ -42,6 +42,7 @@ func (p *process) newCacheKeeper(r *runningNode, logger *slog.Logger) *cacheKeep
 	}
 	return &cacheKeeper{logger: logger, warmer: warmup.Warmer{
 		Data: data, Path: p.directory.GetWorkingSetPath(), HasCapacity: hasCapacity, IsCacheSmall: isCacheSmall,
+		GetPause: r.storeLoop.GetQueueDelay, // After a restart of all nodes, elections need the processors more.
 	}}
 }
 

@@ -1,7 +1,11 @@
 // Package eventloop runs single-threaded state machines.
 package eventloop
 
-import "github.com/tidemark-db/tidemark/internal/base/hlc"
+import (
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+)
 
 // Executor is how a state machine leaves and re-enters its thread.
 // Loop implements it with goroutines, and the simulation with scheduled events.
@@ -15,6 +19,9 @@ type Executor interface {
 	PostPriorityTask(task func())
 	// Go runs task, which may block, on another thread.
 	Go(task func())
+	// GetQueueDelay estimates how long the oldest task that has not run has waited. It is zero while the thread keeps up.
+	// It is safe for concurrent use.
+	GetQueueDelay() time.Duration
 }
 
 // ProcessFunc runs a state machine's timers and flushes its output. It is called after each batch

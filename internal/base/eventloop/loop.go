@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -21,6 +22,7 @@ type Loop struct {
 	wake       chan struct{}
 	timer      *time.Timer
 	background sync.WaitGroup
+	queueDelay atomic.Int64
 
 	queueMutex         sync.Mutex
 	tasks, urgentTasks []func()
@@ -34,12 +36,14 @@ type Loop struct {
 	// batch holds the tasks taken from the queue, of which doneCount have run.
 	batch     []func()
 	doneCount int
-	deadline  hlc.Instant
+	// The tasks of batch were posted between batchStart and batchEnd.
+	batchStart, batchEnd hlc.Instant
+	deadline             hlc.Instant
 }
 
 // New returns a loop that queues tasks until Run is called.
 func New(source hlc.Source) *Loop {
-	return &Loop{source: source, wake: make(chan struct{}, 1), timer: time.NewTimer(0), isPassPending: true}
+	return &Loop{source: source, wake: make(chan struct{}, 1), timer: time.NewTimer(0), isPassPending: true, batchEnd: source.ReadMonotonic()}
 }
 
 // Post implements Executor.
@@ -65,6 +69,9 @@ func (l *Loop) PostPriorityTask(task func()) {
 
 // Go implements Executor.
 func (l *Loop) Go(task func()) { l.background.Go(task) }
+
+// GetQueueDelay implements Executor.
+func (l *Loop) GetQueueDelay() time.Duration { return time.Duration(l.queueDelay.Load()) }
 
 // enqueueTask reports whether the caller must run or request a pass.
 func (l *Loop) enqueueTask(queue *[]func(), task func()) bool {
@@ -142,20 +149,30 @@ func (l *Loop) runPassLocked() {
 
 func (l *Loop) runTasksLocked() {
 	l.queueMutex.Lock()
-	urgentTasks := l.urgentTasks
+	urgentTasks, isNewBatch := l.urgentTasks, l.doneCount == len(l.batch)
 	l.urgentTasks, l.isPassPending = nil, true
-	if l.doneCount == len(l.batch) {
+	if isNewBatch {
 		l.batch, l.tasks, l.doneCount = l.tasks, l.batch[:0], 0
 	}
 	l.queueMutex.Unlock()
 	for _, task := range urgentTasks {
 		task()
 	}
-	limit := l.source.ReadMonotonic().Add(maxTaskDuration)
-	for isInTime := true; isInTime && l.doneCount < len(l.batch); isInTime = l.source.ReadMonotonic() < limit {
+	now := l.source.ReadMonotonic()
+	if isNewBatch {
+		l.batchStart, l.batchEnd = l.batchEnd, now
+	}
+	for limit := now.Add(maxTaskDuration); now < limit && l.doneCount < len(l.batch); now = l.source.ReadMonotonic() {
 		task := l.batch[l.doneCount]
 		l.batch[l.doneCount] = nil
 		l.doneCount++
 		task()
 	}
+	var delay time.Duration
+	if !isNewBatch || l.doneCount < len(l.batch) {
+		// This assumes that the tasks were posted at an even rate, which saves each Post a reading of the clock.
+		doneFraction := float64(l.doneCount) / float64(len(l.batch))
+		delay = now.Sub(l.batchStart) - time.Duration(doneFraction*float64(l.batchEnd.Sub(l.batchStart)))
+	}
+	l.queueDelay.Store(int64(delay))
 }

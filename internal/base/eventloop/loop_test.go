@@ -93,3 +93,32 @@ func TestLoopBorrowsTheCallerOnlyWithOneProcessor(t *testing.T) {
 		})
 	}
 }
+
+func TestQueueDelayFollowsTheOldestWaitingTask(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const taskCount, taskDuration = 100, 5 * time.Millisecond
+		source, errDone := hlc.NewSystemSource(), errors.New("done")
+		loop, startedAt, doneCount := New(source), source.ReadMonotonic(), 0
+		for range taskCount {
+			loop.Post(func() {
+				time.Sleep(taskDuration)
+				doneCount++
+			})
+		}
+		hasFinished := false
+		err := loop.Run(t.Context(), func() (hlc.Instant, error) {
+			now := source.ReadMonotonic()
+			if hasFinished {
+				return 0, errDone
+			}
+			if delay, expected := loop.GetQueueDelay(), now.Sub(startedAt); delay != expected {
+				t.Errorf("the queue delay after %d tasks is %v, expected %v", doneCount, delay, expected)
+			}
+			hasFinished = doneCount == taskCount
+			return now, nil
+		})
+		if delay := loop.GetQueueDelay(); !errors.Is(err, errDone) || delay != 0 {
+			t.Errorf("Run returned %v with a queue delay of %v, expected 0 for an empty queue", err, delay)
+		}
+	})
+}

@@ -3,6 +3,7 @@ package recovery
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/server/node"
@@ -39,6 +40,7 @@ func (discarder) Send(meta.NodeID, meta.Channel, []byte) {}
 func (discarder) Post(func())                            {}
 func (discarder) Dispatch(func())                        {}
 func (discarder) PostPriorityTask(func())                {}
+func (discarder) GetQueueDelay() time.Duration           { return 0 }
 func (discarder) Go(func())                              {}
 
 // LoadPlan returns the plan on disk, or nil. A node that has one must not run: it applies

@@ -36,6 +36,8 @@ type Node struct {
 	PeerTimeout, CloseInterval time.Duration
 	ReplicaCount               int
 	CanLead                    bool
+	// QueueDelay is how long a message waits for the node's thread.
+	QueueDelay time.Duration
 }
 
 // Range is what the follower knows about its range.
@@ -152,7 +154,10 @@ func (s *Search) Decide(node Node, r Range, pace *Pace) (action Action, wakeAt h
 	if !s.skipsDelay {
 		dueAt = getHolderPriorityEnd(node, r, dueAt).Add(time.Duration(r.Rank) * (candidateStagger + queueDelay))
 	}
-	dueAt = max(dueAt, s.retryAt)
+	if s.attemptCount > 0 {
+		// The answers to the pre-vote and to the vote each wait in the queue, and a new campaign would discard the votes.
+		dueAt = max(dueAt, s.retryAt.Add(2*node.QueueDelay))
+	}
 	switch burstEnd := pace.GetBurstEnd(r.HasWaitingRequests); {
 	case (s.attemptCount > 0 || r.Rank > 0 && !s.skipsDelay && now >= dueAt) && now < burstEnd:
 		return Wait, max(burstEnd, now.Add(queueDelay/4))

@@ -125,3 +125,15 @@ func TestReturningPeersDelayNoCampaignAndNoRetransmissionForever(t *testing.T) {
 		t.Errorf("retransmissions wait at %d instants and proceed at %d, expected some and at least 10", delayedCount, allowedCount)
 	}
 }
+
+func TestRetryWaitsForTheAnswersInTheQueue(t *testing.T) {
+	s, node, r, pace := &Search{}, newNode(), Range{IsCandidate: true, Holder: HolderSelf, HasWaitingRequests: true}, &Pace{}
+	node.QueueDelay = 3 * time.Second
+	if action, _ := s.Decide(node, r, pace); action != Campaign {
+		t.Fatalf("the first action is %d, expected a campaign", action)
+	}
+	retryAt, _ := s.RecordAttempt(node.Now, rand.New(rand.NewPCG(1, 2)))
+	if waitForAction(s, &node, r, pace); node.Now.Sub(retryAt) != 2*node.QueueDelay {
+		t.Errorf("the second campaign follows its backoff by %v, expected twice the queue delay of %v", node.Now.Sub(retryAt), node.QueueDelay)
+	}
+}

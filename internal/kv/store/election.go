@@ -54,7 +54,7 @@ func (el *elector) reconcileFollower(r *localReplica) {
 func (el *elector) seekLeader(r *localReplica) {
 	node := election.Node{
 		Now: el.now, StartedAt: el.health.verifiedAt, PeerTimeout: el.config.PeerTimeout, CloseInterval: el.config.CloseInterval,
-		ReplicaCount: el.replicas.GetCount(), CanLead: el.health.canLead(),
+		ReplicaCount: el.replicas.GetCount(), CanLead: el.health.canLead(), QueueDelay: el.deps.Executor.GetQueueDelay(),
 	}
 	candidacy := el.describeCandidacy(r)
 	action, wakeAt := r.search.Decide(node, candidacy, &el.scheduler.pace)

@@ -95,7 +95,9 @@ func (s *Store) Process() (hlc.Instant, error) {
 		s.incoming.ExpireTransfers()
 		s.streams.ReportProgress()
 	}
-	s.scheduler.expireTimers(s.now, s.scheduler.addToBacklog)
+	// A timer waits for the messages that arrived before it was due. Otherwise a thread that is behind repeats requests
+	// whose answers are in its queue, and falls further behind.
+	s.scheduler.expireTimers(s.now.Add(-s.deps.Executor.GetQueueDelay()), s.scheduler.addToBacklog)
 	s.scheduler.admitBacklog()
 	for _, task := range s.pacer.takeTasks(s.now) {
 		task()

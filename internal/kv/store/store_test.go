@@ -127,6 +127,7 @@ type stoppedExecutor struct{}
 func (stoppedExecutor) Post(func())                  {}
 func (stoppedExecutor) Dispatch(func())              {}
 func (stoppedExecutor) PostPriorityTask(task func()) { task() }
+func (stoppedExecutor) GetQueueDelay() time.Duration { return 0 }
 func (stoppedExecutor) Go(func())                    {}
 
 func TestPendingReadsAreBounded(t *testing.T) {

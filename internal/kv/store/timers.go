@@ -96,7 +96,7 @@ func (w *timerWheel) expireTimers(now hlc.Instant, wake func(*localReplica)) {
 		}
 		w.slots[t%wheelSize] = nil
 	}
-	if w.current != last {
+	if w.current < last {
 		w.current = last
 		w.pace.StartTick()
 	}

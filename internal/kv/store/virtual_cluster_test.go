@@ -50,6 +50,8 @@ type virtualNode struct {
 	finishSync        func(meta.DiskCounter, error)
 	// raftBytes is the size of all ChannelRaft messages to the node.
 	raftBytes int
+	// queueDelay is only reported. It delays no task.
+	queueDelay time.Duration
 	// These postpone the end of a sync, and the background tasks.
 	isSyncStalled, isBackgroundStalled bool
 }
@@ -72,6 +74,7 @@ func (c *virtualCluster) ReadWall() hlc.Timestamp    { return 1<<60 + hlc.Timest
 func (n *virtualNode) Post(task func())             { n.tasks = append(n.tasks, task) }
 func (n *virtualNode) Dispatch(task func())         { n.Post(task) }
 func (n *virtualNode) PostPriorityTask(task func()) { n.Post(task) }
+func (n *virtualNode) GetQueueDelay() time.Duration { return n.queueDelay }
 func (n *virtualNode) Go(task func())               { n.background = append(n.background, task) }
 
 func (n *virtualNode) Send(to meta.NodeID, channel meta.Channel, payload []byte) {

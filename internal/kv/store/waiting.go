@@ -88,22 +88,30 @@ func (rq *requestQueue) addOperation(r *localReplica, try func() bool, fail func
 	waiting.operations = append(waiting.operations, operation{addedAt: rq.now, try: try, fail: fail})
 }
 
-// addLeaseOperation is addOperation with operation.awaitsLease.
+// addLeaseOperation is addOperation with operation.awaitsLease. Only the first request makes the pipeline visit r:
+// the others wait for the same event, and share its timer.
 func (rq *requestQueue) addLeaseOperation(r *localReplica, try func() bool, fail func(*meta.Error)) {
-	rq.addOperation(r, try, fail)
-	r.waiting.operations[len(r.waiting.operations)-1].awaitsLease = true
+	if r.waiting == nil || !r.hasTimer() {
+		rq.openWaiting(r)
+		rq.scheduler.enqueueReplica(r)
+	}
+	r.waiting.operations = append(r.waiting.operations, operation{addedAt: rq.now, awaitsLease: true, try: try, fail: fail})
 }
 
 // serveOperations tries the operations of r, and fails those that were added at or before expiredAt.
 func (rq *requestQueue) serveOperations(r *localReplica, expiredAt hlc.Instant) {
 	waiting, keptCount, isServing := r.waiting, 0, rq.availability.isServing(r)
 	operations := waiting.operations
+	var expiredErr *meta.Error
 	for i := range operations {
 		o := &operations[i]
 		switch o.awaitsLease = o.awaitsLease && !isServing; {
 		case !o.awaitsLease && o.try():
 		case o.addedAt <= expiredAt:
-			o.fail(rq.availability.newUnavailableError(r))
+			if expiredErr == nil {
+				expiredErr = rq.availability.newUnavailableError(r)
+			}
+			o.fail(expiredErr)
 		default:
 			if keptCount++; keptCount <= i {
 				operations[keptCount-1] = *o

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/processors"
+	"github.com/tidemark-db/tidemark/internal/base/retry"
 	"github.com/tidemark-db/tidemark/internal/storage/mvcc"
 )
 
@@ -38,6 +39,8 @@ type Warmer struct {
 	Path string
 	// HasCapacity reports whether the cache can take more rows without evicting any. It is called concurrently.
 	HasCapacity func() bool
+	// GetPause returns how long a load yields its processor before each step. It is called concurrently.
+	GetPause func() time.Duration
 	// IsCacheSmall means that the cache holds too few of the rows for arbitrary ones to be worth their load.
 	IsCacheSmall bool
 
@@ -78,8 +81,16 @@ func startWorker(workers *errgroup.Group, task func() error) {
 	workers.Go(func() error { return processors.RunLongTask(task) })
 }
 
+// waitForNextStep reports whether the load continues.
+func (w *Warmer) waitForNextStep(ctx context.Context) bool {
+	if pause := w.GetPause(); pause > 0 {
+		_ = retry.SleepFor(ctx, pause) // ctx is checked below.
+	}
+	return ctx.Err() == nil && w.HasCapacity()
+}
+
 func (w *Warmer) loadSpan(ctx context.Context, span meta.Span) (err error) {
-	for hasRest := true; hasRest && ctx.Err() == nil && w.HasCapacity(); {
+	for hasRest := true; hasRest && w.waitForNextStep(ctx); {
 		start := span.Start
 		if span, hasRest, err = w.Data.LoadRun(span); hasRest && bytes.Equal(span.Start, start) {
 			time.Sleep(fillRetryInterval)
@@ -118,7 +129,7 @@ type batch struct {
 
 func (w *Warmer) startBatch(ctx context.Context, workers *errgroup.Group, b *batch) {
 	startWorker(workers, func() (err error) {
-		canContinue := func() bool { return err == nil && ctx.Err() == nil && w.HasCapacity() }
+		canContinue := func() bool { return err == nil && w.waitForNextStep(ctx) }
 		slices.SortFunc(b.keys, bytes.Compare)
 		for keys := range slices.Chunk(b.keys, mvcc.MaxRestoredKeyCount) {
 			if canContinue() {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -49,7 +50,7 @@ func startWarmer(t *testing.T, versions *history.Store, cacheBytes int64, path s
 	t.Helper()
 	data, err := mvcc.NewCachedStore(versions, cacheBytes, func(task func()) { task() })
 	testkit.RequireNoError(t, err)
-	warmer := &Warmer{Data: data, Path: path, HasCapacity: data.GetCache().HasCapacity}
+	warmer := &Warmer{Data: data, Path: path, HasCapacity: data.GetCache().HasCapacity, GetPause: getNoPause}
 	testkit.RequireNoError(t, warmer.Load(t.Context(), rangeStarts))
 	return warmer
 }
@@ -138,9 +139,21 @@ func TestLoadEndsWithItsContext(t *testing.T) {
 	testkit.RequireNoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	warmer := &Warmer{Data: data, Path: filepath.Join(t.TempDir(), "absent"), HasCapacity: data.GetCache().HasCapacity}
+	warmer := &Warmer{Data: data, Path: filepath.Join(t.TempDir(), "absent"), HasCapacity: data.GetCache().HasCapacity, GetPause: getNoPause}
 	if err := warmer.Load(ctx, rangeStarts); !errors.Is(err, context.Canceled) || data.GetCacheStats().RowCount > 0 {
 		t.Errorf("Load returned %v with %d rows, expected a cancellation and none", err, data.GetCacheStats().RowCount)
+	}
+}
+
+func TestLoadPausesBeforeEachStep(t *testing.T) {
+	data, err := mvcc.NewCachedStore(storeRows(t), largeCacheBytes, func(task func()) { task() })
+	testkit.RequireNoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	getPause := func() time.Duration { return time.Hour }
+	warmer := &Warmer{Data: data, Path: filepath.Join(t.TempDir(), "absent"), HasCapacity: data.GetCache().HasCapacity, GetPause: getPause}
+	if err := warmer.Load(ctx, rangeStarts); !errors.Is(err, context.DeadlineExceeded) || data.GetCacheStats().RowCount > 0 {
+		t.Errorf("Load returned %v with %d rows, expected a timeout and none", err, data.GetCacheStats().RowCount)
 	}
 }
 
@@ -149,7 +162,7 @@ func TestSmallCacheLoadsOnlySavedKeys(t *testing.T) {
 	for _, expectedCount := range []int{0, len(keys)} {
 		data, err := mvcc.NewCachedStore(versions, largeCacheBytes, func(task func()) { task() })
 		testkit.RequireNoError(t, err)
-		warmer := &Warmer{Data: data, Path: path, HasCapacity: data.GetCache().HasCapacity, IsCacheSmall: true}
+		warmer := &Warmer{Data: data, Path: path, HasCapacity: data.GetCache().HasCapacity, GetPause: getNoPause, IsCacheSmall: true}
 		testkit.RequireNoError(t, warmer.Load(t.Context(), rangeStarts))
 		if count := countCachedRows(warmer, keys); int(count) != expectedCount {
 			t.Errorf("%d of the scattered keys are cached, expected %d", count, expectedCount)
@@ -160,3 +173,5 @@ func TestSmallCacheLoadsOnlySavedKeys(t *testing.T) {
 		testkit.RequireNoError(t, warmer.Save(t.Context(), 0))
 	}
 }
+
+func getNoPause() time.Duration { return 0 }

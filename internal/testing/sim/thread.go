@@ -34,6 +34,9 @@ func (t *thread) Dispatch(task func()) { t.Post(task) }
 // PostPriorityTask implements eventloop.Executor.
 func (t *thread) PostPriorityTask(task func()) { t.Post(task) }
 
+// GetQueueDelay implements eventloop.Executor. A pass takes no simulated time, and runs all tasks.
+func (t *thread) GetQueueDelay() time.Duration { return 0 }
+
 // Go implements eventloop.Executor. The task runs atomically, possibly much later.
 func (t *thread) Go(task func()) {
 	s := t.owner.machine.simulation

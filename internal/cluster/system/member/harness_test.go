@@ -427,6 +427,8 @@ func (l *testLoop) Dispatch(task func()) { l.Post(task) }
 
 func (l *testLoop) PostPriorityTask(task func()) { l.Post(task) }
 
+func (l *testLoop) GetQueueDelay() time.Duration { return 0 }
+
 func (l *testLoop) Go(task func()) {
 	p := l.process
 	c := p.node.cluster
