@@ -193,14 +193,16 @@ func (r *runResults) formatLoad() string {
 // formatRecovery counts from the end of the fault.
 func (r *runResults) formatRecovery(affected []*serverRecord) string {
 	from := affected[0].MeasuredFrom
-	var sentBytes, missedBytes float64
-	for _, server := range r.servers {
-		for _, trafficType := range []string{"snapshot", "catch_up"} {
-			sentBytes += server.GetGrowth(fmt.Sprintf("tidemark_peer_bytes_sent_total{type=%q}", trafficType), from)
-		}
-	}
+	var sentBytes, laterBytes, missedBytes float64
+	var recoveredAt time.Duration
 	for _, server := range affected {
-		missedBytes += server.DueBytes
+		missedBytes, recoveredAt = missedBytes+server.DueBytes, max(recoveredAt, r.getFinishTime(server))
+	}
+	// Replicas that move afterwards take the same channel.
+	const sentMetric = `tidemark_peer_bytes_sent_total{type="snapshot"}`
+	for _, server := range r.servers {
+		growth := server.GetGrowthBetween(sentMetric, from, recoveredAt)
+		sentBytes, laterBytes = sentBytes+growth, laterBytes+server.GetGrowth(sentMetric, from)-growth
 	}
 	formatEnd := func(isDisturbed func(workload.Traffic) bool) string {
 		var end time.Duration
@@ -211,10 +213,10 @@ func (r *runResults) formatRecovery(affected []*serverRecord) string {
 		}
 		return formatSeconds(max(0, end-from))
 	}
-	return fmt.Sprintf("After the fault, requests fail for %s, and reads are remote for %s, of %s. %.2f GB of catch-up for %.2f GB offered during the fault",
+	return fmt.Sprintf("After the fault, requests fail for %s, and reads are remote for %s, of %s. %.2f GB of catch-up for %.2f GB offered during the fault, and %.2f GB of snapshots after it",
 		formatEnd(func(second workload.Traffic) bool { return second.FailedReadCount+second.FailedWriteCount > 0 }),
 		formatEnd(func(second workload.Traffic) bool {
 			return float64(second.RemoteReadCount) > maxRemoteFraction*second.ReadsPerSecond
 		}),
-		formatSeconds(affected[0].Duration-from), sentBytes/1e9, missedBytes/1e9)
+		formatSeconds(affected[0].Duration-from), sentBytes/1e9, missedBytes/1e9, laterBytes/1e9)
 }

@@ -37,11 +37,17 @@ func (t *Timeline) listGrowth(metric string, from time.Duration) (growth []Sampl
 
 // GetGrowth returns how much a counter has grown from the time from to the end.
 func (t *Timeline) GetGrowth(metric string, from time.Duration) float64 {
-	growth := t.listGrowth(metric, from)
-	if len(growth) == 0 {
-		return 0
+	return t.GetGrowthBetween(metric, from, End)
+}
+
+// GetGrowthBetween is GetGrowth up to the first sample at or after the time to.
+func (t *Timeline) GetGrowthBetween(metric string, from, to time.Duration) (growth float64) {
+	for _, sample := range t.listGrowth(metric, from) {
+		if growth = sample.Value; sample.Elapsed >= to {
+			break
+		}
 	}
-	return growth[len(growth)-1].Value
+	return growth
 }
 
 // FindFinishTime returns when a counter had finishedFraction of its growth since the time from, or End if the node never answered.
