@@ -262,10 +262,33 @@ func TestBusyReceiverGetsOneWindowOnce(t *testing.T) {
 	p.hasCapacity = false
 	p.addEntries(1, 1000, 10_000)
 	p.runFor(time.Minute)
-	if p.applied[1] != 0 || p.sentBytes > 256<<10 {
-		t.Fatalf("index %d is applied and %d bytes are sent, expected 0 and the initial window", p.applied[1], p.sentBytes)
+	if p.applied[1] != 0 || p.sentBytes < 4<<20 || p.sentBytes > 5<<20+64<<10 {
+		t.Fatalf("index %d is applied and %d bytes are sent, expected 0 and a full window of 4 MiB, plus at most one chunk", p.applied[1], p.sentBytes)
 	}
 	p.hasCapacity = true
+	p.requireEnd(true)
+}
+
+// Each new connection delays its first chunk by several round trips.
+func TestLateChunkDoesNotShrinkTheWindowForTheOthers(t *testing.T) {
+	p := newTestPair(t)
+	p.receiver.MemoryBytes, p.limits.WindowBytes = 64<<20, 64<<20
+	p.addEntries(1, 4000, 10_000)
+	for p.sentBytes < 2<<20 {
+		p.runFor(20 * time.Millisecond)
+	}
+	p.runFor(20 * time.Millisecond) // The acknowledgements arrive.
+	p.runPass(0)
+	index := slices.IndexFunc(p.messages, func(payload []byte) bool { return messageKind(payload[0]) == kindChunk })
+	late, st := p.messages[index], &p.sender.queues[0].stream
+	p.messages = slices.Delete(p.messages, index, index+1)
+	id, initialBytes := st.id, st.window.GetLimitBytes()
+	p.runFor(600 * time.Millisecond)
+	p.deliverMessage(late)
+	p.runFor(60 * time.Millisecond)
+	if limitBytes := st.window.GetLimitBytes(); st.id != id || limitBytes < 2*initialBytes {
+		t.Fatalf("stream %d has a window of %d bytes, expected stream %d with at least twice %d", st.id, limitBytes, id, initialBytes)
+	}
 	p.requireEnd(true)
 }
 

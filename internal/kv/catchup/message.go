@@ -12,8 +12,6 @@
 package catchup
 
 import (
-	"time"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -117,8 +115,8 @@ type Message struct {
 	chunk    []byte // kindChunk
 	// maxWindowBytes is the sender's share of the receiver's memory.
 	maxWindowBytes int64 // kindAcknowledgement
-	// heldFor is the time from the arrival of the last finished chunk to the acknowledgement.
-	heldFor time.Duration // kindAcknowledgement
+	// arrived lists the sequences of the chunks that have arrived since the last acknowledgement. They take several connections.
+	arrived []int // kindAcknowledgement
 	// refused lists the batches since the last acknowledgement that their replica has not appended.
 	refused []Batch // kindAcknowledgement
 }
@@ -135,7 +133,10 @@ func (m *Message) appendTo(buffer []byte) []byte {
 	if m.kind == kindChunk {
 		return append(buffer, m.chunk...)
 	}
-	buffer = wire.AppendInt(wire.AppendInt(buffer, m.maxWindowBytes), m.heldFor)
+	buffer = wire.AppendInt(wire.AppendInt(buffer, m.maxWindowBytes), len(m.arrived))
+	for _, sequence := range m.arrived {
+		buffer = wire.AppendInt(buffer, sequence)
+	}
 	for _, batch := range m.refused {
 		buffer = (&encodedBatch{Batch: batch}).appendTo(buffer)
 	}
@@ -154,7 +155,10 @@ func DecodeMessage(payload []byte) (*Message, error) {
 	case kindChunk:
 		m.chunk = decoder.ReadRest()
 	case kindAcknowledgement:
-		m.maxWindowBytes, m.heldFor = wire.ReadInt[int64](decoder), wire.ReadInt[time.Duration](decoder)
+		m.maxWindowBytes = wire.ReadInt[int64](decoder)
+		for range decoder.ReadCount() {
+			m.arrived = append(m.arrived, wire.ReadInt[int](decoder))
+		}
 		for decoder.HasMore() {
 			m.refused = append(m.refused, decodeBatch(decoder).Batch)
 		}

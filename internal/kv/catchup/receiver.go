@@ -41,7 +41,8 @@ type Destination interface {
 	GetProgress(batch Batch) Progress
 }
 
-// Receiver delivers the streams of all peers in turn. It acknowledges a chunk once that is applied, so the senders' windows bound its memory.
+// Receiver delivers the streams of all peers in turn. It acknowledges a chunk twice: its arrival, which measures the link,
+// and its apply, which bounds the receiver's memory.
 type Receiver struct {
 	snapshot.Environment
 	Destination Destination
@@ -58,24 +59,18 @@ type incomingStream struct {
 	id         snapshot.TransferID
 	receivedAt hlc.Instant
 	// received holds chunks by their sequence, from nextSequence on. It has gaps while some take a slower connection.
-	received     map[int]receivedChunk
+	received     map[int][]byte
 	nextSequence int
 	isDecoding   bool
 	// decoded holds, for each chunk, the appends that have not been delivered.
 	decoded     fifo.Queue[[]Append]
 	pending     fifo.Queue[pendingAppend]
 	pendingCost int
-	// arrivals has the time of arrival of each chunk from finishedCount to nextSequence, and finishedArrival that of the one before.
-	arrivals        fifo.Queue[hlc.Instant]
-	finishedArrival hlc.Instant
-	// finishedCount and refused are the content of the next acknowledgement.
-	finishedCount int
-	refused       []Batch
-}
-
-type receivedChunk struct {
-	data      []byte
-	arrivedAt hlc.Instant
+	// These are the content of the next acknowledgement. isAcknowledgementDue means that they have changed since the last.
+	arrived              []int
+	finishedCount        int
+	refused              []Batch
+	isAcknowledgementDue bool
 }
 
 type pendingAppend struct {
@@ -92,12 +87,12 @@ func (r *Receiver) HandleChunk(from meta.NodeID, m *Message) {
 	}
 	st := r.streams[index]
 	if st == nil || m.streamID > st.id {
-		st = &incomingStream{sender: from, id: m.streamID, received: map[int]receivedChunk{}}
+		st = &incomingStream{sender: from, id: m.streamID, received: map[int][]byte{}}
 		r.streams[index] = st
 	}
 	if m.streamID == st.id && m.sequence >= st.nextSequence && len(m.chunk) > 0 {
-		st.receivedAt = r.GetTime()
-		st.received[m.sequence] = receivedChunk{data: m.chunk, arrivedAt: st.receivedAt}
+		st.receivedAt, st.received[m.sequence] = r.GetTime(), m.chunk
+		st.arrived, st.isAcknowledgementDue = append(st.arrived, m.sequence), true
 	}
 }
 
@@ -109,7 +104,9 @@ func (r *Receiver) DeliverAppends() (hasDelivered bool) {
 	}
 	totalCost := 0
 	for _, st := range r.streams {
-		r.finishAppends(st)
+		if r.finishAppends(st); st.isAcknowledgementDue {
+			r.sendAcknowledgement(st)
+		}
 		totalCost += st.pendingCost
 	}
 	if r.Destination.HasCapacity() {
@@ -133,12 +130,11 @@ func (r *Receiver) startDecoding(st *incomingStream) {
 		return
 	}
 	delete(st.received, st.nextSequence)
-	st.arrivals.Append(chunk.arrivedAt)
 	st.nextSequence, st.isDecoding = st.nextSequence+1, true
 	var appends []Append
 	var err error
 	r.RunInBackground("decoding a catch-up", func() error {
-		appends, err = decodeChunk(chunk.data)
+		appends, err = decodeChunk(chunk)
 		return nil
 	}, func() {
 		if st.isDecoding = false; err != nil {
@@ -172,7 +168,6 @@ func (r *Receiver) deliverStream(st *incomingStream, maxCost int) (totalCost int
 }
 
 func (r *Receiver) finishAppends(st *incomingStream) {
-	initialCount := st.finishedCount
 	for st.pending.GetLength() > 0 {
 		first := st.pending.GetAll()[0]
 		progress := r.Destination.GetProgress(first.Batch)
@@ -184,19 +179,22 @@ func (r *Receiver) finishAppends(st *incomingStream) {
 		}
 		st.pending.RemoveFirst(1)
 		if st.pendingCost -= first.cost; first.endsChunk {
-			st.finishedCount, st.finishedArrival = st.finishedCount+1, st.arrivals.GetAll()[0]
-			st.arrivals.RemoveFirst(1)
+			st.finishedCount, st.isAcknowledgementDue = st.finishedCount+1, true
 		}
-	}
-	if st.finishedCount > initialCount {
-		r.sendAcknowledgement(st)
 	}
 }
 
 func (r *Receiver) sendAcknowledgement(st *incomingStream) {
-	m := Message{kind: kindAcknowledgement, streamID: st.id, sequence: st.finishedCount, refused: st.refused}
-	m.maxWindowBytes, st.refused = r.MemoryBytes/int64(len(r.streams)), nil
-	m.heldFor = r.GetTime().Sub(st.finishedArrival)
+	m := Message{kind: kindAcknowledgement, streamID: st.id, sequence: st.finishedCount, arrived: st.arrived, refused: st.refused}
+	st.arrived, st.refused, st.isAcknowledgementDue = nil, nil, false
+	// The streams that have ended leave their memory to the longest ones.
+	activeCount := int64(1)
+	for _, other := range r.streams {
+		if other != st && (other.hasWork() || r.GetTime().Sub(other.receivedAt) < minReplyTimeout) {
+			activeCount++
+		}
+	}
+	m.maxWindowBytes = r.MemoryBytes / activeCount
 	r.Send(st.sender, m.appendTo(nil))
 }
 

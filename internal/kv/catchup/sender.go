@@ -21,8 +21,8 @@ const (
 	maxBatchBytes = 64 << 10
 	// entryOverheadBytes is about what the encoding adds to the data of an entry.
 	entryOverheadBytes = 4
-	// readAheadBytes is what a stream keeps in memory beside its window.
-	readAheadBytes = 4 << 20
+	// A stream keeps half of its window in memory beside it, and at least minReadAheadBytes. Each read can wait for a sync of the log.
+	minReadAheadBytes = 4 << 20
 	// The queues together take at most 1/freeSpaceDivisor of the space that they leave free.
 	freeSpaceDivisor = 3
 )
@@ -199,7 +199,7 @@ func (s *Sender) GetUnsentBytes(target meta.NodeID) int64 {
 func (s *Sender) GetRemainingBytes(target meta.NodeID) int64 {
 	sizeBytes := s.GetUnsentBytes(target)
 	if q := s.findQueue(target); q != nil {
-		sizeBytes += q.stream.window.GetInflightBytes()
+		sizeBytes += q.stream.inflightBytes
 	}
 	return sizeBytes
 }
@@ -249,7 +249,7 @@ func (s *Sender) AdvanceQueues() {
 // startDiskTask writes what has been added, and reads ahead for a live peer.
 func (s *Sender) startDiskTask(q *queue, limits Limits) {
 	var readBytes int
-	if s.Source.IsLive(q.target) && q.unsentBytes < readAheadBytes/2 {
+	if readAheadBytes := max(q.stream.window.GetLimitBytes()/2, minReadAheadBytes); s.Source.IsLive(q.target) && q.unsentBytes < readAheadBytes/2 {
 		readBytes = int(readAheadBytes - q.unsentBytes)
 	}
 	if q.isBusy || len(q.unwritten) == 0 && (readBytes == 0 || q.spooledBytes == 0) {

@@ -16,10 +16,12 @@ const minReplyTimeout, maxReplyTimeout = time.Second, 8 * time.Second
 // stream sends the batches of a queue in numbered chunks. After a loss, a new stream repeats all that are unacknowledged.
 type stream struct {
 	// id is zero until the target is first live.
-	id     snapshot.TransferID
+	id snapshot.TransferID
+	// window counts a chunk until it arrives. So it grows with each round trip, however long the receiver takes to apply.
 	window snapshot.Window
-	// inflight follows acknowledgedCount chunks.
+	// inflight holds the chunks that are not applied, and follows acknowledgedCount chunks.
 	inflight          []sentChunk
+	inflightBytes     int64
 	acknowledgedCount int
 	// waitingSince applies while inflight is not empty.
 	waitingSince hlc.Instant
@@ -30,6 +32,20 @@ type sentChunk struct {
 	batches   []encodedBatch
 	sizeBytes int64
 	sentAt    hlc.Instant
+	// hasArrived means that the chunk has left the window.
+	hasArrived bool
+}
+
+// recordArrival may be repeated. Each chunk has its own round trip, so one on a new connection makes no other look late.
+func (st *stream) recordArrival(index int, now hlc.Instant) {
+	if chunk := &st.inflight[index]; !chunk.hasArrived {
+		chunk.hasArrived = true
+		st.window.RecordReply(chunk.sizeBytes, max(now.Sub(chunk.sentAt), time.Microsecond))
+	}
+}
+
+func (st *stream) isOpen() bool {
+	return st.window.IsOpen() && st.inflightBytes < st.window.GetMaxBytes()
 }
 
 func (q *queue) restartStream(id snapshot.TransferID) {
@@ -60,7 +76,7 @@ func (s *Sender) advanceStream(q *queue, limits Limits) {
 			q.stream.timeout = min(2*timeout, maxReplyTimeout)
 		}
 	}
-	for mustWait := !isLive; !mustWait && q.unsent.GetLength() > 0 && q.stream.window.IsOpen(); {
+	for mustWait := !isLive; !mustWait && q.unsent.GetLength() > 0 && q.stream.isOpen(); {
 		mustWait = s.sendChunk(q, min(limits.ChunkBytes, q.stream.window.GetChunkBytes()))
 	}
 }
@@ -101,7 +117,7 @@ func (s *Sender) sendChunk(q *queue, maxBytes int) (mustWait bool) {
 		st.waitingSince = chunk.sentAt
 	}
 	chunk.sizeBytes = int64(len(payload))
-	st.inflight = append(st.inflight, chunk)
+	st.inflight, st.inflightBytes = append(st.inflight, chunk), st.inflightBytes+chunk.sizeBytes
 	st.window.RecordSend(chunk.sizeBytes)
 	s.Send(q.target, payload)
 	return mustWait
@@ -136,9 +152,14 @@ func (s *Sender) HandleReply(from meta.NodeID, m *Message) {
 		}
 	}
 	st.window.SetMemoryBytes(min(m.maxWindowBytes, s.GetLimits().WindowBytes/int64(len(s.queues))))
-	for _, chunk := range st.inflight[:count] {
-		// The window keeps the link free of a queue. One at the receiver only costs the memory that it has granted, and keeps it busy.
-		st.window.RecordReply(chunk.sizeBytes, max(now.Sub(st.inflight[count-1].sentAt)-m.heldFor, time.Microsecond))
+	for _, sequence := range m.arrived {
+		if index := sequence - st.acknowledgedCount; index >= 0 && index < len(st.inflight) {
+			st.recordArrival(index, now)
+		}
+	}
+	for index, chunk := range st.inflight[:count] {
+		st.recordArrival(index, now) // That acknowledgement may be lost.
+		st.inflightBytes -= chunk.sizeBytes
 		st.timeout = min(max(2*now.Sub(chunk.sentAt), minReplyTimeout), maxReplyTimeout)
 		for i := range chunk.batches {
 			s.finishBatch(q, chunk.batches[i].Batch)

@@ -27,8 +27,11 @@ func NewWindow() Window { return Window{limitBytes: minWindowBytes} }
 // IsOpen reports whether another message may be sent.
 func (w *Window) IsOpen() bool { return w.inflightBytes < w.limitBytes }
 
-// GetInflightBytes returns the size of the unanswered messages.
-func (w *Window) GetInflightBytes() int64 { return w.inflightBytes }
+// GetLimitBytes returns the current size of the window.
+func (w *Window) GetLimitBytes() int64 { return w.limitBytes }
+
+// GetMaxBytes returns the size up to which the window can grow.
+func (w *Window) GetMaxBytes() int64 { return max(w.memoryBytes, maxWindowBytes) }
 
 // GetChunkBytes returns the size of the next message.
 func (w *Window) GetChunkBytes() int { return int(w.limitBytes / maxInflightChunks) }
@@ -47,7 +50,7 @@ func (w *Window) RecordReply(sizeBytes int64, roundTrip time.Duration) {
 	if roundTrip > w.lowestRoundTrip+maxQueueDelay {
 		w.limitBytes = max(w.limitBytes-sizeBytes/2, minWindowBytes)
 	} else if 2*w.inflightBytes >= w.limitBytes {
-		w.limitBytes = min(w.limitBytes+sizeBytes, max(w.memoryBytes, maxWindowBytes))
+		w.limitBytes = min(w.limitBytes+sizeBytes, w.GetMaxBytes())
 	}
 	w.inflightBytes -= sizeBytes
 }

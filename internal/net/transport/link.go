@@ -67,7 +67,10 @@ func (t *Transport) KeepConnected(to meta.NodeID, channel meta.Channel) {
 	if p == nil || p.isOutgoingBlocked.Load() {
 		return
 	}
-	l := &p.links[channel]
+	p.links[channel].keepConnected()
+}
+
+func (l *link) keepConnected() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.isUsed = true; l.conn == nil {

@@ -44,28 +44,36 @@ func (i linkIndex) getChannel() meta.Channel {
 	return meta.Channel(i)
 }
 
-// chooseLink returns l or a parallel link: the first with the lowest backlog.
+// chooseLink returns l or a connected parallel link: the first with the lowest backlog.
 // Taking them in turn would leave each idle between its messages, and TCP would shrink its congestion window.
+// If all have a backlog, it opens one more for later messages. This one would wait several round trips for it.
 func (l *link) chooseLink(payloadBytes int) *link {
 	if l.channel != meta.ChannelSnapshot || payloadBytes < meta.MinParallelBytes || !l.transport.config.Versions.IsActive(clusterversion.ParallelSnapshotLinks) {
 		return l
 	}
-	best, bestBytes := l, l.getUnsentBytes()
+	best, closed := l, (*link)(nil)
+	bestBytes, _, _ := l.getState()
 	for index := linkIndex(meta.ChannelCount); index < linkCount && bestBytes > 0; index++ {
 		parallel := &l.peer.links[index]
-		if unsentBytes := parallel.getUnsentBytes(); unsentBytes < bestBytes {
+		switch unsentBytes, isConnected, isDialling := parallel.getState(); {
+		case isConnected && unsentBytes < bestBytes:
 			best, bestBytes = parallel, unsentBytes
+		case !isConnected && !isDialling && closed == nil:
+			closed = parallel
 		}
+	}
+	if bestBytes > 0 && closed != nil {
+		closed.keepConnected()
 	}
 	return best
 }
 
-// getUnsentBytes returns the size of what the kernel has not taken yet.
-func (l *link) getUnsentBytes() int {
+// getState returns as unsentBytes the size of what the kernel has not taken yet.
+func (l *link) getState() (unsentBytes int, isConnected, isDialling bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.socket == nil {
-		return l.waitingBytes
+		return l.waitingBytes, false, l.isDialling
 	}
-	return l.socket.GetBacklogBytes()
+	return l.socket.GetBacklogBytes(), true, false
 }

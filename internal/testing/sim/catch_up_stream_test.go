@@ -321,6 +321,7 @@ func TestWaitingWriteOvertakesACatchUpQueue(t *testing.T) {
 		},
 		"slow disk": func(s *scenario) {
 			s.follower.slowDisk = slowDisk{until: s.now + time.Minute, syncLatency: 300 * time.Millisecond}
+			s.minBackgroundDelay = 50 * time.Millisecond // Otherwise two syncs take the whole queue.
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -41,6 +42,9 @@ func (d *disaster) reachMachine(address string) (*machine, error) {
 	}
 	if m.isRetired {
 		return nil, recovery.ErrNoNode
+	}
+	if m.process == nil && d.suspended[m] == nil {
+		return nil, fmt.Errorf("the survivor %v has lost power during the command", m)
 	}
 	if d.random.drawChance(d.failurePercent) {
 		d.stopMachine(m)

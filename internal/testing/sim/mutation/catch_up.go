@@ -59,7 +59,7 @@ var catchUpMutations = []Mutation{
 	newMutation("Catch-up stream: its timeout ignores the round trip", inPackage("testing/sim", "TestCatchUpStreamWidensItsWindowOverALongRoundTrip"),
 		newEdit("kv/catchup/stream.go", "max(2*now.Sub(chunk.sentAt), minReplyTimeout)", "minReplyTimeout")),
 	newMutation("Catch-up stream: a slow receiver shrinks its window", inPackage("kv/catchup", "TestWindowGrowsForASlowReceiver"),
-		newEdit("kv/catchup/stream.go", "-m.heldFor", "")),
+		newEdit("kv/catchup/receiver.go", "arrived: st.arrived, ", "")),
 	newMutation("Catch-up stream: a batch starts below the commit index", inPackage("kv/store", "TestEntriesThatWaitForCreditBeyondTheLogBudgetGoToACatchUpQueue"),
 		newEdit("kv/store/catch_up_receive.go", "a.LastIndex && r.hasUnfinishedReady()", "a.LastIndex && false")),
 	newMutation("Catch-up stream: a checkpoint leaves entries only in memory", inPackage("testing/sim", "TestCatchUpSurvivesRestartsOfBothSenders"),
