@@ -71,12 +71,9 @@ func (rd *Reader[R]) readPointGroup(reads []meta.PointRead, output meta.PointWri
 		}
 		// Data is deleted only after the view is replaced.
 		if v, lookup := views[index], &lookups[index]; lookup.IsCached && !v.IsReplaced() {
-			version := lookup.GetVersion()
-			if version.IsTombstone {
-				version.Timestamp = 0
-			}
-			read.IsAnswered = isDecided(rd.config.Time, version.ExpiresAt, lookup.At) &&
-				output.WritePoint(read, rd.newReadResult(v, lookup.At), version.Value, version.Timestamp, version.ExpiresAt)
+			value, timestamp, expiresAt := lookup.GetRow()
+			read.IsAnswered = isDecided(rd.config.Time, expiresAt, lookup.At) &&
+				output.WritePoint(read, rd.newPointResult(v, lookup.At), value, timestamp, expiresAt)
 			if index == sampledIndex && read.IsAnswered {
 				rd.replicas.AddSample(v.Replica, read.Key)
 			}

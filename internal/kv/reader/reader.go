@@ -122,7 +122,7 @@ func (rd *Reader[R]) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult
 		return meta.ReadResult{}, rd.replicas.NewMismatchError(before.Info)
 	}
 	rd.replicas.CountRead(r, read)
-	result = rd.newReadResult(before, result.Timestamp)
+	result = rd.newPointResult(before, result.Timestamp).ConvertToReadResult()
 	result.ResumeKey, result.Count = resumeKey, rowCount
 	result.IsFromOtherRange = read.RangeID != 0 && read.RangeID != before.Info.Descriptor.RangeID
 	return result, nil
@@ -133,8 +133,8 @@ func (rd *Reader[R]) reportFailure(err error) *meta.Error {
 	return meta.NewError(meta.CodeUnavailable, "node %d cannot read its storage", rd.config.NodeID)
 }
 
-func (rd *Reader[R]) newReadResult(v *readview.View[R], at hlc.Timestamp) meta.ReadResult {
-	return meta.ReadResult{Timestamp: at, Generation: rd.config.Generation, IsLeaseholder: v.Info.Leaseholder == rd.config.NodeID}
+func (rd *Reader[R]) newPointResult(v *readview.View[R], at hlc.Timestamp) meta.PointResult {
+	return meta.PointResult{Timestamp: at, Generation: rd.config.Generation, IsLeaseholder: v.Info.Leaseholder == rd.config.NodeID}
 }
 
 // checkView refuses a read whose data the replica does not hold.

@@ -55,7 +55,7 @@ func (c *Client) PlanLocalPoints(reads []meta.PointRead, keys [][]byte, options 
 }
 
 // NewLocalServedBy describes the answer of a gateway's own replica. Only Tidemark's server uses it.
-func (c *Client) NewLocalServedBy(rangeID RangeID, result meta.ReadResult) ServedBy {
+func (c *Client) NewLocalServedBy(rangeID RangeID, result meta.PointResult) ServedBy {
 	role := RoleFollower
 	if result.IsLeaseholder {
 		role = RoleLeaseholder
@@ -77,7 +77,7 @@ func (b *getBatch) readLocalPoints() {
 }
 
 // WritePoint implements meta.PointWriter.
-func (b *getBatch) WritePoint(read *meta.PointRead, result meta.ReadResult, value []byte, timestamp, expiresAt hlc.Timestamp) bool {
+func (b *getBatch) WritePoint(read *meta.PointRead, result meta.PointResult, value []byte, timestamp, expiresAt hlc.Timestamp) bool {
 	if len(value) > maxLocalValueBytes {
 		return false
 	}
@@ -103,7 +103,7 @@ func (r *singleResult) readLocally(client *Client, plan *readPlan, key []byte) b
 }
 
 // WritePoint implements meta.PointWriter.
-func (r *singleResult) WritePoint(read *meta.PointRead, result meta.ReadResult, value []byte, timestamp, expiresAt hlc.Timestamp) bool {
+func (r *singleResult) WritePoint(read *meta.PointRead, result meta.PointResult, value []byte, timestamp, expiresAt hlc.Timestamp) bool {
 	if len(value) > maxLocalValueBytes {
 		return false
 	}
@@ -161,7 +161,7 @@ func (r *keyRead) readLocalGroups(groups []keyGroup) []keyGroup {
 }
 
 // WritePoint implements meta.PointWriter. It leaves it to a call to report a limit or a second generation.
-func (r *localGroupRead) WritePoint(read *meta.PointRead, result meta.ReadResult, value []byte, timestamp, expiresAt hlc.Timestamp) bool {
+func (r *localGroupRead) WritePoint(read *meta.PointRead, result meta.PointResult, value []byte, timestamp, expiresAt hlc.Timestamp) bool {
 	if r.checkGeneration(result.Generation) != nil {
 		return false
 	}
@@ -188,7 +188,7 @@ func (r *localGroupRead) finishGroup(reads []meta.PointRead) bool {
 		}
 		return false
 	}
-	servedBy := r.client.NewLocalServedBy(reads[0].RangeID, meta.ReadResult{IsLeaseholder: r.isLeaseholder[reads[0].Index]})
+	servedBy := r.client.NewLocalServedBy(reads[0].RangeID, meta.PointResult{IsLeaseholder: r.isLeaseholder[reads[0].Index]})
 	servedBy.IsFirstAttempt = !r.isRetried
 	r.result.ReadTimestamp, r.result.ServedBy = r.plan.timestamp, append(r.result.ServedBy, servedBy)
 	return true

@@ -16,7 +16,7 @@ type discardedRows struct{}
 
 func (discardedRows) WriteRow(_, _ []byte, _, _ hlc.Timestamp) {}
 
-func (discardedRows) WritePoint(*meta.PointRead, meta.ReadResult, []byte, hlc.Timestamp, hlc.Timestamp) bool {
+func (discardedRows) WritePoint(*meta.PointRead, meta.PointResult, []byte, hlc.Timestamp, hlc.Timestamp) bool {
 	return true
 }
 

@@ -50,7 +50,7 @@ type collectingWriter struct {
 	replica *localReplica
 }
 
-func (w collectingWriter) WritePoint(*meta.PointRead, meta.ReadResult, []byte, hlc.Timestamp, hlc.Timestamp) bool {
+func (w collectingWriter) WritePoint(*meta.PointRead, meta.PointResult, []byte, hlc.Timestamp, hlc.Timestamp) bool {
 	w.views.restrictView(w.replica, w.replica.state.Descriptor, hlc.MaxTimestamp)
 	return true
 }

@@ -83,10 +83,20 @@ func BeginRows(buffer []byte, callID CallID) []byte {
 
 // EndRows completes the frame that BeginRows started at buffer[start].
 func EndRows(buffer []byte, start int, result meta.ReadResult, ranges []meta.RangeInfo) []byte {
+	buffer = appendPointResult(buffer, start, result.GetPointResult())
+	return endFrame(appendRanges(wire.AppendInt(wire.AppendBytes(buffer, result.ResumeKey), result.Count), ranges), start)
+}
+
+// EndPointRows is EndRows for a reply without a resume key, a count and ranges.
+func EndPointRows(buffer []byte, start int, result meta.PointResult) []byte {
+	return endFrame(append(appendPointResult(buffer, start, result), 0, 0, 0), start)
+}
+
+// appendPointResult follows the last row.
+func appendPointResult(buffer []byte, start int, result meta.PointResult) []byte {
 	body := buffer[start+HeaderBytes:]
 	binary.LittleEndian.PutUint32(body, uint32(len(body)-rowsLengthBytes))
-	buffer = wire.AppendInt(wire.AppendBool(appendTimestamp(buffer, result.Timestamp), result.IsLeaseholder), result.Generation)
-	return endFrame(appendRanges(wire.AppendInt(wire.AppendBytes(buffer, result.ResumeKey), result.Count), ranges), start)
+	return wire.AppendInt(wire.AppendBool(appendTimestamp(buffer, result.Timestamp), result.IsLeaseholder), result.Generation)
 }
 
 // RowsReply is a successful read.

@@ -59,7 +59,7 @@ func (s *constantStore) ExecuteStep(_ meta.RangeID, _ *meta.StepRequest, done fu
 
 func (s *constantStore) ReadPoints(reads []meta.PointRead, output meta.PointWriter) {
 	for index := range reads {
-		reads[index].IsAnswered = output.WritePoint(&reads[index], meta.ReadResult{Timestamp: reads[index].Timestamp}, s.value, 1, 0)
+		reads[index].IsAnswered = output.WritePoint(&reads[index], meta.PointResult{Timestamp: reads[index].Timestamp}, s.value, 1, 0)
 	}
 }
 

@@ -98,7 +98,7 @@ func (g *InlineGetter) finishResponse(leaseholderCount, followerCount int) []byt
 
 func (g *InlineGetter) appendServedBy(rangeID meta.RangeID, isLeaseholder bool) {
 	var message tidemarkv1.ServedBy
-	setServedBy(&message, new(g.gateway.NewLocalServedBy(rangeID, meta.ReadResult{IsLeaseholder: isLeaseholder})))
+	setServedBy(&message, new(g.gateway.NewLocalServedBy(rangeID, meta.PointResult{IsLeaseholder: isLeaseholder})))
 	g.appendFields(&tidemarkv1.GetResponse{ServedBy: []*tidemarkv1.ServedBy{&message}})
 }
 

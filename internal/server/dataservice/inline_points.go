@@ -55,7 +55,7 @@ func (p *inlinePoints) appendResponse(g *InlineGetter, reply []byte, keys [][]by
 }
 
 // WritePoint implements meta.PointWriter. The store answers reads in their order.
-func (p *inlinePoints) WritePoint(read *meta.PointRead, result meta.ReadResult, value []byte, timestamp, expiresAt hlc.Timestamp) bool {
+func (p *inlinePoints) WritePoint(read *meta.PointRead, result meta.PointResult, value []byte, timestamp, expiresAt hlc.Timestamp) bool {
 	p.timestamp, p.generation, p.isLeaseholder[read.Index] = result.Timestamp, uint32(result.Generation), result.IsLeaseholder
 	if timestamp != 0 {
 		p.getter.WriteRow(read.Key, value, timestamp, expiresAt)

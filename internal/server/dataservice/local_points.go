@@ -24,7 +24,7 @@ type countingWriter struct {
 	replies *responder
 }
 
-func (w *countingWriter) WritePoint(read *meta.PointRead, result meta.ReadResult, value []byte, timestamp, expiresAt hlc.Timestamp) bool {
+func (w *countingWriter) WritePoint(read *meta.PointRead, result meta.PointResult, value []byte, timestamp, expiresAt hlc.Timestamp) bool {
 	isTaken := w.PointWriter.WritePoint(read, result, value, timestamp, expiresAt)
 	if isTaken && !read.IsContinuation {
 		w.replies.countSuccess(result.IsLeaseholder)

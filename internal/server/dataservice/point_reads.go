@@ -28,7 +28,7 @@ func (b *pointBatch) tryAdd(frame dataprotocol.Frame) bool {
 func (b *pointBatch) isFull() bool { return b.count == len(b.reads) }
 
 // WritePoint implements meta.PointWriter. It declines a reply that needs a charged buffer.
-func (b *pointBatch) WritePoint(read *meta.PointRead, result meta.ReadResult, value []byte, timestamp, expiresAt hlc.Timestamp) bool {
+func (b *pointBatch) WritePoint(read *meta.PointRead, result meta.PointResult, value []byte, timestamp, expiresAt hlc.Timestamp) bool {
 	r := b.replies
 	start := len(r.buffer)
 	if start+len(read.Key)+len(value) > r.freeBytes {
@@ -38,7 +38,7 @@ func (b *pointBatch) WritePoint(read *meta.PointRead, result meta.ReadResult, va
 	if timestamp != 0 {
 		buffer = dataprotocol.AppendRow(buffer, read.Key, value, timestamp, expiresAt)
 	}
-	r.buffer = dataprotocol.EndRows(buffer, start, result, nil)
+	r.buffer = dataprotocol.EndPointRows(buffer, start, result)
 	r.countSuccess(result.IsLeaseholder)
 	return true
 }

@@ -21,7 +21,7 @@ type Planner interface {
 	WaitForNodeClock(ctx context.Context, route router.Route) (time.Duration, error)
 	PlanLocalPoints(reads []meta.PointRead, keys [][]byte, options router.ReadOptions) bool
 	PlanLocalRead(keys [][]byte, options router.ReadOptions) (read meta.Read, isLocal bool)
-	NewLocalServedBy(rangeID router.RangeID, result meta.ReadResult) router.ServedBy
+	NewLocalServedBy(rangeID router.RangeID, result meta.PointResult) router.ServedBy
 }
 
 // Gateway authorizes the calls of a node's router.Client. Its methods are those of the client.

@@ -80,8 +80,8 @@ func (s *Store) getCachedPrefix(keys [][]byte, at hlc.Timestamp, rows meta.RowWr
 		if !lookups[index].IsCached {
 			return index
 		}
-		if v := lookups[index].GetVersion(); !v.IsTombstone {
-			rows.WriteRow(keys[index], v.Value, v.Timestamp, v.ExpiresAt)
+		if value, timestamp, expiresAt := lookups[index].GetRow(); timestamp != 0 {
+			rows.WriteRow(keys[index], value, timestamp, expiresAt)
 		}
 	}
 	return len(keys)

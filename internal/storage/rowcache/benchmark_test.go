@@ -50,7 +50,8 @@ func BenchmarkMainJob(b *testing.B) {
 			reader := c.OpenReader()
 			reader.FindVersions(lookups[:])
 			for i := range lookups {
-				if reply = append(reply, lookups[i].GetVersion().Value...); !lookups[i].IsCached {
+				value, _, _ := lookups[i].GetRow()
+				if reply = append(reply, value...); !lookups[i].IsCached {
 					missCount++
 				}
 			}

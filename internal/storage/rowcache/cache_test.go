@@ -80,11 +80,11 @@ func (c *testCache) findTimestamp(t *testing.T, index int, at hlc.Timestamp) hlc
 	if reader.FindVersions(lookups); !lookups[0].IsCached {
 		return 0
 	}
-	v := lookups[0].GetVersion()
-	if stored := hlc.Timestamp(binary.BigEndian.Uint64(v.Value)); stored != v.Timestamp {
-		t.Fatalf("key %d has the value of timestamp %d at timestamp %d", index, stored, v.Timestamp)
+	value, timestamp, _ := lookups[0].GetRow()
+	if stored := hlc.Timestamp(binary.BigEndian.Uint64(value)); stored != timestamp {
+		t.Fatalf("key %d has the value of timestamp %d at timestamp %d", index, stored, timestamp)
 	}
-	return v.Timestamp
+	return timestamp
 }
 
 func TestTableExpandsInATaskAndKeepsItsRows(t *testing.T) {

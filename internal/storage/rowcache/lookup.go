@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/prefetch"
-	"github.com/tidemark-db/tidemark/internal/storage/history"
 	"github.com/tidemark-db/tidemark/internal/storage/rowcache/arena"
 )
 
@@ -40,20 +39,25 @@ type Lookup struct {
 	IsCached bool
 
 	// entryIndex is one more than the estimate within the directory at current, or zero.
-	entryIndex int32
-	hash       keyHash
+	entryIndex int16
+	// rowBytes is what to prefetch of the visible version. It assumes the size of the newest.
+	rowBytes int16
+	hash     keyHash
 	// current is the record of the next step, and in the end the visible version or nil.
 	current *record
 }
 
-// GetVersion returns the answer of a lookup with IsCached, which is a tombstone if the key is absent.
-func (l *Lookup) GetVersion() history.Version {
-	if l.current != nil {
-		if v := l.current.getVersion(); v.ExpiresAt == 0 || v.ExpiresAt > l.At {
-			return v
-		}
+// GetRow returns the answer of a lookup with IsCached. timestamp is zero if the key is absent.
+// It returns no history.Version, whose copies would wait for the stores of the caller's previous reply.
+func (l *Lookup) GetRow() (value []byte, timestamp, expiresAt hlc.Timestamp) {
+	r := l.current
+	if r == nil || r.isAbsentAt(l.At) {
+		return nil, 0, 0
 	}
-	return history.Version{IsTombstone: true}
+	if r.getKind() == kindExpiringValue {
+		return r.getValue()[expiryBytes:], r.timestamp, r.getExpiresAt()
+	}
+	return r.getValue(), r.timestamp, 0
 }
 
 // FindVersions completes up to MaxLookupCount lookups. All take each step together, so that their cache misses overlap.
@@ -81,6 +85,7 @@ func (r Reader) FindVersions(lookups []Lookup) {
 			l.current = c.table.findNewest(l.hash, l.Key)
 		}
 		if l.current != nil {
+			l.rowBytes = int16(l.current.getPrefetchBytes())
 			if l.current.markReferenced(); c.advanceLookup(l, &batch) {
 				pending = append(pending, uint8(index))
 			}
@@ -122,12 +127,18 @@ func (c *Cache) advanceLookup(l *Lookup, batch *prefetch.Batch) bool {
 		return false
 	case l.entryIndex == 0 && r.asDirectory().length.Load() > minDirectoryLength:
 		index := r.asDirectory().estimateIndex(l.At)
-		l.entryIndex = int32(index + 1)
+		l.entryIndex = int16(index + 1)
 		window := unsafe.Add(unsafe.Pointer(r), directoryBytes+max(index-entryWindowLength/2, 0)*entryBytes)
 		batch.AddBytes(window, entryWindowLength*entryBytes)
 		return true
 	default:
-		next, l.entryIndex = link(r.asDirectory().findVersion(l.At, max(int(l.entryIndex)-1, 0))), 0
+		// The entry has the version's timestamp, so no further step has to read it.
+		address := r.asDirectory().findVersion(l.At, max(int(l.entryIndex)-1, 0))
+		if l.current, l.IsCached = nil, c.memory.IsValid(address); l.IsCached {
+			l.current = getRecord(c.memory, address)
+			batch.AddBytes(unsafe.Pointer(l.current), int(l.rowBytes))
+		}
+		return false
 	}
 	if !c.memory.IsValid(next.getAddress()) {
 		l.current, l.IsCached = nil, next == linkNone

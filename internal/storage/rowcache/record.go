@@ -133,7 +133,11 @@ func (r *record) isAbsentAt(at hlc.Timestamp) bool {
 
 // addToPrefetch adds the key and the start of the value to batch.
 func (r *record) addToPrefetch(batch *prefetch.Batch) {
-	batch.AddBytes(unsafe.Pointer(r), min(len(r.getBytes()), maxPrefetchedRowBytes))
+	batch.AddBytes(unsafe.Pointer(r), r.getPrefetchBytes())
+}
+
+func (r *record) getPrefetchBytes() int {
+	return min(getValueOffset(r.state.Load())+int(r.valueLength), maxPrefetchedRowBytes)
 }
 
 // markReferenced writes only the first time, so that readers of a hot key share its cache line.

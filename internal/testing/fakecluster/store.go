@@ -61,7 +61,7 @@ func (s store) ReadPoints(reads []meta.PointRead, output meta.PointWriter) {
 			}
 		}
 		result, requestErr := s.Read(&meta.Read{RangeID: point.RangeID, Mode: point.Mode, Timestamp: point.Timestamp, Keys: [][]byte{point.Key}, IsCacheOnly: true}, &row)
-		point.IsAnswered = requestErr == nil && output.WritePoint(point, result, row.value, row.timestamp, row.expiresAt)
+		point.IsAnswered = requestErr == nil && output.WritePoint(point, result.GetPointResult(), row.value, row.timestamp, row.expiresAt)
 	}
 }
 

@@ -177,8 +177,8 @@ func (a *readAnswer) WriteRow(key, value []byte, timestamp, expiresAt hlc.Timest
 	a.rows = append(a.rows, answerRow{bytes.Clone(key), bytes.Clone(value), timestamp, expiresAt})
 }
 
-func (a *readAnswer) WritePoint(read *meta.PointRead, result meta.ReadResult, value []byte, timestamp, expiresAt hlc.Timestamp) bool {
-	if a.result = result; timestamp != 0 {
+func (a *readAnswer) WritePoint(read *meta.PointRead, result meta.PointResult, value []byte, timestamp, expiresAt hlc.Timestamp) bool {
+	if a.result = result.ConvertToReadResult(); timestamp != 0 {
 		a.WriteRow(read.Key, value, timestamp, expiresAt)
 	}
 	return true
