@@ -40,6 +40,11 @@ var Profiles = map[string]Profile{
 		NodeCount: 9, RangeCount: 250_000, KeyCount: 40_000_000, Memory: "10GiB", Retention: 20 * time.Second,
 		ReadsPerSecond: 1_500_000, WarmUp: 5 * time.Second, Duration: time.Minute,
 	},
+	// Its load is a closed loop of writes.
+	"ceiling": {
+		NodeCount: 1, RangeCount: 1000, KeyCount: 1_000_000, Memory: "6GiB", Retention: 5 * time.Second,
+		WarmUp: 2 * time.Second, Duration: 15 * time.Second,
+	},
 	// Duration is that of each fault.
 	"faults": {NodeCount: 9, RangeCount: 75_000, KeyCount: 12_000_000, ReadsPerSecond: 450_000, Duration: 15 * time.Second},
 	"small":  {NodeCount: 30, RangeCount: 16_700, KeyCount: 2_700_000, ReadsPerSecond: 100_000, Duration: 20 * time.Second},
