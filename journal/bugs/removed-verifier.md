@@ -20,4 +20,4 @@ Until then exclusions and certificates do not count, nor does an answer to a req
 | Always wait for a voter that has applied the removal | After a power loss all may have only logged it, and they elect no leader while they wait |
 | Discard all answers at a removal, and ask again | A delayed answer looks like a new one. It also leaves exclusions and certificates |
 
-Ranges need cluster version 9 for it. The system group calls the same functions, with its applied index as the version. No test shows the loss there.
+Ranges need cluster version 9 for it. The system group calls the same functions, with its applied index as the version. Its test delivers prepared answers; none shows the loss there.

@@ -9,6 +9,8 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/system/protocol"
+	"github.com/tidemark-db/tidemark/internal/cluster/system/state"
+	"github.com/tidemark-db/tidemark/internal/kv/restartcheck"
 	"github.com/tidemark-db/tidemark/internal/storage/raftlog/memlog"
 )
 
@@ -77,4 +79,33 @@ func TestTwoOldDisksAmongFiveVotersKeepACommittedEntry(t *testing.T) {
 			requireEqual(t, "the history hold", c.getState().Collection.GetLowestHold(), 7)
 		})
 	}
+}
+
+// The removed leader may have committed its removal with the restarted voter's forgotten acknowledgement, after the others had answered.
+func TestCheckAwaitsLaterAnswersAfterTheRemovalOfAVoter(t *testing.T) {
+	c := startTestCluster(t, 5, 10, nil)
+	removed, restarted, remaining := c.getLeaderNode(), c.listFollowers()[0], c.listFollowers()[1:]
+	c.isolateNodes(restarted)
+	restarted.restartProcess()
+	c.runFor(10 * time.Millisecond)
+	p, r := restarted.process, restarted.getReplica()
+	deliverReport := func(sender *testNode, report protocol.MemberReport) {
+		report.CheckPhase = restartcheck.PhaseEnded
+		reply := protocol.MemberMessage{Kind: protocol.MessageProbeReply, Nonce: uint64(p.member.incarnation), Report: report}
+		p.systemLoop.runTask(func() { p.member.HandleMemberMessage(sender.id, reply.EncodeMessage()) })
+	}
+	report := protocol.MemberReport{Report: restartcheck.Report{Applied: r.GetAppliedPosition()}, Voters: r.voters}
+	for _, node := range remaining {
+		deliverReport(node, report)
+	}
+	removal := report
+	removal.Applied.Index += 2
+	removal.Voters.Current = slices.DeleteFunc(slices.Clone(r.voters.Current), func(id state.MemberID) bool { return id.GetNodeID() == removed.id })
+	deliverReport(removed, removal)
+	report.RequestedIndex = removal.Applied.Index
+	for _, node := range remaining {
+		requireEqual(t, "whether a verifier is awaited", p.member.guard.IsAwaitingVerifiers(), true)
+		deliverReport(node, report)
+	}
+	requireEqual(t, "whether a verifier is awaited", p.member.guard.IsAwaitingVerifiers(), false)
 }

@@ -35,6 +35,8 @@ var oldDiskMutations = []Mutation{
 		newEdit("kv/restartcheck/removal.go", "status.Phase != PhaseUnknown &&", "false &&")),
 	newMutation("An old disk relies on an exclusion after the removal of a voter that may have led", checkAfterRemoval,
 		newEdit("kv/store/restart_check.go", " && !r.check.HasUnconfirmedRemoval()", "")),
+	newMutation("A system voter on an old disk relies on answers from before a removal", inPackage("cluster/system/member", "TestCheckAwaitsLaterAnswersAfterTheRemovalOfAVoter"),
+		newEdit("cluster/system/olddisk/disk_check.go", "&& c.newestReply != nil {", "&& false {")),
 	newMutation("An old disk forgets that the range has had over three voters", inPackage("kv/restartcheck", "TestOnlyAFinalAnswerCountsAfterASwap"),
 		newEdit("kv/restartcheck/verifier_status.go", "b.knownVoterCount > max", "len(b.voters) > max")),
 	newMutation("A member whose check has passed refuses the decommission of a lost old disk", inPackage("cluster/system/member", "TestDecommissionIsAcceptedBetweenThePassAndTheEndOfACheck"),
