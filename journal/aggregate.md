@@ -69,3 +69,6 @@ So did `expires_at` and the holds in Python and Node.js, and a hold from Python 
 - The JSON was allocated before it was charged. One request with 16 MiB of escaped group keys raised a 1 GiB node's peak by 340 MB. That is fixed.
 - The group of an empty interval was added, as described above.
 - Against a node of 0.6, the command line reports "unknown method Aggregate", and Python and Node.js "no request that this node knows".
+
+A later tester (a model) repeated the point reads beside aggregates of 1 M rows, three times for 3 s. Their p99 was 1.1 to 1.6 ms alone, and 3.5 to 4.1 ms beside those of the same client.
+Beside those of a second client in the same process it was 2.4 to 3.7 ms, so the shared connection is not the main cause.
