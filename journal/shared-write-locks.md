@@ -113,3 +113,8 @@ A partition between nodes is no failure to the client, so that case is unchanged
 Four in five default seeds now share locks, and 30% of those with transactions have hot keys. A quarter of the `-hot-keys` seeds had sent their additions to version 8, which only refused them.
 Those seeds have the smallest intake again, with fewer transactions. The oracle had accepted a version below a later one for any two blind writes, and below any commit that a recovery had planned.
 It now requires that both calls have asked to share, and that no node has stored the later version. 3,000 default seeds passed, and 1,300 with `-hot-keys`, 600 of them with a disaster.
+
+### Ordinary commits
+
+`benchmarks/transactions` ran alternately before and after shared locks, at 1,000 commits a second on three cores of a busy machine. The median was 220 to 225 ms before, and 221 to 224 ms after.
+The CPU time per commit was 1.30 to 1.43 ms, and 1.33 to 1.36 ms. Its usual rate of 15,000 was not run.
