@@ -29,3 +29,14 @@ So the answer was right. The test now stops those nodes.
 
 With one kind of skip, the race detector would have lost the tests of clusters, which found the race above.
 Running those on two cores with a high `-parallel` was not tried, because their nodes miss heartbeats when they share too little CPU time.
+
+## Tests that failed now and then
+
+Repeating each test hundreds of times, with `-cpu 2,8,32` and under the race detector, found four causes.
+
+| Cause | Rate | Fix |
+|---|---|---|
+| A batch of replies hid a node's queue from a few checks, so the client took a lasting overload for a new burst | 2 of 120 runs | The client counts a queue as drained only after 100 ms. The longest wait in the third second fell from 381 ms to 228 ms (800 runs), against a bound of 250 ms |
+| A read with `RWF_NOWAIT` fails while other processes fill the disk's request queue | 2 of about 20 runs of one test, on a busy machine | Tests submit without the flag, or require a failed load for each wait |
+| The block queue's signal handler submitted sets while a test counted them | 1 of 156 runs | The handler waits for the test. A first attempt gave the test a new queue, and failed far more often, because a new handler runs once at its start |
+| Two timers were due at the same virtual instant | 1 of 82 runs | The test's period no longer divides that of the other timer within the probe |
