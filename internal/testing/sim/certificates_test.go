@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"runtime"
 	"slices"
 	"testing"
@@ -164,33 +165,51 @@ func TestReadmittedProcessTakesPartInRaft(t *testing.T) {
 	})
 }
 
-// The node's heartbeats start an epoch of which it does not learn, so its peers drop its Raft messages.
+// startUnknownEpoch lets the heartbeats of unanswered start an epoch, and drops the answers for duration. Its peers then drop its Raft messages.
+func (s *scenario) startUnknownEpoch(unanswered, other *machine, duration time.Duration) {
+	s.isolateMachine(unanswered, allChannels, 2*certificationTime)
+	for _, m := range s.machines {
+		if m != unanswered {
+			s.cutOneWay(m, unanswered, systemChannels, 3*certificationTime+duration)
+		}
+	}
+	s.runFor(3 * certificationTime)
+	record, _ := other.process.node.GetView().GetNode(unanswered.disk.nodeID)
+	oracle.Require(record.IsLive && record.Epoch > unanswered.getEpoch(), "%v has the record %+v, expected a live epoch that it does not know", unanswered, record)
+}
+
 func TestRangesContinueBesideANodeThatDoesNotKnowItsNewEpoch(t *testing.T) {
 	t.Parallel()
 	for name, isHolder := range map[string]bool{"a follower": false, "the leaseholder": true} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, newTwoRangeParameters(), func(s *scenario) {
-				const duration = 40 * time.Second
 				unanswered, other := s.follower, s.holder
 				if isHolder {
 					unanswered, other = other, unanswered
 				}
-				s.isolateMachine(unanswered, systemChannels, 2*certificationTime)
-				for _, m := range s.machines {
-					if m != unanswered {
-						s.cutOneWay(m, unanswered, systemChannels, duration)
-					}
-				}
-				s.runFor(3 * certificationTime)
-				record, _ := other.process.node.GetView().GetNode(unanswered.disk.nodeID)
-				oracle.Require(record.Epoch > unanswered.getEpoch(), "%v knows of epoch %d, expected an earlier one", unanswered, record.Epoch)
+				s.startUnknownEpoch(unanswered, other, verifierOutage)
 				s.requireWritable(availabilityTimeout, s.listRanges())
-				s.runFor(duration - 3*certificationTime)
+				s.runFor(verifierOutage)
 				s.requireProgress()
 				s.writeWithout(s.getLeaseholder(0), s.otherFollower, 0)
 			})
 		})
 	}
+}
+
+func TestKnownIssueNodeThatDoesNotKnowItsNewEpochCompletesNoQuorum(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runScenario(t, newTwoRangeParameters(), func(s *scenario) {
+		s.startUnknownEpoch(s.follower, s.holder, verifierOutage)
+		s.isolateMachine(s.otherFollower, storeChannels, verifierOutage)
+		if put := s.startPut(s.holder, 0); !s.waitUntil(verifierOutage/2, func() bool { return put.acknowledgedAt != 0 }) {
+			violation = errors.New("a range with two connected voters of three acknowledges no write")
+		}
+		s.runFor(verifierOutage)
+		s.requireProgress()
+	})
+	testkit.RequireKnownIssue(t, violation)
 }
 
 func TestRandomFailuresDuringRebootsReachACertificate(t *testing.T) {
