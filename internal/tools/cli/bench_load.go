@@ -13,6 +13,7 @@ import (
 func newBenchLoadCommand() *cobra.Command {
 	var cluster benchClusterFlags
 	var load sample.Load
+	var streamCount int
 	command := &cobra.Command{
 		Use:   "load",
 		Short: "Load the sample shipments into a running cluster",
@@ -31,6 +32,9 @@ With --generator INDEX/COUNT, this process loads one of COUNT equal parts.`,
 			if cluster.keyCount < 1 {
 				return newUsageError("--keys is %d, expected at least 1", cluster.keyCount)
 			}
+			if streamCount < 1 {
+				return newUsageError("--streams is %d, expected at least 1", streamCount)
+			}
 			connection, err := cluster.connectToCluster(command.Context(), manifest)
 			if err != nil {
 				return err
@@ -41,6 +45,7 @@ With --generator INDEX/COUNT, this process loads one of COUNT equal parts.`,
 			firstKey := partIndex * cluster.keyCount / partCount
 			load.Shape, load.ValueBytes = spec.GetKeyShape(), cluster.valueBytes
 			load.FirstKey, load.KeyCount = sample.KeyIndex(firstKey), (partIndex+1)*cluster.keyCount/partCount-firstKey
+			load.StreamCount = max(streamCount/partCount, 1)
 			if !cluster.overwritesRows {
 				if err := connection.CheckRowsOfLoad(command.Context(), load); err != nil {
 					return explainForeignRow(err)
@@ -58,6 +63,8 @@ With --generator INDEX/COUNT, this process loads one of COUNT equal parts.`,
 	cluster.registerFlags(command)
 	command.Flags().Lookup("keys").Usage = "`number` of keys, over all generators"
 	command.Flags().IntVar(&load.Concurrency, "concurrency", sample.DefaultLoadConcurrency, "`number` of batches in flight")
+	command.Flags().IntVar(&streamCount, "streams", sample.DefaultLoadStreamCount,
+		"`number` of ascending series of keys over all generators, each of which has at least one; with hundreds, nodes write each row once more")
 	return command
 }
 
