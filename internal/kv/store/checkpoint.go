@@ -37,7 +37,8 @@ type checkpointer struct {
 
 // startCheckpoint starts a new segment, and copies into it the entries that are not yet applied, the streams' timestamps and the exclusions.
 func (cp *checkpointer) startCheckpoint() {
-	isDue := cp.log.SizeBytes >= cp.config.CheckpointBytes || cp.storage.versions.NeedsFlush() || cp.isFlushRequested || len(cp.adoptions) > 0
+	maxLogBytes := cp.config.CheckpointBytes + cp.storage.versions.GetLoadExtensionBytes()
+	isDue := cp.log.SizeBytes >= maxLogBytes || cp.storage.versions.NeedsFlush() || cp.isFlushRequested || len(cp.adoptions) > 0
 	isDue = isDue || len(cp.onNextFlush) > 0 || cp.log.hasUnsavedSize && cp.now.Sub(cp.startedAt) >= sizeCheckpointInterval
 	if cp.isRunning || !isDue || !cp.health.isVerified() {
 		return

@@ -42,6 +42,8 @@ type Config struct {
 	// A checkpoint starts when the log has grown by CheckpointBytes, or the write buffer holds BufferBytes.
 	// Two write buffers exist while it runs.
 	CheckpointBytes, BufferBytes int64
+	// LoadExtensionBytes is added to both during a fast bulk load.
+	LoadExtensionBytes int64
 	// MaxSortedRunCount is that of history.Config.
 	MaxSortedRunCount int
 	// MergeStepBytes is the input of one step of a merge.

@@ -61,9 +61,10 @@ func Bootstrap(storage engine.Engine, nodeID meta.NodeID, ranges []meta.RangeInf
 func (st *storage) openStorage(findRange func(key []byte) (meta.RangeInfo, bool)) (err error) {
 	st.versions, err = history.Open(st.deps.Engine, history.Config{
 		BufferBytes: st.config.BufferBytes, MaxSortedRunCount: st.config.MaxSortedRunCount, Observer: st.deps.StorageObserver,
-		CanFlushToBase:  func() bool { return st.config.FlushesToBase && st.deps.Versions.IsActive(clusterversion.FlushToBase) },
-		MustWriteTables: func() bool { return !st.deps.Versions.IsActive(clusterversion.BlockFiles) },
-		MinBaseTTL:      2 * st.config.Retention,
+		LoadExtensionBytes: st.config.LoadExtensionBytes,
+		CanFlushToBase:     func() bool { return st.config.FlushesToBase && st.deps.Versions.IsActive(clusterversion.FlushToBase) },
+		MustWriteTables:    func() bool { return !st.deps.Versions.IsActive(clusterversion.BlockFiles) },
+		MinBaseTTL:         2 * st.config.Retention,
 		FindRangeEnd: func(key []byte) []byte {
 			if info, isLocal := findRange(key); isLocal {
 				return info.Descriptor.Span.End

@@ -122,6 +122,13 @@ func (p Plan) FitToDisk(diskBytes uint64) Plan {
 	return p
 }
 
+// GetLoadExtensionBytes returns what each write buffer may grow by during a fast bulk load (journal/bulk-loads.md).
+// That memory comes out of the read cache's loan, and leaves a quarter of it.
+func (p Plan) GetLoadExtensionBytes() int64 {
+	const maxFactor = 2
+	return min(maxFactor*p.BufferBytes, maxBufferBytes-p.BufferBytes, p.maxLoanBytes*3/8)
+}
+
 func (p Plan) newCacheLoan(cache ResizableCache) cacheLoan {
 	return cacheLoan{cache: cache, ownBytes: p.CacheBytes - p.maxLoanBytes, maxBytes: p.maxLoanBytes}
 }

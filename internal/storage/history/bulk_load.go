@@ -1,6 +1,8 @@
 package history
 
 import (
+	"time"
+
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
@@ -77,4 +79,45 @@ func measureBulkLoad(sortedRuns []*sortedRun, threshold hlc.Timestamp) (sizeByte
 		return 0
 	}
 	return sizeBytes
+}
+
+// The rows of a load arrive out of order by the difference between the round trips of their leaseholders. Those that miss
+// the flush of their neighbours form no series, and each stream gets a table per flush. So a fast load gets a larger write buffer.
+const (
+	// A load is fast if it would fill the usual write buffer in maxFastFillDuration.
+	maxFastFillDuration = 4 * time.Second
+	// The extension needs loadSpaceFactor times its size of free space, because the log grows with it.
+	loadSpaceFactor = 16
+)
+
+// loadState describes the last flushes.
+type loadState struct {
+	// newestFlushed is the highest timestamp that they have written.
+	newestFlushed hlc.Timestamp
+	isFast        bool
+}
+
+// GetLoadExtensionBytes returns Config.LoadExtensionBytes during a fast bulk load, and otherwise zero.
+func (s *Store) GetLoadExtensionBytes() int64 {
+	if !s.load.isFast || s.flushBytes < s.config.BufferBytes {
+		return 0
+	}
+	return s.config.LoadExtensionBytes
+}
+
+func (s *Store) getBufferLimit() int64 { return s.flushBytes + s.GetLoadExtensionBytes() }
+
+// updateLoadState lets a small flush, such as that for a snapshot, continue a load but start none.
+func (f *Flush) updateLoadState() {
+	s, versions, wasFast := f.store, f.sealed.versions, f.store.load.isFast
+	hasNewKeys := wasFast
+	if f.isLarge {
+		hasNewKeys = f.output.isBulkLoad || f.base.sizeBytes > f.output.sizeBytes
+	}
+	duration := versions.newest.Sub(max(min(versions.oldest, versions.newest), s.load.newestFlushed))
+	isFast := float64(versions.sizeBytes)/float64(s.config.BufferBytes) > max(duration, 0).Seconds()/maxFastFillDuration.Seconds()
+	s.load = loadState{newestFlushed: max(s.load.newestFlushed, versions.newest), isFast: isFast && hasNewKeys && f.hasLoadSpace}
+	if s.load.isFast != wasFast {
+		s.LimitBuffers(s.flushBytes)
+	}
 }

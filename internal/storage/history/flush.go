@@ -20,6 +20,8 @@ type Flush struct {
 	base    baseFlush
 	// isLarge is true from half of a write buffer on. The log is larger than the buffer, and so usually causes the flush.
 	isLarge bool
+	// hasLoadSpace is true if the disk has space for an extended write buffer.
+	hasLoadSpace bool
 }
 
 // Seal commits the pending changes, and directs later ones to a new write buffer.
@@ -87,6 +89,7 @@ func (f *Flush) Write() (err error) {
 	}
 	older.layers = olderLayers
 	output.isBulkLoad = f.isBulkLoad(older, &output.samples.values)
+	f.hasLoadSpace = f.store.storage.GetFreeBytes()/loadSpaceFactor >= f.store.config.LoadExtensionBytes
 	output.isSparse = output.isBulkLoad && output.usesFiles && output.isSparseAbove(layers.sortedRuns)
 	summaries := ingestion.NewTableWriter()
 	if f.written, err = output.finishSortedRun(summaries, f.id.makeRank()); err != nil || older.err != nil {
@@ -162,5 +165,6 @@ func (f *Flush) Publish() {
 	}
 	s.publishLayers([]*bufferPair{s.active}, sortedRuns)
 	s.baseBlocks.Store(&baseBlocks{layers: s.layers.Load(), blocks: f.base.blockWriter.blocks})
+	f.updateLoadState()
 	releaseBuffers([]*bufferPair{f.sealed})
 }

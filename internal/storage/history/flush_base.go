@@ -37,6 +37,8 @@ type baseFlush struct {
 	tables      [][]position
 	bounds      seriesBounds
 	blockWriter timestampBlockWriter
+	// sizeBytes is that of the versions in tables.
+	sizeBytes int64
 }
 
 func (f *Flush) planBaseFlush() {
@@ -121,13 +123,14 @@ func (f *Flush) addSeries(versions *bufferLayer, series, remaining []position) [
 		if v := r.getVersion(); count > 1 || v.IsAbsentAt(b.sweepLimit) || v.ExpiresAt != 0 && b.index.isFull(&f.store.config) {
 			remaining = append(remaining, series[:count]...)
 		} else {
-			if len(taken) > 0 && b.endsTable(sizeBytes, taken[len(taken)-1], series[0]) {
+			if len(taken) > 0 && b.endsTable(versions, sizeBytes, taken[len(taken)-1], series[0]) {
 				b.tables, taken, sizeBytes = append(b.tables, taken), taken[len(taken):], 0
 			}
 			if taken = append(taken, series[0]); v.ExpiresAt != 0 {
 				b.index.addChange(indexChange{engineKey: encodeIndexKey(v.ExpiresAt, r.getKey())})
 			}
 			sizeBytes += GetVersionSize(r.getKey(), v.Value)
+			b.sizeBytes += GetVersionSize(r.getKey(), v.Value)
 			b.blockWriter.addVersion(r.getKey(), v.Timestamp, true)
 			bound.Timestamp, b.lastExpiry = max(bound.Timestamp, v.Timestamp), max(b.lastExpiry, v.ExpiresAt)
 		}
@@ -140,10 +143,10 @@ func (f *Flush) addSeries(versions *bufferLayer, series, remaining []position) [
 	return remaining
 }
 
-// endsTable is also true if next arrived long before last. Two loads then meet, and the first is about to add keys between them.
+// endsTable is also true if next arrived half of the buffer before last. Two loads then meet, and the first is about to add keys between them.
 // Those tables would overlap this one, and cause a compaction.
-func (b *baseFlush) endsTable(sizeBytes int64, last, next position) bool {
-	const maxReorderedChunkCount = chunksPerBuffer / 16
+func (b *baseFlush) endsTable(versions *bufferLayer, sizeBytes int64, last, next position) bool {
+	maxReorderedChunkCount := versions.cut.end.getChunk() / 2
 	return sizeBytes >= engine.MaxTableBytes || sizeBytes >= b.minSeriesBytes/2 && last.getChunk()-next.getChunk() > maxReorderedChunkCount
 }
 

@@ -26,6 +26,8 @@ const (
 type Config struct {
 	// BufferBytes is the size from which the write buffer should be flushed.
 	BufferBytes int64
+	// LoadExtensionBytes is what a fast bulk load may add to that size.
+	LoadExtensionBytes int64
 	// MaxSortedRunCount is the number of sorted runs above which some are joined. It is at least 2.
 	MaxSortedRunCount int
 	// FindRangeEnd returns the end of the range that holds key, or nil. It affects only the cost of reads.
@@ -62,6 +64,7 @@ type Store struct {
 	versionPool, unversionedPool chunkPool
 	// flushBytes is Config.BufferBytes, unless LimitBuffers has lowered it.
 	flushBytes int64
+	load       loadState
 	// active is the first buffer of layers.
 	active *bufferPair
 	// lastChange numbers the changes of unversioned keys.
@@ -115,7 +118,7 @@ type bufferPair struct {
 
 func (s *Store) newBufferPair() *bufferPair {
 	pair := &bufferPair{
-		versions:    newBuffer(&s.versionPool, int(s.flushBytes/bytesPerBucket+1)),
+		versions:    newBuffer(&s.versionPool, int(s.getBufferLimit()/bytesPerBucket+1)),
 		unversioned: newBuffer(&s.unversionedPool, int(s.flushBytes/bytesPerUnversionedBucket+1)),
 	}
 	pair.referenceCount.Store(1)
@@ -434,13 +437,13 @@ func (s *Store) HasRangeTombstoneCapacity() bool {
 // LimitBuffers sets the size from which the write buffer should be flushed to bufferBytes, up to Config.BufferBytes.
 func (s *Store) LimitBuffers(bufferBytes int64) {
 	s.flushBytes = min(bufferBytes, s.config.BufferBytes)
-	maxFreeCount := int(chunksPerBuffer * (s.flushBytes + 1) / (s.config.BufferBytes + 1))
+	maxFreeCount := int(chunksPerBuffer * (s.getBufferLimit() + 1) / (s.config.BufferBytes + 1))
 	s.versionPool.limitFreeChunks(maxFreeCount)
 	s.unversionedPool.limitFreeChunks(maxFreeCount)
 }
 
 // NeedsFlush reports whether the write buffer has reached its limit.
-func (s *Store) NeedsFlush() bool { return s.active.getSizeBytes() >= s.flushBytes }
+func (s *Store) NeedsFlush() bool { return s.active.getSizeBytes() >= s.getBufferLimit() }
 
 // IsOverloaded reports whether flushes, merges or the engine's compactions are so far behind that writes should wait.
 // Merges that lack space do not count, because only the writes that delete rows can let them continue.
@@ -450,7 +453,7 @@ func (s *Store) IsOverloaded() bool {
 	return len(layers.buffers) > 1 && s.NeedsFlush() || areMergesBehind || s.storage.IsOverloaded()
 }
 
-// IsFull reports whether the write buffer has doubled during one flush. It should then get no more.
+// IsFull reports whether the write buffer has exceeded its limit by the usual size during one flush. It should then get no more.
 func (s *Store) IsFull() bool {
-	return s.active.getSizeBytes() >= 2*s.flushBytes && len(s.layers.Load().buffers) > 1
+	return s.active.getSizeBytes() >= s.getBufferLimit()+s.flushBytes && len(s.layers.Load().buffers) > 1
 }

@@ -48,3 +48,28 @@ func TestLoadRepeatsOnlyTheRowsThatWereRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestWorkersOfAFinishedStreamJoinASlowOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const streamCount, workerCount, batchesPerStream, slowDuration = 2, 8, 80, time.Second
+		const streamKeyCount = batchesPerStream * maxBatchRows
+		load := Load{Shape: Shipments, KeyCount: streamCount * streamKeyCount, ValueBytes: MinValueBytes, Concurrency: workerCount, StreamCount: streamCount}
+		var storedCount atomic.Int64
+		startedAt := time.Now()
+		err := load.Run(t.Context(), func(_ context.Context, rows []Row) ([]Row, error) {
+			if index, _ := Shipments.ParseKey(rows[0].Key); index < streamKeyCount {
+				// Each round of the workers takes the next batches of the stream.
+				expected := time.Duration(index/maxBatchRows/workerCount) * slowDuration
+				if actual := time.Since(startedAt); actual != expected {
+					t.Errorf("the batch at key %d starts after %v, expected %v", index, actual, expected)
+				}
+				time.Sleep(slowDuration)
+			}
+			storedCount.Add(int64(len(rows)))
+			return nil, nil
+		})
+		if err != nil || storedCount.Load() != int64(load.KeyCount) {
+			t.Errorf("stored %d rows with error %v, expected %d", storedCount.Load(), err, load.KeyCount)
+		}
+	})
+}
