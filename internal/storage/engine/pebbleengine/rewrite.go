@@ -177,38 +177,6 @@ func listOverlaps(tables []tableSpan) iter.Seq2[int, int] {
 	}
 }
 
-// findDeletedSpan assumes that a table's deletions are spread evenly over its span. It returns the zero span if none has enough.
-func (e *Engine) findDeletedSpan(tables []tableSpan, getDeletedBytes func(tableSpan) uint64) (span pebble.KeyRange, hasDeletions bool, err error) {
-	tables = slices.DeleteFunc(slices.Clone(tables), func(t tableSpan) bool { return getDeletedBytes(t) == 0 })
-	spanSizes := make([]float64, len(tables))
-	for index, table := range tables {
-		sizeBytes, err := e.db.EstimateDiskUsage(table.Start, table.End)
-		if err != nil {
-			return span, false, err
-		}
-		spanSizes[index] = float64(sizeBytes + 1)
-	}
-	deletedSizes := make([]float64, len(tables))
-	for index, otherIndex := range listOverlaps(tables) {
-		deletedSizes[index] += float64(getDeletedBytes(tables[otherIndex])) * min(spanSizes[index]/spanSizes[otherIndex], 1)
-	}
-	urgentBytes := float64(e.GetFreeBytes() / urgentFreeDivisor)
-	var totalBytes, highestBytes uint64
-	for index, table := range tables {
-		deletedBytes := deletedSizes[index]
-		hasDeletions = hasDeletions || deletedBytes >= minDeletedBytes
-		if share := deletedBytes / spanSizes[index]; share >= minDeletedShare || share >= minUrgentDeletedShare && deletedBytes >= urgentBytes {
-			if totalBytes += getDeletedBytes(table); getDeletedBytes(table) > highestBytes {
-				span, highestBytes = table.KeyRange, getDeletedBytes(table)
-			}
-		}
-	}
-	if totalBytes < minDeletedBytes {
-		span = pebble.KeyRange{}
-	}
-	return span, hasDeletions, nil
-}
-
 // findOversizedIndex finds the output of a compaction whose long keys differ only at their end, or returns the zero span.
 func (e *Engine) findOversizedIndex(tables []tableSpan) pebble.KeyRange {
 	for _, table := range tables {

@@ -76,7 +76,7 @@ var historyMutations = []Mutation{
 	newMutation("Engine: each writer of tables has a share of its own", inPackage("storage/engine/pebbleengine", "TestWritersOfTablesShareTheTimeByPriority"),
 		newEdit("storage/engine/pebbleengine/pacing.go", "a.paidAt = now.Add(pause)", "")),
 	newMutation("Engine: deletions wait for a compaction", inPackage("storage/engine/pebbleengine", "TestDeletionsFreeSpaceWithoutFurtherWrites"),
-		newEdit("storage/engine/pebbleengine/rewrite.go", "totalBytes < minDeletedBytes", "true")),
+		newEdit("storage/engine/pebbleengine/deleted_spans.go", "totalBytes < minDeletedBytes", "true")),
 	newMutation("Engine: the index keeps long keys whole", inPackage("storage/engine/pebbleengine", "TestLongKeysKeepTheIndexSmall"),
 		newEdit("storage/engine/pebbleengine/comparer.go", "pebble.DefaultComparer.Separator", "func(buffer, key, _ []byte) []byte { return append(buffer, key...) }")),
 	newMutation("Engine: a compaction's small blocks of long keys stay", inPackage("storage/engine/pebbleengine", "TestLongKeysKeepTheIndexSmall"),
