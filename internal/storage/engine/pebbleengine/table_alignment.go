@@ -7,9 +7,9 @@ import "bytes"
 // doubles the rewrites. journal/write-amplification.md has the measurements.
 
 const (
-	// maxCoveredTableCount bounds the tables of the last level that one table of a merge covers,
-	// and so the scratch space of its compaction.
-	maxCoveredTableCount = 48
+	// One table of a merge covers a coveredShareDivisor-th of the tables of the last level, within these bounds.
+	// That limits the scratch space of its compaction.
+	coveredShareDivisor, minCoveredTableCount, maxCoveredTableCount = 64, 8, 48
 	// A table that follows the bounds of an older one may exceed the limits by alignedSlackFactor, so that it needs no further cut.
 	alignedSlackFactor = 2
 )
@@ -29,7 +29,7 @@ func (s *visibleState) findTableLimit(firstKey []byte) (limit []byte, isAligned 
 	if len(s.levels) == s.sublevelCount {
 		return limit, isAligned
 	}
-	coveredCount := maxCoveredTableCount
+	coveredCount := min(max(len(s.levels[len(s.levels)-1].tables)/coveredShareDivisor, minCoveredTableCount), maxCoveredTableCount)
 	if isAligned {
 		coveredCount *= alignedSlackFactor
 	}

@@ -26,6 +26,8 @@ const (
 	// A compaction that the engine requests reads at most maxCompactedTableCount tables of one level,
 	// and needs space for at least minScratchTableCount.
 	maxCompactedTableCount, minScratchTableCount = 256, 32
+	// One that only frees space takes at most a scratchShareDivisor-th of the last level's size, or those minScratchTableCount tables.
+	scratchShareDivisor = 16
 	// maxShrinkDuration is the time after which the rewrites, which may free more space, get a turn.
 	maxShrinkDuration = 5 * time.Second
 )
@@ -46,10 +48,10 @@ func (e *Engine) moveNextSpan() (isFound bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	if span := findFormerLevelSpan(levels); span.Start != nil && e.canCompact(levels[0], span) {
+	if span := findFormerLevelSpan(levels); span.Start != nil && e.canCompact(levels[0], span, maxCompactedTableCount) {
 		return true, e.compactSpan(span)
 	}
-	if span := e.findChainedSpan(levels[0]); span.Start != nil && e.canCompact(levels[0], span) {
+	if span := e.findChainedSpan(levels[0]); span.Start != nil && e.canCompact(levels[0], span, maxCompactedTableCount) {
 		return true, e.compactSpan(span)
 	}
 	tables := selectRewritableTables(levels)
@@ -59,7 +61,9 @@ func (e *Engine) moveNextSpan() (isFound bool, _ error) {
 	upper := slices.DeleteFunc(slices.Clone(tables), func(t tableSpan) bool { return t.level == lastLevel })
 	nextIndex := slices.IndexFunc(upper, func(t tableSpan) bool { return bytes.Compare(t.Start, e.nextMovedKey) >= 0 })
 	span := extendToCoveredTables(upper[max(nextIndex, 0)].KeyRange, tables)
-	if e.nextMovedKey = span.End; e.canCompact(levels[0], span) {
+	_, lastBytes := sumLevelSizes(tables)
+	maxTableCount := min(max(lastBytes/scratchShareDivisor/int64(e.maxTableBytes), minScratchTableCount), maxCompactedTableCount)
+	if e.nextMovedKey = span.End; e.canCompact(levels[0], span, maxTableCount) {
 		return true, e.compactSpan(span)
 	}
 	// A rewrite needs the space of one slice only.
@@ -115,8 +119,7 @@ func makeKeySpan(key []byte) pebble.KeyRange {
 	return pebble.KeyRange{Start: key, End: slices.Concat(key, []byte{0})}
 }
 
-func (e *Engine) areUpperLevelsTooLarge(tables []tableSpan) bool {
-	var upperBytes, lastBytes int64
+func sumLevelSizes(tables []tableSpan) (upperBytes, lastBytes int64) {
 	for _, table := range tables {
 		if table.level == lastLevel {
 			lastBytes += int64(table.info.Size)
@@ -124,13 +127,18 @@ func (e *Engine) areUpperLevelsTooLarge(tables []tableSpan) bool {
 			upperBytes += int64(table.info.Size)
 		}
 	}
+	return upperBytes, lastBytes
+}
+
+func (e *Engine) areUpperLevelsTooLarge(tables []tableSpan) bool {
+	upperBytes, lastBytes := sumLevelSizes(tables)
 	maxBytes := min(lastBytes*maxUpperPercent/100, e.GetFreeBytes()/freeShareDivisor+upperBytes/freeShareDivisor)
 	return upperBytes > max(maxBytes, lastBytes/minUpperShareDivisor, int64(minUpperTableCount*e.maxTableBytes))
 }
 
-// canCompact reports whether the compaction of span is small, and fits into the free space.
+// canCompact reports whether the compaction of span has at most the size of maxTableCount tables, and fits into the free space.
 // It takes each table of level 0 that overlaps span or another such table.
-func (e *Engine) canCompact(levelZero []pebble.SSTableInfo, span pebble.KeyRange) bool {
+func (e *Engine) canCompact(levelZero []pebble.SSTableInfo, span pebble.KeyRange, maxTableCount int64) bool {
 	bounds := make([]pebble.KeyRange, 0, len(levelZero)+1)
 	for index := range levelZero {
 		bounds = append(bounds, getTableBounds(&levelZero[index]))
@@ -147,7 +155,7 @@ func (e *Engine) canCompact(levelZero []pebble.SSTableInfo, span pebble.KeyRange
 	}
 	sizeBytes, err := e.db.EstimateDiskUsage(connected.Start, connected.End)
 	tableCount := int64(sizeBytes) / int64(e.maxTableBytes)
-	return err == nil && tableCount <= maxCompactedTableCount &&
+	return err == nil && tableCount <= maxTableCount &&
 		e.GetFreeBytes()/2 >= max(tableCount, minScratchTableCount)*int64(e.maxTableBytes)
 }
 
