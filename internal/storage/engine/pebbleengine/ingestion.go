@@ -57,7 +57,7 @@ func (e *Engine) NewOptionalIngestion() engine.Ingestion {
 }
 
 func (i *ingestion) SetDeferrable(isUrgent func() bool) {
-	i.getPriority = func() priority { return selectPriority(isUrgent()) }
+	i.getPriority = func() priority { return selectPriority(isUrgent() || i.engine.hasPinnedTables.Load()) }
 }
 
 func (i *ingestion) SetPurpose(purpose engine.Purpose) { i.purpose = purpose }

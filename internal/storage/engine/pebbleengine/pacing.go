@@ -29,6 +29,7 @@ const (
 	// urgentSublevelCount ends the pauses of compactions, well before the backlog is an overload.
 	urgentSublevelCount = 28
 	// So do urgentPinnedBytes of removed tables. A compaction keeps all tables that existed at its start.
+	// A slice of a merge does too, so its pauses end as well. Otherwise the urgent compactions would take all its time.
 	urgentPinnedBytes = 16 * engine.MaxTableBytes
 )
 
@@ -189,8 +190,11 @@ func (t *pacedTable) Close() error {
 func (e *Engine) getCompactionPriority() priority { return selectPriority(e.isCompactionUrgent.Load()) }
 
 func isCompactionUrgent(metrics *pebble.Metrics) bool {
-	isPinning := metrics.Compact.NumInProgress > 0 && metrics.Table.ZombieSize >= urgentPinnedBytes
-	return isPinning || metrics.Levels[0].Sublevels >= urgentSublevelCount
+	return arePinnedTablesGrowing(metrics) || metrics.Levels[0].Sublevels >= urgentSublevelCount
+}
+
+func arePinnedTablesGrowing(metrics *pebble.Metrics) bool {
+	return metrics.Compact.NumInProgress > 0 && metrics.Table.ZombieSize >= urgentPinnedBytes
 }
 
 // pacingFS paces the tables that Pebble's compactions write, and makes Pebble's work on tables a long task.

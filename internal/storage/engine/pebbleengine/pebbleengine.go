@@ -64,8 +64,8 @@ type Engine struct {
 	// lacksCompactionSpace is true if the last compaction has failed for lack of space.
 	lacksCompactionSpace atomic.Bool
 
-	isOverloaded, isCompactionUrgent atomic.Bool
-	pacer                            pacer
+	isOverloaded, isCompactionUrgent, hasPinnedTables atomic.Bool
+	pacer                                             pacer
 
 	checkRequests, compactionEnds chan struct{}
 	closing                       chan struct{}
@@ -196,6 +196,7 @@ func (e *Engine) monitorLoad() {
 		metrics := e.db.Metrics()
 		e.isOverloaded.Store(e.isBehind(metrics))
 		e.isCompactionUrgent.Store(isCompactionUrgent(metrics))
+		e.hasPinnedTables.Store(arePinnedTablesGrowing(metrics))
 	}
 }
 

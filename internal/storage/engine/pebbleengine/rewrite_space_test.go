@@ -63,10 +63,10 @@ func (f *spaceFixture) finishRewrites() {
 	testkit.WaitUntil(f.t, testTimeout, "the rewrites end", func() bool {
 		delay, err := f.rewriteNextSpan()
 		testkit.RequireNoError(f.t, err)
+		// This replaces followCompactions, and releases the inputs of compactions.
+		testkit.RequireNoError(f.t, f.applyChange(func() error { return nil }))
 		return delay < 0 || delay == maxRewriteDelay
 	})
-	// This replaces followCompactions, and releases the inputs of compactions.
-	testkit.RequireNoError(f.t, f.applyChange(func() error { return nil }))
 }
 
 // checkSpace compares the rows with the model, and waits until the table files take at most maxBytes.

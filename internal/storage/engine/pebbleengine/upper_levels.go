@@ -43,6 +43,7 @@ func (e *Engine) shrinkUpperLevels() (hasMoved bool, _ error) {
 }
 
 // moveNextSpan takes the spans in key order, so that each has collected as many new rows as possible when it is rewritten.
+// isFound is also true if it has only waited for readers.
 func (e *Engine) moveNextSpan() (isFound bool, _ error) {
 	levels, err := e.db.SSTables()
 	if err != nil {
@@ -63,6 +64,10 @@ func (e *Engine) moveNextSpan() (isFound bool, _ error) {
 	span := extendToCoveredTables(upper[max(nextIndex, 0)].KeyRange, tables)
 	_, lastBytes := sumLevelSizes(tables)
 	maxTableCount := min(max(lastBytes/scratchShareDivisor/int64(e.maxTableBytes), minScratchTableCount), maxCompactedTableCount)
+	// While a merge or a scan keeps the replaced tables, each further compaction would only add to the space.
+	if e.db.Metrics().Table.ZombieSize >= uint64(maxTableCount)*uint64(e.maxTableBytes) {
+		return e.pacer.sleepFor(max(rewriteDelay, e.getListingPause())), nil
+	}
 	if e.nextMovedKey = span.End; e.canCompact(levels[0], span, maxTableCount) {
 		return true, e.compactSpan(span)
 	}

@@ -91,6 +91,32 @@ func TestUpperLevelsTakeABoundedShareOfTheData(t *testing.T) {
 	}
 }
 
+func TestUpperLevelsShrinkOnlyWhileFewRemovedTablesAreKept(t *testing.T) {
+	testkit.SkipInQuickRun(t)
+	const dataBytes = levelRowCount * (levelValueBytes + 30)
+	f := newSpaceFixtureOf(t, openWithSmallTables(t, freeSpaceFS{vfs.NewMem(), 1 << 30}))
+	f.mergeRows(0, 1)
+	for start := range 6 {
+		f.mergeRows(start%2, 2)
+	}
+	reader, err := f.NewIterator(nil, []byte{engine.PrefixHistory})
+	testkit.RequireNoError(t, err)
+	sumWrittenBytes := func() uint64 {
+		return f.GetWrittenBytes(engine.PurposeCompaction) + f.GetWrittenBytes(engine.PurposeRewrite)
+	}
+	for hasWaited := false; !hasWaited; {
+		previousBytes := sumWrittenBytes()
+		isFound, err := f.moveNextSpan()
+		if testkit.RequireNoError(t, err); !isFound {
+			t.Fatal("the upper levels have reached their bound beside the reader, expected a wait")
+		}
+		hasWaited = sumWrittenBytes() == previousBytes && f.db.Metrics().Table.ZombieSize >= minScratchTableCount*minTableBytes
+	}
+	testkit.RequireNoError(t, reader.Close())
+	testkit.RequireNoError(t, f.applyChange(func() error { return nil }))
+	f.checkSpace(dataBytes * (100 + maxUpperPercent) / 100)
+}
+
 func TestTablesBetweenTheKeysOfAnotherGoToTheLastLevel(t *testing.T) {
 	const seriesCount, seriesLength = 5, 100
 	f := newSpaceFixtureOf(t, openWithSmallTables(t, vfs.NewMem()))
