@@ -62,7 +62,7 @@ Each checkpoint of 100 MB holds about a thousand pieces of 100 KB, which are far
 | Option | Verdict |
 |---|---|
 | A table in the base for each piece | Not built. It would reach 2.2, but leave 50,000 small tables per node, each with its own sync, index and descriptors, which every later miss pays for |
-| Fewer streams in `bench load` | No. It would change the benchmark, and help no user |
+| Fewer streams in `bench load` | No. It would change the benchmark, and help no user. [Reversed below](#few-streams-and-a-larger-write-buffer) |
 | Leave the load in its sorted runs for good | Newer rows would reach the base below them |
 | **One merge after the load, and no join or compaction** | Chosen. Its floor is the log, the checkpoint and the merge: about 3.2. **The target of 2.5 holds only until that merge** |
 
@@ -86,3 +86,41 @@ With 128 streams, most pieces are series. Two other costs showed there, in one r
 | Pebble splits a table to ingest another between two of its keys. 40% of the series had gone to level 0 | 0 | 2.89 |
 
 The full-size load has not been repeated. Loads of random keys gain only the postponed expiry, and a load beyond 256 checkpoints is joined or merged in parts.
+
+## Few streams, and a larger write buffer
+
+At full size, the load's one merge took 37 s of CPU time per node, inside the first three minutes of the main job: 17% of a node's profile. Until its end, each miss also passed 120 sorted runs.
+Of that merge, 25% were reads, 22% writes and syncs, 8% copies, 6% the checksums of its inputs, and 6% compression and the checksums of its output. Tuning could not remove half, so the merge had to go.
+
+| Option | Verdict |
+|---|---|
+| Keep the load's block files as a layer below the base | Not built. The base would need deletions of its own that outlive its compactions, and every miss would keep its 120 filters |
+| One virtual table per piece | Not built. It is 90,000 tables per node, and each change of the engine lists all |
+| Fewer streams | Alone it gains little, see below |
+| **Fewer streams, and three times the write buffer during a fast load** | Chosen. The read cache returns that memory from its loan |
+
+**This changes the benchmark.** Each worker of `bench load` had its own part of the keys, which made 7,680 streams at full size, and 770 per node. Now the workers of a loader share one or a few streams, as concurrent imports do.
+`--streams 7680` restores the former shape, which still costs about 3.2 bytes per byte.
+
+Three nodes of 3 GiB in tmpfs, with simulated round trips, took 2 to 2.4 GB each from 30 loaders with 26 batches in flight. That is the number of streams and the window that one node sees at full size.
+Then followed 25 s of checked reads and light writes, at a retention of 10 s. Each row is one run.
+
+| Build | Share of the rows in sorted runs | Bytes per byte, after the merge | Tables per GB |
+|---|---|---|---|
+| 256 streams, on six nodes of 1 GiB | 91% | 2.13 before it | |
+| 30 streams | 32% | 2.58 | 580 |
+| The larger write buffer | 9% | 2.22 | 720 |
+| A table ends only where the next key arrived half of the buffer earlier, instead of a sixteenth | 11% | **2.23** | **160** |
+
+I had expected the second row to be enough. But the rows of one stream arrive out of order by the difference between round trips and by refusals, and a checkpoint covered only 0.7 s.
+With eight streams on nodes of 1 GiB, 35% went to sorted runs, their merge overfilled the upper levels, and the total was 3.03. The 6,000 tables of a full-size node would also have exceeded its descriptors, and so have ended most asynchronous reads.
+The nodes peaked at 2.7 GiB. Nodes of 1 GiB have almost no loan, and so gain little.
+
+## Why the load is slow
+
+The nodes slept for 28% of the time, and held a tenth of the rows that the loaders had in flight. My first guesses were the client's window and the loader; but one loader reaches 170 MB/s with the same simulated round trips.
+The metrics of two runs, on 30 and on 9 machines, show that a few leaseholders refused writes throughout, at a latency of 0.38 s, with an idle store and no lack of credit. All others answered in 0.08 s, at the same rate.
+Every worker meets each leaseholder in turn, so the workers collect at the slowest, which led 35,000 and 26,000 rows a second.
+
+All but one of those nodes were at an end of the link of 146 ms. Under overload, a leaseholder's window waits for its slowest follower, and one TCP connection carries about 3 MB per round trip with Linux's default buffers, or 20 MB/s.
+That is the likely limit. I could not confirm it, because simulated round trips bypass TCP's windows, and the kernel had no `netem`. Larger socket buffers would test it; the remedy in the product is several connections per peer for log entries.
