@@ -3,7 +3,7 @@ WORKDIR /source
 COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
-RUN CGO_ENABLED=0 go build -trimpath -o /output/tidemark ./cmd/tidemark && mkdir /output/data
+RUN CGO_ENABLED=0 go build -trimpath -pgo=cmd/tidemark/release.pgo -o /output/tidemark ./cmd/tidemark && mkdir /output/data
 
 # This base image has the CA certificates that a backup to S3 needs.
 FROM gcr.io/distroless/static-debian12:nonroot

@@ -20,6 +20,8 @@ platforms=("${@:3}")
 staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT
 cd "$root"
+# A later -pgo=off in GOFLAGS shortens the build.
+export GOFLAGS="-pgo=cmd/tidemark/release.pgo ${GOFLAGS:-}"
 for platform in "${platforms[@]}"; do
   name=tidemark-$version-${platform/\//-}
   content=$staging_directory/$name

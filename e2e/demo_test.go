@@ -159,7 +159,8 @@ func TestInstalledBinariesRunTheDemo(t *testing.T) {
 	t.Parallel()
 	root, directory := clustertest.GetModuleRoot(t), t.TempDir()
 	newProgram(t, "go").withDirectory(root).withVariables("GOBIN="+directory).requireSuccess("install", "./cmd/tidemark")
-	archive := newProgram(t, filepath.Join(root, "deploy/build-release.sh")).requireSuccess("v1.2.3", directory, runtime.GOOS+"/"+runtime.GOARCH)
+	archive := newProgram(t, filepath.Join(root, "deploy/build-release.sh")).withVariables("GOFLAGS=-pgo=off "+os.Getenv("GOFLAGS")).
+		requireSuccess("v1.2.3", directory, runtime.GOOS+"/"+runtime.GOARCH)
 	newProgram(t, "tar").withDirectory(directory).requireSuccess("-xzf", strings.TrimSpace(archive))
 	released := newProgram(t, filepath.Join(strings.TrimSuffix(archive, ".tar.gz\n"), "tidemark"))
 	requireContains(t, released.requireSuccess("version"), "v1.2.3")

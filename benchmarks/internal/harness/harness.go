@@ -13,6 +13,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -87,13 +88,19 @@ func (e *Environment) buildTidemark(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("find the checkout of %s, or pass --tidemark: %w", modulePath, err)
 	}
-	return e.BuildProgram(ctx, "tidemark", strings.TrimSpace(string(root)), "./cmd/tidemark")
+	// The nodes are optimized like those of a release, unless GOFLAGS chooses another profile or none.
+	var buildFlags []string
+	if !strings.Contains(os.Getenv("GOFLAGS"), "-pgo=") {
+		buildFlags = []string{"-pgo=cmd/tidemark/release.pgo"}
+	}
+	return e.BuildProgram(ctx, "tidemark", strings.TrimSpace(string(root)), "./cmd/tidemark", buildFlags...)
 }
 
 // BuildProgram builds a main package in moduleDirectory, and returns the path of the binary.
-func (e *Environment) BuildProgram(ctx context.Context, name, moduleDirectory, packagePath string) (string, error) {
+func (e *Environment) BuildProgram(ctx context.Context, name, moduleDirectory, packagePath string, buildFlags ...string) (string, error) {
 	path := filepath.Join(e.Directory, name)
-	if output, err := exec.CommandContext(ctx, "go", "-C", moduleDirectory, "build", "-o", path, packagePath).CombinedOutput(); err != nil {
+	arguments := slices.Concat([]string{"-C", moduleDirectory, "build", "-o", path}, buildFlags, []string{packagePath})
+	if output, err := exec.CommandContext(ctx, "go", arguments...).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build %s: %w\n%s", packagePath, err, output)
 	}
 	return path, nil
