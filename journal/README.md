@@ -23,6 +23,7 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 - [Direct replication](direct-replication.md)
 - [Frames and cumulative acknowledgements](frames.md)
 - [Rounds of writes](write-rounds.md)
+- [The distance to twice Valkey](cached-roofline.md)
 - [Credit between peers](peer-credits.md)
 - [Failover of many ranges](mass-failover.md)
 - [Flow control](overload.md)
