@@ -16,6 +16,8 @@ type Operation struct {
 	IsLong bool
 	// HasResults is true if some node has already answered a read of the call. A refusal would waste that work.
 	HasResults bool
+	// IsNewRequest is true for the first step of a request to the node's own gateway, unless that continues a scan.
+	IsNewRequest bool
 	// Canceled is closed when the caller has stopped waiting. It is nil unless the caller is in the same process.
 	Canceled <-chan struct{}
 }

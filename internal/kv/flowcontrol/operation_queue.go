@@ -21,6 +21,8 @@ const (
 	// maxSharingCount operations share the workers, so that a long one does not stop all others. Twice as many
 	// may if the further ones are the only ones of their callers.
 	maxSharingCount = 2
+	// A caller in a streak is refused on arrival while others wait for over 1/streakWaitDivisor of its timeout.
+	streakWaitDivisor = 8
 )
 
 // readClass holds what differs between the classes of large reads.
@@ -55,6 +57,7 @@ type operationQueue struct {
 	admitted []*operation
 	// waitingCallers holds those with an operation that is not admitted, in the order of their turns.
 	waitingCallers fifo.Queue[*callerState]
+	streaks        callerStreaks
 	queuedCount    int
 	// meanDuration is a moving average of the time for which a read holds its worker.
 	meanDuration time.Duration
@@ -75,10 +78,10 @@ type operation struct {
 	caller *callerState
 	id     meta.OperationID
 	// refuseAt applies until the operation is admitted.
-	startedAt, refuseAt, deadline hlc.Instant
-	queued                        fifo.Queue[*Turn]
-	runningCount                  int
-	isAdmitted                    bool
+	startedAt, queuedAt, refuseAt, deadline hlc.Instant
+	queued                                  fifo.Queue[*Turn]
+	runningCount                            int
+	isAdmitted                              bool
 }
 
 func newOperationQueue(class readClass) operationQueue {
@@ -87,7 +90,7 @@ func newOperationQueue(class readClass) operationQueue {
 
 func (q *operationQueue) newOperation(request *TurnRequest, now hlc.Instant) *operation {
 	description := request.Operation
-	added := &operation{id: description.ID, startedAt: request.ReceivedAt.Add(-description.Age), refuseAt: hlc.Never, deadline: hlc.Never}
+	added := &operation{id: description.ID, startedAt: request.ReceivedAt.Add(-description.Age), queuedAt: now, refuseAt: hlc.Never, deadline: hlc.Never}
 	if description.Timeout > 0 {
 		added.deadline = request.ReceivedAt.Add(description.Timeout)
 		// An operation that a failover or another node has delayed still gets a short wait.
@@ -100,6 +103,11 @@ func (q *operationQueue) newOperation(request *TurnRequest, now hlc.Instant) *op
 func (q *operationQueue) addTurn(turn *Turn, request *TurnRequest, workerCount int, now hlc.Instant) *meta.Error {
 	caller := q.callers[request.Caller]
 	if caller == nil {
+		if request.Operation.IsNewRequest && q.streaks.recordArrival(request.Caller, now) {
+			if delay := q.measureHeadDelay(now); request.Operation.Timeout > 0 && delay > request.Operation.Timeout/streakWaitDivisor {
+				return q.refusal.WithRetryAfter(delay)
+			}
+		}
 		caller = &callerState{key: request.Caller, operations: map[meta.OperationID]*operation{}}
 		q.callers[request.Caller] = caller
 	}
@@ -127,6 +135,14 @@ func (q *operationQueue) addTurn(turn *Turn, request *TurnRequest, workerCount i
 	caller.queuedCount++
 	q.queuedCount++
 	return nil
+}
+
+// measureHeadDelay returns for how long the next operation to be admitted has waited.
+func (q *operationQueue) measureHeadDelay(now hlc.Instant) time.Duration {
+	if callers := q.waitingCallers.GetAll(); len(callers) > 0 && callers[0].waiting.GetLength() > 0 {
+		return now.Sub(callers[0].waiting.GetAll()[0].queuedAt)
+	}
+	return 0
 }
 
 // estimateDelay returns the time until the caller's queued reads have started, while all callers take turns.

@@ -178,7 +178,10 @@ func (t *Turn) ReleaseWorker() {
 
 // ReleaseBuffer follows the write of the reply.
 func (t *Turn) ReleaseBuffer() {
-	t.updateGroup(func(hlc.Instant) { t.queue.releaseBuffer(t.operation.caller) })
+	t.updateGroup(func(now hlc.Instant) {
+		t.queue.streaks.recordActivity(t.operation.caller.key, now)
+		t.queue.releaseBuffer(t.operation.caller)
+	})
 }
 
 func (t *Turn) updateGroup(update func(now hlc.Instant)) {

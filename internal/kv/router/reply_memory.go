@@ -50,7 +50,9 @@ func (m *multiRead) beginReply(kind budget.ReplyKind, rowCount int) (replyMemory
 	if rowCount > dataprotocol.MaxSmallReadRows {
 		var operation connection.Operation
 		m.describeOperation(&operation)
-		if err := m.client.gateway.Local.RunInTurn(caller, new(operation.DescribeAt(m.client.time.ReadMonotonic())), runtime.Gosched); err != nil {
+		description := operation.DescribeAt(m.client.time.ReadMonotonic())
+		description.IsNewRequest = !m.hasGeneration // Only a cursor has set it so far.
+		if err := m.client.gateway.Local.RunInTurn(caller, &description, runtime.Gosched); err != nil {
 			return replyMemory{}, err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"runtime"
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
+	"github.com/tidemark-db/tidemark/internal/base/bufferpool"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/processors"
 	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
@@ -51,7 +52,14 @@ func (r *responder) tryReadInTurn(request *dataprotocol.ReadRequest) (outcome re
 	if !request.IsLarge() || request.Mode == meta.ReadStrong {
 		return r.tryRead(0, request)
 	}
-	if requestErr := r.service.RunInTurn(r.memory, request.Operation, func() { outcome = r.tryRead(0, request) }); requestErr != nil {
+	read := func() {
+		// Growing to freeBytes by appends would leave as much garbage as the reply.
+		if r.buffer == nil {
+			r.buffer = bufferpool.TakeBuffer(bufferpool.RoundSize(r.freeBytes))
+		}
+		outcome = r.tryRead(0, request)
+	}
+	if requestErr := r.service.RunInTurn(r.memory, request.Operation, read); requestErr != nil {
 		return r.settleError(0, request, requestErr)
 	}
 	return outcome
