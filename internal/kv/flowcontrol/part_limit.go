@@ -16,8 +16,9 @@ const (
 	maxPartDelay = 300 * time.Millisecond
 	// After maxPartAge a part no longer counts, so that those which wait for an unavailable range stop no others.
 	maxPartAge = 2 * time.Second
-	// partRateSmoothing is the inverse weight of one interval, so a stall lowers the limit only a little.
-	partRateSmoothing = 4
+	// These are the inverse weights of one interval in the rate of decisions. A stall lowers it only a little.
+	// Few parts, as while callers wait for a failover, say almost nothing about the capacity that their backlog will need.
+	risingSmoothing, fallingSmoothing, idleSmoothing = 2, 4, 32
 )
 
 // partLimit computes the limit of ClassPart: what the node has decided within maxPartDelay, whichever node or coordinator is the bottleneck.
@@ -68,7 +69,14 @@ func (l *partLimit) updateLimit(class *classState, now hlc.Instant, roundTrip ti
 	for ; len(l.held) > 0 && (l.held[0].sizeBytes == 0 || now.Sub(l.held[0].heldAt) >= maxPartAge); l.held[0], l.held = nil, l.held[1:] {
 		l.held[0].removePart()
 	}
-	l.bytesPerSecond += (l.decidedBytes*1000/max(now.Sub(l.updatedAt).Milliseconds(), 1) - l.bytesPerSecond) / partRateSmoothing
+	switch change := l.decidedBytes*1000/max(now.Sub(l.updatedAt).Milliseconds(), 1) - l.bytesPerSecond; {
+	case change > 0:
+		l.bytesPerSecond += change / risingSmoothing
+	case 2*class.usedBytes.Load() > class.limitBytes.Load():
+		l.bytesPerSecond += change / fallingSmoothing
+	default:
+		l.bytesPerSecond += change / idleSmoothing
+	}
 	l.decidedBytes, l.updatedAt = 0, now
 	limitBytes := max(l.bytesPerSecond*(maxPartDelay+2*roundTrip).Milliseconds()/1000, minPartLimitBytes)
 	class.setLimits(limitBytes, limitBytes, l.bytesPerSecond)

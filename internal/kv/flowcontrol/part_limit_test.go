@@ -58,6 +58,25 @@ func TestPartLimitFollowsTheRateOfDecisions(t *testing.T) {
 	}
 }
 
+func TestPartLimitOutlastsAPauseOfItsCallers(t *testing.T) {
+	const capacity = 3000
+	var l saturatedLeaseholder
+	l.SetLimit(0)
+	for range 30 {
+		l.runInterval(capacity)
+	}
+	for _, part := range l.held {
+		part.Release()
+	}
+	for range 2 * time.Second / testInterval {
+		l.now = l.now.Add(testInterval)
+		l.UpdateLimits(l.now, 0, 50*time.Millisecond)
+	}
+	if admittedCount := l.runInterval(0); admittedCount < capacity {
+		t.Fatalf("%d parts are admitted after 2s without any, expected at least %d", admittedCount, capacity)
+	}
+}
+
 func TestLargePartsCountByTheirSize(t *testing.T) {
 	var c Controller
 	c.SetLimit(0)

@@ -84,8 +84,8 @@ type Ticket struct {
 	limiter *classLimiter
 	// refusalCount is that of limiter when the ticket was granted. sequence makes the order of the queue total.
 	refusalCount, sequence uint64
-	// isTrial is true for a ticket that has passed the limit because none was held. wasLimited is true if a limit applied to it.
-	isTrial, wasLimited bool
+	// isTrial is true for a ticket that has passed the limit because none was held.
+	isTrial bool
 }
 
 // Acquire takes a ticket, or refuses it. If it does neither, ticket.Waiter is called, possibly before Acquire returns.

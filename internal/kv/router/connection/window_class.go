@@ -25,7 +25,7 @@ const (
 	// After RetryAfter, a probe sends 1/probeDivisor of what was in flight when the node began to refuse.
 	probeDivisor = 4
 	// A refused commit wastes its other parts, so that limit does not double. commitGrowth is about that of a node's limit.
-	// After the refusal of a commit within the limit, that is near the node's, and all that it adds will be refused.
+	// If refusals outlast the burst that caused the first, the limit is near the node's, and all that it adds will be refused.
 	commitGrowth, refusedCommitGrowth = 1.0 / 4, 1.0 / 16
 	// sweepInterval bounds the time for which an abandoned or rerouted request stays in the queue.
 	sweepInterval = PingInterval
@@ -59,6 +59,8 @@ type classLimiter struct {
 	probeCostUntil hlc.Instant
 	// Until slowGrowthUntil, refusedCommitGrowth applies.
 	slowGrowthUntil hlc.Instant
+	// limitedAt is when isLimited last became true.
+	limitedAt hlc.Instant
 	// No trial is sent before trialAt.
 	trialAt hlc.Instant
 	queue   *btree.BTreeG[*Ticket]
@@ -91,7 +93,7 @@ func (l *classLimiter) extendFloodLocked(now hlc.Instant) {
 }
 
 func (l *classLimiter) grantTicket(ticket *Ticket) {
-	ticket.limiter, ticket.refusalCount, ticket.isTrial, ticket.wasLimited = l, l.refusalCount.Load(), false, l.isLimited.Load()
+	ticket.limiter, ticket.refusalCount, ticket.isTrial = l, l.refusalCount.Load(), false
 	l.inFlightCost.Add(int64(ticket.Cost))
 }
 
@@ -156,7 +158,7 @@ func (l *classLimiter) recordRefusalLocked(node *Node, ticket *Ticket, refusal *
 	if l.probeCost = max(l.probeCost, refusedCost/probeDivisor); ticket.Class.isCommit() {
 		l.probeCost = max(l.probeCost, float64(ticket.Cost))
 	}
-	if ticket.wasLimited {
+	if l.isLimited.Load() && now.Sub(l.limitedAt) >= minFloodDelay {
 		l.slowGrowthUntil = now.Add(floodDuration)
 	}
 	if ticket.isTrial {
@@ -176,9 +178,10 @@ func (l *classLimiter) lowerLimitLocked(node *Node, limit float64, refusal *meta
 	if l.queue == nil {
 		l.node, l.queue = node, btree.NewG(queueDegree, isGrantedBefore)
 	}
-	if !l.isLimited.Swap(true) || limit < l.limit {
-		l.limit = limit
+	if !l.isLimited.Swap(true) {
+		l.limit, l.limitedAt = limit, now
 	}
+	l.limit = min(l.limit, limit)
 	if l.isFlooded(now) {
 		l.extendFloodLocked(now)
 	}
