@@ -10,6 +10,8 @@ import (
 const (
 	// A caller is in a streak from its minStreakLength-th operation without a gap of maxStreakGap.
 	minStreakLength, maxStreakGap = 3, 50 * time.Millisecond
+	// A caller is occasional after minOccasionalGap without a read, which is longer than the usual pause after a refusal.
+	minOccasionalGap = 200 * time.Millisecond
 	// streakRetention exceeds the usual wait of an operation.
 	streakRetention = 5 * time.Second
 )
@@ -27,8 +29,8 @@ type streak struct {
 	activeAt hlc.Instant
 }
 
-// recordArrival takes the operation of a caller that has no other, and reports whether that caller is in a streak.
-func (s *callerStreaks) recordArrival(caller any, now hlc.Instant) bool {
+// recordArrival takes the operation of a caller that has no other, and classifies that caller.
+func (s *callerStreaks) recordArrival(caller any, now hlc.Instant) (isInStreak, isOccasional bool) {
 	if s.streaks == nil {
 		s.streaks = map[any]streak{}
 	}
@@ -36,12 +38,12 @@ func (s *callerStreaks) recordArrival(caller any, now hlc.Instant) bool {
 		s.prunedAt = now
 		maps.DeleteFunc(s.streaks, func(_ any, old streak) bool { return now.Sub(old.activeAt) >= streakRetention })
 	}
-	current := s.streaks[caller]
+	current, isKnown := s.streaks[caller]
 	if now.Sub(current.activeAt) > maxStreakGap {
 		current.length = 0
 	}
 	s.streaks[caller] = streak{length: current.length + 1, activeAt: now}
-	return current.length+1 >= minStreakLength
+	return current.length+1 >= minStreakLength, !isKnown || now.Sub(current.activeAt) >= minOccasionalGap
 }
 
 // recordActivity follows each read of a caller.

@@ -35,8 +35,9 @@ func TestSaturatedPoolIsRefusedAndAnOccasionalCallerIsNot(t *testing.T) {
 		t.Errorf("%d calls have finished and %d are refused, expected nearly %d and more than that", finishedCount, refusedCount, stepCount)
 	}
 	for index, call := range occasional {
-		if call.finishedCount != 1 {
-			t.Errorf("occasional call %d has not finished; its refusal is %v", index, call.refusal)
+		// The first arrives with the first calls of all connections.
+		if duration := call.endedAt.Sub(call.startedAt); call.finishedCount != 1 || index > 0 && duration > 10*readDuration {
+			t.Errorf("occasional call %d has ended after %v with the refusal %v, expected success within %v", index, duration, call.refusal, 10*readDuration)
 		}
 	}
 }

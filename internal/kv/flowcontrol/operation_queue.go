@@ -23,6 +23,7 @@ const (
 	maxSharingCount = 2
 	// A caller in a streak is refused on arrival while others wait for over 1/streakWaitDivisor of its timeout.
 	streakWaitDivisor = 8
+	maxOccasionalRun  = 15
 )
 
 // readClass holds what differs between the classes of large reads.
@@ -56,9 +57,11 @@ type operationQueue struct {
 	// admitted holds the operations that will be finished, oldest first.
 	admitted []*operation
 	// waitingCallers holds those with an operation that is not admitted, in the order of their turns.
-	waitingCallers fifo.Queue[*callerState]
-	streaks        callerStreaks
-	queuedCount    int
+	// occasionalCallers go first, maxOccasionalRun at a time, so they do not wait for a whole round of a flood.
+	waitingCallers, occasionalCallers fifo.Queue[*callerState]
+	occasionalRun                     int
+	streaks                           callerStreaks
+	queuedCount                       int
 	// meanDuration is a moving average of the time for which a read holds its worker.
 	meanDuration time.Duration
 	turnCount    int
@@ -70,7 +73,7 @@ type callerState struct {
 	operations map[meta.OperationID]*operation
 	// waiting holds those that are not admitted, in the order of their arrival. One that has been refused stays until it is first.
 	waiting                                 fifo.Queue[*operation]
-	isInWaitingCallers                      bool
+	isInWaitingCallers, isOccasional        bool
 	queuedCount, admittedCount, bufferCount int
 }
 
@@ -103,12 +106,16 @@ func (q *operationQueue) newOperation(request *TurnRequest, now hlc.Instant) *op
 func (q *operationQueue) addTurn(turn *Turn, request *TurnRequest, workerCount int, now hlc.Instant) *meta.Error {
 	caller := q.callers[request.Caller]
 	if caller == nil {
-		if request.Operation.IsNewRequest && q.streaks.recordArrival(request.Caller, now) {
-			if delay := q.measureHeadDelay(now); request.Operation.Timeout > 0 && delay > request.Operation.Timeout/streakWaitDivisor {
+		var isInStreak, isOccasional bool
+		if !request.Operation.HasResults {
+			isInStreak, isOccasional = q.streaks.recordArrival(request.Caller, now)
+		}
+		if timeout := request.Operation.Timeout; isInStreak && request.Operation.IsNewRequest && timeout > 0 {
+			if delay := q.measureHeadDelay(now); delay > timeout/streakWaitDivisor {
 				return q.refusal.WithRetryAfter(delay)
 			}
 		}
-		caller = &callerState{key: request.Caller, operations: map[meta.OperationID]*operation{}}
+		caller = &callerState{key: request.Caller, operations: map[meta.OperationID]*operation{}, isOccasional: isOccasional}
 		q.callers[request.Caller] = caller
 	}
 	current := caller.operations[request.Operation.ID]
@@ -159,10 +166,14 @@ func (q *operationQueue) getMaxBufferCount(workerCount int) int {
 }
 
 func (q *operationQueue) queueCaller(caller *callerState) {
-	if !caller.isInWaitingCallers {
-		caller.isInWaitingCallers = true
+	switch {
+	case caller.isInWaitingCallers:
+	case caller.isOccasional:
+		q.occasionalCallers.Append(caller)
+	default:
 		q.waitingCallers.Append(caller)
 	}
+	caller.isInWaitingCallers, caller.isOccasional = true, false
 }
 
 func (q *operationQueue) admitOperation(admitted *operation) {
@@ -205,8 +216,20 @@ func (q *operationQueue) takeTurn(workerCount int, now hlc.Instant) *Turn {
 
 // admitWaiting gives each waiting caller one turn, until ready is long enough. It refuses the operations that have waited too long.
 func (q *operationQueue) admitWaiting(ready []*operation, workerCount int, now hlc.Instant) []*operation {
-	for range q.waitingCallers.GetLength() {
-		caller := q.waitingCallers.GetAll()[0]
+	// These are refused in time, although occasionalCallers may keep them from their turns.
+	for q.waitingCallers.GetLength() > 0 && q.findFirstWaiting(q.waitingCallers.GetAll()[0], workerCount, now) == nil {
+		q.waitingCallers.GetAll()[0].isInWaitingCallers = false
+		q.waitingCallers.RemoveFirst(1)
+	}
+	for range q.waitingCallers.GetLength() + q.occasionalCallers.GetLength() {
+		callers := &q.waitingCallers
+		if q.occasionalCallers.GetLength() > 0 && (q.occasionalRun < maxOccasionalRun || callers.GetLength() == 0) {
+			callers = &q.occasionalCallers
+		}
+		if callers.GetLength() == 0 {
+			break
+		}
+		caller := callers.GetAll()[0]
 		first := q.findFirstWaiting(caller, workerCount, now)
 		if first != nil && len(ready) >= 2*maxSharingCount {
 			break
@@ -216,7 +239,10 @@ func (q *operationQueue) admitWaiting(ready []*operation, workerCount int, now h
 			q.admitOperation(first)
 			ready = append(ready, first)
 		}
-		q.waitingCallers.RemoveFirst(1)
+		callers.RemoveFirst(1)
+		if q.occasionalRun++; callers == &q.waitingCallers {
+			q.occasionalRun = 0
+		}
 		if caller.isInWaitingCallers = false; q.findFirstWaiting(caller, workerCount, now) != nil {
 			q.queueCaller(caller)
 		}
