@@ -28,6 +28,7 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 - [Failover of many ranges](mass-failover.md)
 - [Flow control](overload.md)
 - [A node finishes what it admits](node-admission.md)
+- [One controller for the store, and goodput above the capacity](node-controller.md)
 
 ## Cluster
 

@@ -88,8 +88,7 @@ On three cores that nodes and generator shared, the shares were 74% for puts, 78
 
 ## Not done
 
-The store's admission, the window, the transactions' window, the heap's limit on writes, the memory pool and the queue of uncached gets are still separate mechanisms. No class has priority over another's CPU time, except by the large reads' half of the processors.
-A degraded node still passes on all its leases, also if its cause has ended meanwhile. The queue of peer messages turned out to be bounded already, by 64 MiB or more per channel.
+[A later design](node-controller.md) joins the store's limits, and moves leases gradually. The queue of peer messages turned out to be bounded already, by 64 MiB or more per channel.
 
 ## Independent test
 
