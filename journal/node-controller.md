@@ -49,7 +49,7 @@ The client has no signal before a refusal. A mark in the vote, as in ECN, is the
 | Older wide commits may exceed the limit by 16 MiB | 28 MB were pending, and no commit succeeded for 3 s |
 | Slow growth after every refusal | A burst of 2,048 callers took 5 s to reach the capacity, instead of 3 s |
 | Slow growth of every class in a flood | No gain in four runs of `overload` and `overload-pause`. Not kept |
-| All of a gateway's callers in one queue | The probes of `large-replies` waited for a round of 900 connections, and failed in two of four runs. An occasional caller now goes first |
+| All of a gateway's callers in one queue | The probes of `large-replies` waited for a round of 900 connections, and failed in two of four runs. An occasional caller now goes first: five of five passed, two on the final code |
 
 ## What is gone
 
@@ -77,5 +77,5 @@ Each interval above the limit now moves (ratio / 45)² of the leases: 4% a secon
 
 ## The scenarios
 
-`overload` and `overload-pause` had failed about one run in three. Each passed six of six runs on three cores of a very busy machine, two of them with the variant that was not kept. **No cause was found.**
+`overload` and `overload-pause` had failed about one run in three. Each passed seven of seven runs on three cores of a very busy machine, two of them with the variant that was not kept. **No cause was found.**
 The p99 of the time until `overloaded` was 0.34 to 0.88 s for writes, against a limit of 1 s.

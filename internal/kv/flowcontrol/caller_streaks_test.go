@@ -17,11 +17,13 @@ func TestSaturatedPoolIsRefusedAndAnOccasionalCallerIsNot(t *testing.T) {
 	finishedCount, refusedCount := 0, 0
 	for step := range stepCount {
 		for index, call := range calls {
-			if call != nil && call.refusal != nil {
+			switch {
+			case call == nil:
+			case call.refusal != nil:
 				refusedCount++
-			} else if call != nil && call.finishedCount == 0 {
+			case call.finishedCount == 0:
 				continue
-			} else if call != nil {
+			default:
 				finishedCount++
 			}
 			calls[index] = node.startCall(fmt.Sprint(index), 1, page)
