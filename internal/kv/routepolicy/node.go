@@ -32,8 +32,8 @@ const (
 	initialWindow = 16
 	// A node that recovers twice within flappingInterval may be a slow one.
 	flappingInterval = 30 * time.Second
-	// fullCost ranks a node whose window is full after all others.
-	fullCost = time.Hour
+	// fullCost ranks a node that is full or saturated after all others, and closedCost a full one of another region after those.
+	fullCost, closedCost = time.Hour, 2 * time.Hour
 )
 
 // Node is a client's estimate of one node. The zero value is a healthy node. It is safe for concurrent use.
@@ -78,9 +78,12 @@ type Distance struct {
 // Within its window, a node of the client's region precedes all others, so that noise moves no read out of the region.
 // Among full nodes the nearest wins: their latencies describe queues of the past, and would send all reads to and fro.
 func (n *Node) GetCost(distance Distance, countReads func() int, shared *Congestion, now hlc.Instant) time.Duration {
-	switch window := int(n.window.Load()); {
-	case n.IsCold(now), distance.Bias == 0 && n.isSaturated(shared, now),
-		window != 0 && countReads() >= window && (distance.Bias == 0 || !shared.isDelayEverywhere()):
+	window, isRemote := int(n.window.Load()), distance.Bias == 0
+	isFull := n.IsCold(now) || window != 0 && countReads() >= window && (isRemote || !shared.isDelayEverywhere())
+	switch {
+	case isFull && isRemote:
+		return closedCost + distance.RoundTrip
+	case isFull, isRemote && n.isSaturated(shared, now):
 		return fullCost + cmp.Or(distance.Bias, distance.RoundTrip)
 	case distance.Bias != 0:
 		return distance.Bias
@@ -92,6 +95,10 @@ func (n *Node) GetCost(distance Distance, countReads func() int, shared *Congest
 
 // HasCapacity reports whether a node of the given cost may receive a hedge.
 func HasCapacity(cost time.Duration) bool { return cost < fullCost }
+
+// AcceptsRefusedRead reports whether a node of the given cost may receive a read that another has had no capacity for,
+// unless the overload is lasting.
+func AcceptsRefusedRead(cost time.Duration) bool { return cost < closedCost }
 
 // exchangeReport takes a meter's observation, and returns the ages at which its attempts are hedged, and count as late.
 func (n *Node) exchangeReport(observed observation, distance Distance, shared *Congestion) (hedgeAge, lateAge time.Duration) {

@@ -13,16 +13,10 @@ func (c *Congestion) isLocalRegionOverloaded(now hlc.Instant) bool {
 }
 
 // isSaturated reports whether a node of another region has recently been slow while the client's region is overloaded.
-// The excess would fill any window, and each read that the node served would displace one of its own region.
+// Each read that it served might displace one of its own region, so it gets only those that would otherwise fail.
 func (n *Node) isSaturated(shared *Congestion, now hlc.Instant) bool {
-	return now < n.getSaturationEnd(shared)
-}
-
-func (n *Node) getSaturationEnd(shared *Congestion) hlc.Instant {
-	if startedAt := hlc.Instant(min(n.slowAt.Load(), shared.overloadedAt.Load())); startedAt != 0 {
-		return startedAt.Add(sampleLifetime)
-	}
-	return 0
+	slowAt := hlc.Instant(n.slowAt.Load())
+	return slowAt != 0 && now.Sub(slowAt) < sampleLifetime && shared.isLocalRegionOverloaded(now)
 }
 
 // checkSaturationLocked finds an overload of the client's region, or limits a saturated node of another.
@@ -31,9 +25,8 @@ func (n *Node) checkSaturationLocked(observed observation, distance Distance, sh
 	case isLocal && n.window.Load() != 0 && observed.replyCount-observed.onTimeCount >= initialWindow:
 		// Many late replies come from a queue. A node that is frozen, or behind a slow link, sends few.
 		shared.RecordLocalOverload(now)
-	case !isLocal && n.isSaturated(shared, now):
+	case !isLocal && n.isSaturated(shared, now) && observed.isSlow():
 		// Only a few reads probe the node afterwards, since the whole excess would double its queue each time.
-		// The window does not grow with the time in which the node is avoided.
-		n.setWindowLocked(initialWindow, n.getSaturationEnd(shared))
+		n.setWindowLocked(initialWindow, now)
 	}
 }

@@ -23,6 +23,9 @@ func TestOverloadedRegionAvoidsOnlySlowRemoteNodes(t *testing.T) {
 	if hasCapacity(&slow) || !hasCapacity(&healthy) {
 		t.Errorf("the slow node has capacity: %t, and the healthy one: %t; expected false and true", hasCapacity(&slow), hasCapacity(&healthy))
 	}
+	if cost := slow.GetCost(Distance{RoundTrip: AssumedRoundTrip}, func() int { return 0 }, &shared, now); !AcceptsRefusedRead(cost) {
+		t.Error("the slow node takes no refused read within its window")
+	}
 	now = now.Add(sampleLifetime)
 	shared.RecordLocalOverload(now)
 	if !hasCapacity(&slow) {

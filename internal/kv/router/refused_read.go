@@ -7,6 +7,8 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/routepolicy"
+	"github.com/tidemark-db/tidemark/internal/kv/router/connection"
 )
 
 const (
@@ -37,6 +39,20 @@ func (p *overloadPeriod) recordRefusal(now hlc.Instant) time.Duration {
 	}
 	p.refusedAt = max(p.refusedAt, now)
 	return now.Sub(p.startedAt)
+}
+
+// isLasting reports whether refused reads fail at once.
+func (p *overloadPeriod) isLasting(now hlc.Instant) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return now.Sub(p.refusedAt) < maxRefusalGap && p.refusedAt.Sub(p.startedAt) >= maxCapacityWait
+}
+
+// mayShedTo reports whether a refused read may ask a node of another region. One that was slow recently may only have stalled.
+// In a lasting overload it is left to its own region.
+func (c *call) mayShedTo(remote *connection.Node, now hlc.Instant) bool {
+	cost := remote.GetCost(now)
+	return routepolicy.HasCapacity(cost) || routepolicy.AcceptsRefusedRead(cost) && !c.client.readOverload.isLasting(now)
 }
 
 // pauseOrRefuseRead follows a round in which no replica had capacity. A stall of a node or of its disk leaves a queue

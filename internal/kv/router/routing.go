@@ -27,7 +27,7 @@ func (c *call) chooseTarget(now hlc.Instant) *connection.Node {
 	case c.Route == RouteLocal:
 		return c.findCandidate(c.client.nodes.GetLocalNodeID(), now)
 	case c.retry.Round.IsShedding:
-		if nearest := c.findNearest(now); !isRemote(nearest) || routepolicy.HasCapacity(nearest.GetCost(now)) {
+		if nearest := c.findNearest(now); !isRemote(nearest) || c.mayShedTo(nearest, now) {
 			return nearest
 		}
 		return nil
