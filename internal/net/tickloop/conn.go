@@ -1,4 +1,4 @@
-// Package tickloop serves the busy connections of a loaded process from one goroutine, which polls them all once a millisecond.
+// Package tickloop serves the busy connections of a loaded process from one goroutine, which polls them all every one or two milliseconds.
 //
 // A wake-up costs as much as dozens of cached reads. A connection's own goroutine takes one per batch of requests, and more for
 // its disk reads and its other replies. A loop takes one per tick for all of that, and delays a request by half a tick on average.
@@ -58,6 +58,7 @@ func (c *Conn) FinishBatch(batch Batch) {
 		return
 	}
 	member := &membership{conn: c, socket: c.socket, handler: c.handler, role: c.policy.role, ended: make(chan struct{})}
+	member.needsShortTicks = c.policy.needsShortTicks
 	member.needsTick.Store(true) // The layers above the socket may hold input.
 	isPolled := c.socket.StartPolling(member.evictMember)
 	if isPolled {

@@ -13,9 +13,11 @@ import (
 )
 
 const (
-	tickInterval = time.Millisecond
-	// A loop whose mean pass takes less than maxJoinedDuration takes further members. Above maxPassDuration it gives one up.
-	maxJoinedDuration, maxPassDuration = tickInterval * 3 / 4, tickInterval * 19 / 20
+	// Each tick costs a wake-up, and two system calls per member, which is a quarter of a loaded node's time at tickInterval.
+	// So a loop takes longTickInterval if it has a dense member, whose trial checks that, and no member that needsShortTicks.
+	tickInterval, longTickInterval = time.Millisecond, 2 * time.Millisecond
+	// A loop whose passes take less than maxJoinedUtilization of its time takes further members. Above maxUtilization it gives one up.
+	maxJoinedUtilization, maxUtilization = 0.75, 0.95
 	// A loop that spends a whole stallCheckInterval in one step, as on a hung disk, gives up all its other members.
 	stallCheckInterval = 20 * time.Millisecond
 )
@@ -60,6 +62,8 @@ type membership struct {
 	handler Handler
 	id      memberID
 	role    role
+	// needsShortTicks is that of the policy at the start of the membership.
+	needsShortTicks bool
 	// needsTick is set by RequestTick, and isEvicted by evictMember.
 	needsTick, isEvicted atomic.Bool
 	// isReadable and servedAt belong to the loop's goroutine.
@@ -97,8 +101,9 @@ type loop struct {
 	// stepCount rises with each change of current. checkedStepCount is its value at the last checkProgress.
 	stepCount, checkedStepCount int
 	watchdog                    *time.Timer
-	meanPassDuration            time.Duration
+	utilization                 float64
 	// These belong to the loop's goroutine.
+	interval    time.Duration
 	pass        []*membership
 	readableIDs []memberID
 }
@@ -133,7 +138,7 @@ func (p *Pool) tryStartLoopLocked() *loop {
 	if err != nil {
 		return nil
 	}
-	l := &loop{pool: p, poller: sockets, membersByID: map[memberID]*membership{}, stepCount: 1}
+	l := &loop{pool: p, poller: sockets, membersByID: map[memberID]*membership{}, stepCount: 1, interval: tickInterval}
 	l.watchdog, p.loops = time.AfterFunc(stallCheckInterval, l.checkProgress), append(p.loops, l)
 	go sockets.runOnTicks(l.runPass)
 	return l
@@ -141,7 +146,7 @@ func (p *Pool) tryStartLoopLocked() *loop {
 
 // findLoopLocked fills the oldest loops first, so that the others end when the load falls. It returns nil if a new one is needed.
 func (p *Pool) findLoopLocked() *loop {
-	if index := slices.IndexFunc(p.loops, func(l *loop) bool { return l.meanPassDuration < maxJoinedDuration }); index >= 0 {
+	if index := slices.IndexFunc(p.loops, func(l *loop) bool { return l.utilization < maxJoinedUtilization }); index >= 0 {
 		return p.loops[index]
 	}
 	if p.canGrowLocked() {
@@ -183,8 +188,19 @@ func (l *loop) runPass() bool {
 	defer mutex.Unlock()
 	if l.recordPassLocked(readClock() - startedAt); len(l.members) == 0 {
 		l.dissolveLocked()
+	} else if interval := chooseInterval(l.members); interval != l.interval {
+		l.interval = interval
+		l.poller.setInterval(interval)
 	}
 	return !l.isDissolved
+}
+
+// chooseInterval takes members whose dense ones are last.
+func chooseInterval(members []*membership) time.Duration {
+	if members[len(members)-1].role != roleDense || slices.ContainsFunc(members, func(m *membership) bool { return m.needsShortTicks }) {
+		return tickInterval
+	}
+	return longTickInterval
 }
 
 // selectMembersLocked fills pass. It includes an idle member once per rateWindow, so that its policy sees the time pass.
@@ -214,9 +230,9 @@ func (l *loop) prefetchMembersLocked(following []*membership) {
 func (l *loop) recordPassLocked(duration time.Duration) {
 	const smoothing = 128
 	// A longer pass has usually been preempted, or works off a pause.
-	l.meanPassDuration += (min(duration, 2*tickInterval) - l.meanPassDuration) / smoothing
-	if count := len(l.members); count > 1 && l.meanPassDuration > maxPassDuration && l.pool.canGrowLocked() {
-		l.meanPassDuration = max(l.meanPassDuration/time.Duration(count)*time.Duration(count-1), maxJoinedDuration)
+	l.utilization += (min(float64(duration)/float64(l.interval), 2) - l.utilization) / smoothing
+	if count := len(l.members); count > 1 && l.utilization > maxUtilization && l.pool.canGrowLocked() {
+		l.utilization = max(l.utilization*float64(count-1)/float64(count), maxJoinedUtilization)
 		l.removeLocked(l.members[count-1])
 	}
 }

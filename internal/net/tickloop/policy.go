@@ -63,6 +63,8 @@ type policy struct {
 
 	role      role
 	isInTrial bool
+	// needsShortTicks is true for a sparse member whose requests are not slow. No trial shows whether its callers wait for their replies.
+	needsShortTicks bool
 	// baseRate is in requests per second, before the loop.
 	baseRate                    float64
 	endAt, suspension, resumeAt time.Duration
@@ -102,6 +104,7 @@ func (p *policy) recordBatch(now time.Duration, batch Batch) bool {
 	case p.canBeSparse(now, 1):
 		p.role = roleSparse
 	}
+	p.needsShortTicks = p.role == roleSparse && !w.isSlow()
 	p.window, p.isInTrial, p.endAt = window{startedAt: now}, p.role == roleDense, now+duration-rand.N(duration/2)
 	return p.role != roleNone
 }
@@ -114,6 +117,10 @@ func (w *window) hasBatchEvery(interval, now time.Duration) bool {
 	return time.Duration(w.batchCount)*interval >= now-w.startedAt
 }
 
+func (w *window) isSlow() bool {
+	return float64(w.SlowCount) >= minSlowFraction*float64(w.RequestCount)
+}
+
 func (w *window) hasSeveralCallers() bool {
 	return float64(w.RequestCount) >= minMeanBatchLength*float64(w.batchCount)
 }
@@ -121,7 +128,7 @@ func (w *window) hasSeveralCallers() bool {
 // canBeSparse ends a window. It relaxes its thresholds by the factor tolerance.
 func (p *policy) canBeSparse(now time.Duration, tolerance float64) bool {
 	w := &p.window
-	isSlow := float64(w.SlowCount) >= minSlowFraction*float64(w.RequestCount)
+	isSlow := w.isSlow()
 	if !w.hasBatchEvery(time.Duration(tolerance)*maxSparseInterval, now) || !isSlow && 2*w.pauseCount < w.batchCount {
 		return false
 	}

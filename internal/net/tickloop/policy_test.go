@@ -31,7 +31,8 @@ func measurePolledPercent(getClient func(now time.Duration) client) float64 {
 		c := getClient(now)
 		step := min(c.interval, tickInterval)
 		if isPolled {
-			step, polledTime = tickInterval, polledTime+tickInterval
+			step = chooseInterval([]*membership{{role: p.role, needsShortTicks: p.needsShortTicks}})
+			polledTime += step
 		}
 		var batch Batch
 		if now += step; !c.isClosedLoop {
@@ -120,5 +121,32 @@ func TestConnectionThatBecomesAClosedLoopLeavesWithinMaxMembership(t *testing.T)
 	})
 	if maxPercent := 100 * (maxMembership + 11*time.Second).Seconds() / 60; percent < 1 || percent > maxPercent {
 		t.Errorf("polled for %.1f%% of the time, expected 1 to %.1f", percent, maxPercent)
+	}
+}
+
+func TestTicksAreLongOnlyBesideADenseMemberAndWithoutFastSparseOnes(t *testing.T) {
+	join := func(interval time.Duration, batch Batch) *membership {
+		p := policy{updateLoad: func(time.Duration, int) processLoad { return processLoad{cores: 1, hasDenseMember: true} }}
+		for now := interval; !p.recordBatch(now, batch); now += interval {
+			if now > time.Minute {
+				t.Fatalf("a connection with %+v every %s does not join", batch, interval)
+			}
+		}
+		return &membership{role: p.role, needsShortTicks: p.needsShortTicks}
+	}
+	dense := join(time.Millisecond, Batch{RequestCount: 5})
+	fast, slow := join(7*time.Millisecond, Batch{RequestCount: 2}), join(7*time.Millisecond, Batch{RequestCount: 1, SlowCount: 1})
+	for name, test := range map[string]struct {
+		members  []*membership
+		expected time.Duration
+	}{
+		"dense":                {[]*membership{dense}, longTickInterval},
+		"slow and dense":       {[]*membership{slow, dense}, longTickInterval},
+		"slow":                 {[]*membership{slow}, tickInterval},
+		"fast, slow and dense": {[]*membership{fast, slow, dense}, tickInterval},
+	} {
+		if interval := chooseInterval(test.members); interval != test.expected {
+			t.Errorf("%s: the interval is %s, expected %s", name, interval, test.expected)
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"os"
 	"slices"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -16,6 +17,7 @@ const hasPoller = true
 type poller struct {
 	// ticks is a periodic timerfd in Go's poller. The runtime's own timers wake a second thread, and round a wait up to a millisecond.
 	ticks *os.File
+	timer int
 	// epoll has the members' sockets. Nothing waits for it.
 	epoll  int
 	events []unix.EpollEvent
@@ -26,14 +28,18 @@ func newPoller() (*poller, error) {
 	if err != nil {
 		return nil, err
 	}
-	p, interval := &poller{ticks: os.NewFile(uintptr(timer), "ticks")}, unix.NsecToTimespec(int64(tickInterval))
-	if err = unix.TimerfdSettime(timer, 0, &unix.ItimerSpec{Interval: interval, Value: interval}, nil); err == nil {
-		p.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	}
+	p := &poller{ticks: os.NewFile(uintptr(timer), "ticks"), timer: timer}
+	p.setInterval(tickInterval)
+	p.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, cmp.Or(err, p.ticks.Close())
 	}
 	return p, nil
+}
+
+func (p *poller) setInterval(interval time.Duration) {
+	period := unix.NsecToTimespec(int64(interval))
+	_ = unix.TimerfdSettime(p.timer, 0, &unix.ItimerSpec{Interval: period, Value: period}, nil) // It fails only for invalid arguments.
 }
 
 func (p *poller) addSocket(descriptor uintptr, id memberID) error {
