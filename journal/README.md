@@ -76,6 +76,7 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 - [Slices and pacing](background-pacing.md)
 - [Uncached reads](uncached-reads.md)
 - [One loop for sockets and disk](tick-loop.md)
+- [The cost of a miss, and reads under a burst](cost-of-a-miss.md)
 - [Asynchronous reads](asynchronous-reads.md), and their [independent test](asynchronous-reads-test.md)
 - [Counts, reverse scans and absent keys](count-and-reverse-scans.md)
 - [Read overload and isolation](read-isolation.md)
