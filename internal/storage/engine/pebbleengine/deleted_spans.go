@@ -1,96 +1,80 @@
 package pebbleengine
 
 import (
-	"bytes"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// deletedSpans estimates the deleted share of the spans of tables. It assumes that a table's deletions are spread evenly over its span.
-//
-// The size of a span costs a read of each table that overlaps its ends, and steady deletions are in every table of the upper levels.
-// So bounds from the tables' metadata first rule out the spans with few deletions.
-type deletedSpans struct {
-	estimateSize func(start, end []byte) (uint64, error)
-	// spans has an element for each table. Only those with deletedBytes are complete.
-	spans []deletedSpan
-	err   error
+// maxSpanGrowthDivisor bounds the growth of the tables that overlap a span until its size is estimated again.
+const maxSpanGrowthDivisor = 16
+
+// spanSizeCache keeps the size of all levels in the span of each table. An estimate reads each table that overlaps an end
+// of the span, and under steady deletions every check needs one for each table of the upper levels.
+type spanSizeCache map[pebble.TableNum]*spanSize
+
+type spanSize struct {
+	// overlapBytes is the size of the tables that overlap the span. estimatedOverlapBytes is what it was at the estimate, or zero without one.
+	overlapBytes, estimatedOverlapBytes uint64
+	sizeBytes                           uint64
 }
 
-type deletedSpan struct {
-	pebble.KeyRange
-	// deletedBytes is that of the table. overlaps has the indexes of the tables with deletedBytes that overlap it, including its own.
-	deletedBytes uint64
-	overlaps     []int
-	// maxDeletedBytes is an upper bound on estimateDeletedBytes, and minSizeBytes a lower one on getSizeBytes.
-	maxDeletedBytes, minSizeBytes float64
-	// sizeBytes is zero until it is needed.
-	sizeBytes float64
-}
-
-func newDeletedSpans(tables []tableSpan, getDeletedBytes func(tableSpan) uint64, estimateSize func(start, end []byte) (uint64, error)) *deletedSpans {
-	spans := make([]deletedSpan, len(tables))
+// withTables returns the cache for the next listing of all tables.
+func (c spanSizeCache) withTables(tables []tableSpan) spanSizeCache {
+	next, sizes := make(spanSizeCache, len(tables)), make([]spanSize, len(tables))
 	for index, table := range tables {
-		spans[index] = deletedSpan{KeyRange: table.KeyRange, deletedBytes: getDeletedBytes(table), minSizeBytes: 1}
+		if previous := c[table.info.FileNum]; previous != nil {
+			sizes[index] = spanSize{estimatedOverlapBytes: previous.estimatedOverlapBytes, sizeBytes: previous.sizeBytes}
+		}
+		next[table.info.FileNum] = &sizes[index]
 	}
 	for index, otherIndex := range listOverlaps(tables) {
-		span, other := &spans[index], tables[otherIndex].info
-		if span.deletedBytes == 0 {
-			continue
-		}
-		if bytes.Compare(span.Start, other.Smallest.UserKey) <= 0 && bytes.Compare(other.Largest.UserKey, span.End) <= 0 {
-			span.minSizeBytes += float64(other.Size)
-		}
-		if deletedBytes := spans[otherIndex].deletedBytes; deletedBytes > 0 {
-			span.overlaps, span.maxDeletedBytes = append(span.overlaps, otherIndex), span.maxDeletedBytes+float64(deletedBytes)
-		}
+		sizes[index].overlapBytes += tables[otherIndex].info.Size
 	}
-	return &deletedSpans{estimateSize: estimateSize, spans: spans}
+	return next
 }
 
-// getSizeBytes returns a positive size, which is meaningless after an error.
-func (d *deletedSpans) getSizeBytes(span *deletedSpan) float64 {
-	if span.sizeBytes == 0 {
-		var sizeBytes uint64
-		if d.err == nil {
-			sizeBytes, d.err = d.estimateSize(span.Start, span.End)
-		}
-		span.sizeBytes = float64(sizeBytes + 1)
+// getSize takes a table of the last listing. A result that is out of date is too low, and so delays no rewrite.
+func (c spanSizeCache) getSize(table tableSpan, estimateSize func(start, end []byte) (uint64, error)) (uint64, error) {
+	s := c[table.info.FileNum]
+	if s.overlapBytes >= s.estimatedOverlapBytes && s.overlapBytes < s.estimatedOverlapBytes+s.estimatedOverlapBytes/maxSpanGrowthDivisor {
+		return s.sizeBytes, nil
 	}
-	return span.sizeBytes
+	sizeBytes, err := estimateSize(table.Start, table.End)
+	if err == nil {
+		s.sizeBytes, s.estimatedOverlapBytes = sizeBytes, s.overlapBytes
+	}
+	return sizeBytes, err
 }
 
-func (d *deletedSpans) estimateDeletedBytes(span *deletedSpan) (deletedBytes float64) {
-	for _, index := range span.overlaps {
-		other := &d.spans[index]
-		deletedBytes += float64(other.deletedBytes) * min(d.getSizeBytes(span)/d.getSizeBytes(other), 1)
-	}
-	return deletedBytes
-}
-
-// findRewrittenSpan returns the zero span if none has enough deletions. urgentBytes of them lower the required share.
-func (d *deletedSpans) findRewrittenSpan(urgentBytes float64) (found pebble.KeyRange, hasDeletions bool, err error) {
-	isWorthRewrite := func(deletedBytes, sizeBytes float64) bool {
-		share := deletedBytes / sizeBytes
-		return share >= minDeletedShare || share >= minUrgentDeletedShare && deletedBytes >= urgentBytes
-	}
-	var totalBytes, highestBytes uint64
-	for index := range d.spans {
-		span := &d.spans[index]
-		hasDeletions = hasDeletions || span.maxDeletedBytes >= minDeletedBytes && d.estimateDeletedBytes(span) >= minDeletedBytes
-		if !isWorthRewrite(span.maxDeletedBytes, span.minSizeBytes) || !isWorthRewrite(d.estimateDeletedBytes(span), d.getSizeBytes(span)) {
-			continue
-		}
-		if totalBytes += span.deletedBytes; span.deletedBytes > highestBytes {
-			found, highestBytes = span.KeyRange, span.deletedBytes
-		}
-	}
-	if totalBytes < minDeletedBytes || d.err != nil {
-		found = pebble.KeyRange{}
-	}
-	return found, hasDeletions, d.err
-}
-
+// findDeletedSpan assumes that a table's deletions are spread evenly over its span. It returns the zero span if none has enough.
 func (e *Engine) findDeletedSpan(tables []tableSpan, getDeletedBytes func(tableSpan) uint64) (span pebble.KeyRange, hasDeletions bool, err error) {
-	return newDeletedSpans(tables, getDeletedBytes, e.db.EstimateDiskUsage).findRewrittenSpan(float64(e.GetFreeBytes() / urgentFreeDivisor))
+	tables = slices.DeleteFunc(slices.Clone(tables), func(t tableSpan) bool { return getDeletedBytes(t) == 0 })
+	spanSizes := make([]float64, len(tables))
+	for index, table := range tables {
+		sizeBytes, err := e.spanSizes.getSize(table, e.db.EstimateDiskUsage)
+		if err != nil {
+			return span, false, err
+		}
+		spanSizes[index] = float64(sizeBytes + 1)
+	}
+	deletedSizes := make([]float64, len(tables))
+	for index, otherIndex := range listOverlaps(tables) {
+		deletedSizes[index] += float64(getDeletedBytes(tables[otherIndex])) * min(spanSizes[index]/spanSizes[otherIndex], 1)
+	}
+	urgentBytes := float64(e.GetFreeBytes() / urgentFreeDivisor)
+	var totalBytes, highestBytes uint64
+	for index, table := range tables {
+		deletedBytes := deletedSizes[index]
+		hasDeletions = hasDeletions || deletedBytes >= minDeletedBytes
+		if share := deletedBytes / spanSizes[index]; share >= minDeletedShare || share >= minUrgentDeletedShare && deletedBytes >= urgentBytes {
+			if totalBytes += getDeletedBytes(table); getDeletedBytes(table) > highestBytes {
+				span, highestBytes = table.KeyRange, getDeletedBytes(table)
+			}
+		}
+	}
+	if totalBytes < minDeletedBytes {
+		span = pebble.KeyRange{}
+	}
+	return span, hasDeletions, nil
 }

@@ -56,6 +56,8 @@ type Engine struct {
 	properties map[pebble.TableNum]tableProperties
 	// samples belongs to it too. It has the tables that newer ones overlap.
 	samples map[pebble.TableNum]tableSample
+	// spanSizes belongs to it too.
+	spanSizes spanSizeCache
 	// nextMovedKey belongs to it too. It is where shrinkUpperLevels continues.
 	nextMovedKey []byte
 	// ingestedEntryCount counts the entries in rewritableSpan that have become visible since Open.

@@ -134,6 +134,7 @@ func (e *Engine) listTables() (tables []tableSpan, err error) {
 	if err := e.loadProperties(tables); err != nil {
 		return nil, err
 	}
+	e.spanSizes = e.spanSizes.withTables(tables)
 	e.measureSizedDeletions(tables)
 	return tables, e.measureExcisedBytes(tables, levels)
 }
