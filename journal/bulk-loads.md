@@ -107,14 +107,16 @@ Then followed 25 s of checked reads and light writes, at a retention of 10 s. Ea
 
 | Build | Share of the rows in sorted runs | Bytes per byte, after the merge | Tables per GB |
 |---|---|---|---|
-| 256 streams, on six nodes of 1 GiB | 91% | 2.13 before it | |
 | 30 streams | 32% | 2.58 | 580 |
 | The larger write buffer | 9% | 2.22 | 720 |
 | A table ends only where the next key arrived half of the buffer earlier, instead of a sixteenth | 11% | **2.23** | **160** |
+| The same build with 780 streams, and 45 s for its merge | 90% | 3.13 | 440 |
 
 I had expected the second row to be enough. But the rows of one stream arrive out of order by the difference between round trips and by refusals, and a checkpoint covered only 0.7 s.
 With eight streams on nodes of 1 GiB, 35% went to sorted runs, their merge overfilled the upper levels, and the total was 3.03. The 6,000 tables of a full-size node would also have exceeded its descriptors, and so have ended most asynchronous reads.
 The nodes peaked at 2.7 GiB. Nodes of 1 GiB have almost no loan, and so gain little.
+A restore of 700 MB wrote 2.13 bytes per byte instead of 2.21, and a sorted import 2.25 instead of 2.20. In two runs each on an overloaded machine, both were slower: 95 and 113 MB/s against 109 and 121, and 108 and 47 against 113 and 69. I could not tell that from the noise.
+Three kills with over 260 MB in the write buffer lost no row. None of this has run at full size.
 
 ## Why the load is slow
 

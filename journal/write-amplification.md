@@ -138,3 +138,33 @@ An independent tester (a model) ran the controls, once each, on busy cores. The 
 | The same | The new one | 6.3, 7.0 (above) | 1.51, 1.57 |
 
 Skewed writes had no control. The new emulation is harder on the smaller buffer, which joined 0.6 bytes per byte of uniform writes in it, so the first row remains the fair baseline.
+
+## An unscaled node
+
+One node with `--memory 1GiB` and a retention of 20 s held 10 M rows of 1,000 bytes, on three cores of an overloaded machine. It took 12,000 uniform writes a second: 90% puts, 5% deletions, and 5% puts with a TTL of a minute.
+So each merge is a 40th of the data, as at a terabyte. Each figure covers three minutes, after six to nine of warm-up. No answer was wrong. About 9.4 of the 10.2 GB were live.
+
+| Build | Bytes per byte | Peak space, GB |
+|---|---|---|
+| Before | 7.5, 7.1, 7.3, 7.4 | 17.1, 17.4, 15.7, 17.0 |
+| Tables of merges cover a 64th of the last level, and a compaction at most a 16th | 5.3 and 6.0, still in the warm-up | 17.3, 15.8 |
+| No compaction for space while readers keep that much; a merge is urgent while compactions are | 7.0, 6.7, 7.2, 6.6 | 15.1, 14.2, 13.8, 13.9 |
+
+The bytes confirm the emulation. **The peak did not**, and my first explanation was wrong. I took 4 GB that came and went within 30 s for the scratch space of one compaction.
+The manifest showed hundreds of small ones. A slice of a merge keeps its view, and so every table that they replace. That made them urgent, and their time came out of the merge's share, so it crawled and kept more.
+A full-size node had filled its disk in the same way. I did not measure the last row without the second.
+
+With both changes, the emulated terabyte writes 4.8, 6.0 and 6.8 bytes per byte, at peaks of 1.34, 1.47 and 1.45. The node of 2.75 GB writes 6.4.
+In two periods, 62,000 and 16,000 of 2.2 M writes failed, the latter with `overloaded`. The machine then had three runnable threads per core, and I did not trace them.
+
+The search for deleted spans took 10% of that node's CPU time: each check estimated the size of the span of every table with a deletion, which reads the tables at its ends. At a terabyte that would have taken a whole core.
+Bounds from the tables' metadata left 7%. Keeping each size until its tables change leaves 1.5%. Compactions now take 23 to 36% of that node, merges 9% and checkpoints 6%.
+
+| Rows, just after their load | 1 M | 3 M | 10 M |
+|---|---|---|---|
+| Peak resident memory so far, MiB; indexes, MB | 840; 2.0 | 840; 6.2 | 840; 20.5 |
+| From a SIGKILL, without the page cache, to the first strong read, two runs | 2.1, 2.3 s | 2.2, 1.8 s | 1.1, 1.5 s |
+| CPU per uniform get at 8,000 a second, with the page cache evicted twice a second, two runs | 50, 46 µs | 76, 88 µs | 120, 84 µs |
+| The share of those that missed the read cache | 55% | 93% | 93% |
+
+Those times include the connection and all wake-ups at a low rate, on shared cores, so they show only that a miss costs 80 to 130 µs there at each size.
