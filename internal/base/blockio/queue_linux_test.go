@@ -139,7 +139,7 @@ func checkRandomSet(t *testing.T, random *rand.Rand, queue *Queue, files []*test
 		t.Error("the queue has refused a set")
 	}
 	for _, e := range requested {
-		if loaded, _ := set.FindBytes(e.file, e.start, e.end); !bytes.Equal(loaded, e.file.(*testFile).content[e.start:e.end]) {
+		if loaded, _, _ := set.FindBytes(e.file, e.start, e.end); !bytes.Equal(loaded, e.file.(*testFile).content[e.start:e.end]) {
 			t.Errorf("the set has %d other bytes for [%d, %d)", len(loaded), e.start, e.end)
 		}
 	}
@@ -160,10 +160,10 @@ func TestFailedReadLeavesItsBytesMissing(t *testing.T) {
 		if !loadSet(queue, &set, true) {
 			t.Fatalf("%s: the queue has refused the set", name)
 		}
-		if loaded, location := set.FindBytes(failing.file, failing.start, failing.end); location == LocationSet {
+		if loaded, location, _ := set.FindBytes(failing.file, failing.start, failing.end); location == LocationSet {
 			t.Errorf("%s: the set has %d bytes, expected none", name, len(loaded))
 		}
-		if loaded, _ := set.FindBytes(intact, 3*sectorBytes, 4*sectorBytes); !bytes.Equal(loaded, intact.content[3*sectorBytes:4*sectorBytes]) {
+		if loaded, _, _ := set.FindBytes(intact, 3*sectorBytes, 4*sectorBytes); !bytes.Equal(loaded, intact.content[3*sectorBytes:4*sectorBytes]) {
 			t.Errorf("%s: the read after the failed one has %d other bytes", name, len(loaded))
 		}
 		if set.RequestBytes(intact, 0, 1, sectorBytes); loadSet(queue, &set, true) {
@@ -307,7 +307,7 @@ func TestPrefetchedSetIsOnlyPolled(t *testing.T) {
 	if set.RecordPrefetch(file, 10, 20); loadSet(queue, &set, true) || !loadSet(queue, &set, false) {
 		t.Error("the queue takes a prefetched set as urgent, or refuses to poll it")
 	}
-	if _, location := set.FindBytes(file, 10, 20); location != LocationPageCache {
+	if _, location, _ := set.FindBytes(file, 10, 20); location != LocationPageCache {
 		t.Errorf("the location is %d, expected %d", location, LocationPageCache)
 	}
 }

@@ -8,6 +8,7 @@ package blockio
 
 import (
 	"errors"
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -19,8 +20,9 @@ const (
 	maxSetExtentCount, maxSetBytes = 128, 1 << 20
 	// maxLoadCount bounds the work that a read repeats, and how often a compaction can make it start again.
 	maxLoadCount = 4
-	// maxPooledBytes keeps the blocks of large values out of the pool.
-	maxPooledBytes = 80 << 10
+	// The memory of an extent has minPooledBytes times a power of two, so that a block does not occupy that of a scan.
+	// The blocks of large values exceed the last size class, and are not pooled.
+	minPooledBytes, sizeClassCount = 8 << 10, 6
 )
 
 // ErrWouldBlock ends an attempt that may not wait. It is no failure of the storage.
@@ -56,7 +58,20 @@ type extent struct {
 	memory, sectors []byte
 }
 
-var extentPool = sync.Pool{New: func() any { return new(extent) }}
+var extentPools [sizeClassCount]sync.Pool
+
+func getSizeClass(sizeBytes int) int { return bits.Len(uint(max(sizeBytes-1, 0) / minPooledBytes)) }
+
+// acquireExtent returns an extent whose memory has at least sizeBytes. Its other fields are zero.
+func acquireExtent(sizeBytes int) *extent {
+	if class := getSizeClass(sizeBytes); class < sizeClassCount {
+		if e, isPooled := extentPools[class].Get().(*extent); isPooled {
+			return e
+		}
+		sizeBytes = minPooledBytes << class
+	}
+	return &extent{memory: make([]byte, sizeBytes)}
+}
 
 // Bookmark is a position within an immutable structure.
 type Bookmark struct {
@@ -105,19 +120,20 @@ func (s *Set) isLoadable() bool {
 }
 
 // FindBytes returns the location of the bytes [start, end) of file. For LocationSet it returns them too, valid until Release.
-func (s *Set) FindBytes(file File, start, end uint64) ([]byte, Location) {
+// The bytes up to extentEnd have the same location.
+func (s *Set) FindBytes(file File, start, end uint64) (loaded []byte, location Location, extentEnd uint64) {
 	if s == nil {
-		return nil, LocationUnknown
+		return nil, LocationUnknown, 0
 	}
 	for _, e := range slices.Backward(s.extents) {
 		if e.start <= start && end <= e.end && e.file == file {
 			if e.location == LocationSet {
-				return e.sectors[start-e.start : end-e.start], LocationSet
+				return e.sectors[start-e.start : end-e.start], LocationSet, e.end
 			}
-			return nil, e.location
+			return nil, e.location, e.end
 		}
 	}
-	return nil, LocationUnknown
+	return nil, LocationUnknown, 0
 }
 
 // RequestBytes asks for the bytes [start, end) of file, unless the set is full. sectorBytes is a power of two.
@@ -128,8 +144,7 @@ func (s *Set) RequestBytes(file File, start, end, sectorBytes uint64) {
 	if len(s.extents) == maxSetExtentCount || s.sizeBytes+sizeBytes > maxSetBytes {
 		return
 	}
-	e := s.addExtent(file, start, end, LocationRequested)
-	e.memory = slices.Grow(e.memory[:0], sizeBytes+int(mask))
+	e := s.addExtent(file, start, end, LocationRequested, sizeBytes+int(mask))
 	padding := int(-uint64(uintptr(unsafe.Pointer(unsafe.SliceData(e.memory)))) & mask)
 	e.sectors, s.sizeBytes = e.memory[padding:padding+sizeBytes], s.sizeBytes+sizeBytes
 }
@@ -137,12 +152,12 @@ func (s *Set) RequestBytes(file File, start, end, sectorBytes uint64) {
 // RecordPrefetch notes that the kernel has begun to read the bytes [start, end) of file into the page cache.
 func (s *Set) RecordPrefetch(file File, start, end uint64) {
 	if len(s.extents) < maxSetExtentCount {
-		s.addExtent(file, start, end, LocationPageCache)
+		s.addExtent(file, start, end, LocationPageCache, 0)
 	}
 }
 
-func (s *Set) addExtent(file File, start, end uint64, location Location) *extent {
-	e := extentPool.Get().(*extent)
+func (s *Set) addExtent(file File, start, end uint64, location Location, memoryBytes int) *extent {
+	e := acquireExtent(memoryBytes)
 	*e = extent{set: s, file: file, start: start, end: end, location: location, memory: e.memory}
 	s.extents = append(s.extents, e)
 	return e
@@ -151,8 +166,9 @@ func (s *Set) addExtent(file File, start, end uint64, location Location) *extent
 // Release empties the set, after the read's last attempt.
 func (s *Set) Release() {
 	for _, e := range s.extents {
-		if *e = (extent{memory: e.memory}); cap(e.memory) <= maxPooledBytes {
-			extentPool.Put(e)
+		if class := getSizeClass(len(e.memory)); class < sizeClassCount {
+			*e = extent{memory: e.memory}
+			extentPools[class].Put(e)
 		}
 	}
 	if s.chargedBytes > 0 {

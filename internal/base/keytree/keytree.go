@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	keysPerNode = 32
+	nodeBits    = 5
+	keysPerNode = 1 << nodeBits
 	// The inner nodes of a full table's index take about innerPrefetchBytes, and each leaf leafPrefetchBytes.
 	innerPrefetchBytes, leafPrefetchBytes = 1536, 192
 	childOffsetBytes                      = 4
@@ -103,6 +104,29 @@ func (t *Tree) FindKey(key []byte, values []uint32) int {
 		}
 	}
 	return int(t.keyCount)
+}
+
+// GetKey returns a copy of the key at index, which must be below the number of keys.
+func (t *Tree) GetKey(index int) []byte {
+	// key is the one before the next entry, in each level of the tree.
+	key, entries := make([]byte, 0, 64), t.encoded[t.rootOffset:]
+	for depth := int(t.innerDepth); ; depth-- {
+		for position := index >> (depth * nodeBits) % keysPerNode; ; position-- {
+			var sharedLength, restLength int
+			sharedLength, entries = cutLength(entries)
+			restLength, entries = cutLength(entries)
+			if position == 0 && depth > 0 {
+				entries = t.encoded[binary.LittleEndian.Uint32(entries[restLength:]):]
+				break
+			}
+			if key, entries = append(key[:sharedLength], entries[:restLength]...), entries[restLength:]; position == 0 {
+				return key
+			}
+			if depth > 0 {
+				entries = entries[childOffsetBytes:]
+			}
+		}
+	}
 }
 
 // AppendTo appends the encoding that Decode reads. Block files store it, so the layout of a tree is a disk format.

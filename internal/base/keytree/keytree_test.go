@@ -27,6 +27,11 @@ func TestKeyTreeMatchesABinarySearch(t *testing.T) {
 			for range 2000 {
 				searched = append(searched, drawTreeKey())
 			}
+			for index, expected := range keys {
+				if actual := tree.GetKey(index); !bytes.Equal(actual, expected) {
+					t.Fatalf("GetKey(%d) among %d keys returned %q, expected %q", index, keyCount, actual, expected)
+				}
+			}
 			values := make([]uint32, keyCount)
 			for _, key := range append(searched, bytes.Repeat([]byte{0xff}, 20)) {
 				expected, _ := slices.BinarySearchFunc(keys, key, bytes.Compare)

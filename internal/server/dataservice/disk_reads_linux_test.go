@@ -91,7 +91,7 @@ func (s *fileStore) Read(read *meta.Read, rows meta.RowWriter) (result meta.Read
 	}
 	for _, key := range keys {
 		value, offset := s.getValue(key)
-		if loaded, location := read.Blocks.FindBytes(s, offset, offset+uint64(len(value))); location == blockio.LocationSet {
+		if loaded, location, _ := read.Blocks.FindBytes(s, offset, offset+uint64(len(value))); location == blockio.LocationSet {
 			value = loaded
 		} else if read.IsCacheOnly {
 			read.Blocks.RequestBytes(s, offset, offset+uint64(len(value)), storedBlockBytes)

@@ -265,6 +265,9 @@ func (c *Cursor) moveToLastKey(blockIndex int) bool {
 			}
 			blockIndex = c.index.keyBlocks.getCount() - 1
 		}
+		if blockIndex < c.index.separators.FindKey(c.Span.Start, nil) {
+			return false
+		}
 		if !c.omitsBlock(blockIndex) {
 			return c.checkError(c.keys.loadBlock(blockIndex)) && c.findEntryBefore(len(c.keys.block))
 		}

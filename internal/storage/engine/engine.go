@@ -140,6 +140,9 @@ type Iterator interface {
 	// SetBlocks precedes the first move, and applies to clones too. Unless blocks may wait, a move that needs the disk
 	// requests what it can in blocks, and fails with blockio.ErrWouldBlock.
 	SetBlocks(blocks *blockio.Set)
+	// EstimateKeyAt returns a key about entryOffset entries after key, or before it for a negative entryOffset. It reads only
+	// indexes, and stops earlier after some hundred kilobytes or at limit. The caller must not modify estimate.
+	EstimateKeyAt(key, limit []byte, entryOffset int) (estimate []byte, isKnown bool)
 	Next() bool
 	// SeekLT moves to the last key below key. Only Prev may follow it or Prev, until the next seek.
 	SeekLT(key []byte) bool

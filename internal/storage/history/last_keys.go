@@ -2,29 +2,54 @@ package history
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
+	"github.com/tidemark-db/tidemark/internal/base/blockio"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
-// FindLastKeys returns the start of a suffix of span that has about keyCount keys, or values of about sizeBytes,
-// and at least one stored key. It does not count the keys that a ScanCursor at the timestamp at skips unread,
+// SuffixOptions describes the suffix that FindLastKeys returns.
+type SuffixOptions struct {
+	KeyCount, SizeBytes int
+	// EstimatesBase counts the keys of the base through its indexes, and reads none of its blocks.
+	// The suffix may then hold only keys that a scan skips.
+	EstimatesBase bool
+	// Blocks is that of Cursor.SetBlocks. Without EstimatesBase, the search has to wait.
+	Blocks *blockio.Set
+}
+
+// FindLastKeys returns the start of a suffix of span that is not empty, and has about KeyCount keys, or values of
+// about SizeBytes. It does not count the keys that a ScanCursor at the timestamp at skips unread,
 // or that were first written after it. hasNewerBlocks is true if the suffix may have a long series of the latter.
 //
 // A descending scan reads such suffixes in ascending order, one after the other. So the result affects only its cost.
-func (r Reader) FindLastKeys(span meta.Span, at hlc.Timestamp, keyCount, sizeBytes int) (start []byte, hasNewerBlocks bool, err error) {
+func (r Reader) FindLastKeys(span meta.Span, at hlc.Timestamp, options SuffixOptions) (start []byte, hasNewerBlocks bool, err error) {
 	c, err := r.OpenScanCursor(span, at)
 	if err != nil {
 		return nil, false, err
 	}
 	c.RestrictToTimestamp()
+	c.ExpectRows(options.Blocks, options.KeyCount)
+	layers, keyCount, sizeBytes := c.layers, options.KeyCount, options.SizeBytes
+	if options.EstimatesBase {
+		if baseStart, isKnown := c.estimateBaseStart(span, keyCount); isKnown {
+			layers, span.Start, c.span.Start = layers[:len(layers)-1], baseStart, baseStart
+		}
+	}
 	var heads []descendingHead
-	for layerIndex, l := range c.layers {
+	for layerIndex, l := range layers {
 		for _, source := range l.openDescendingSources(&c.view, span) {
 			heads = append(heads, descendingHead{source: source, newerLayers: c.layers[:layerIndex]})
 			heads[len(heads)-1].skipHidden(c, source.seekBefore(span.End))
 		}
+	}
+	if errors.Is(c.err, blockio.ErrWouldBlock) {
+		if len(layers) < len(c.layers) {
+			c.SeekKey(span.Start) // It requests the blocks of the probable suffix too, which saves an attempt.
+		}
+		return nil, false, c.Close()
 	}
 	for keyCount > 0 && sizeBytes > 0 {
 		var highest *item

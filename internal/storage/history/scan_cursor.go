@@ -4,12 +4,17 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/tidemark-db/tidemark/internal/base/blockio"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
-// maxPendingGapCount is how many gaps a scan finds before it shares them.
-const maxPendingGapCount = 64
+const (
+	// maxPendingGapCount is how many gaps a scan finds before it shares them.
+	maxPendingGapCount = 64
+	// maxExpectedRowCount bounds the rows that a scan requests ahead.
+	maxExpectedRowCount = 256
+)
 
 // ScanCursor is a Cursor for reads at or above one timestamp, which passes absent keys without reading them.
 // It may omit the versions that a range tombstone has deleted at or below that timestamp.
@@ -49,6 +54,32 @@ func (c *ScanCursor) RestrictToTimestamp() {
 		base := &c.layers[len(c.layers)-1]
 		*base = skippingBaseLayer{*base, flushed.blocks}
 	}
+}
+
+// ExpectRows is SetBlocks for a cursor that will probably pass rowCount rows. blocks may be nil.
+func (c *ScanCursor) ExpectRows(blocks *blockio.Set, rowCount int) {
+	if blocks != nil {
+		// The scan also reads its resume key. The margin is for absent keys, and for rows above the mean size.
+		rowCount = min(rowCount, maxExpectedRowCount)
+		blocks.ExpectedRowCount = rowCount + 1 + rowCount/16
+		c.SetBlocks(blocks)
+	}
+}
+
+// EndAfterExpectedRows shortens the cursor's span to the part in which the base has about the expected rows.
+// Each layer then requests all the blocks that the scan needs in its first attempt, and no others.
+// It follows ExpectRows, precedes the first seek, and returns the new end, or nil if the span is unchanged.
+func (c *ScanCursor) EndAfterExpectedRows() (end []byte) {
+	if c.expectedRowCount == 0 {
+		return nil
+	}
+	lower, upper := baseFormat{}.encodeSpan(c.span)
+	estimate, isKnown := c.lookup.iterator.EstimateKeyAt(lower, upper, c.expectedRowCount)
+	if !isKnown || bytes.Compare(estimate, lower) <= 0 || bytes.Compare(estimate, upper) >= 0 {
+		return nil
+	}
+	c.span.End = bytes.Clone(estimate[1:])
+	return c.span.End
 }
 
 // HasSortedRunAbove reports whether a sorted run that may have keys in span has only versions above timestamp.

@@ -43,6 +43,15 @@ func (l tableLayer) openSource(v *view, span meta.Span) source {
 	return &tableSource{view: v, format: l.format, iterator: iterator}
 }
 
+// estimateBaseStart returns a key of span from which the base has about rowCount rows in it, or fewer.
+func (v *view) estimateBaseStart(span meta.Span, rowCount int) (start []byte, isKnown bool) {
+	lower, upper := baseFormat{}.encodeSpan(span)
+	if estimate, isKnown := v.lookup.iterator.EstimateKeyAt(upper, lower, -rowCount); isKnown && bytes.Compare(estimate, upper) < 0 {
+		return bytes.Clone(estimate[1:]), true
+	}
+	return nil, false
+}
+
 // tableSource reads a tableLayer.
 type tableSource struct {
 	view                  *view

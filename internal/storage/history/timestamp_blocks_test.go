@@ -58,7 +58,7 @@ func TestScansSkipBlocksOfNewerKeys(t *testing.T) {
 		for at := 1; at <= eventCount; at += 37 {
 			storage.moveCount = 0
 			requireEqual(t, countRowsAt(t, s, hlc.Timestamp(at)), 2*at)
-			start, hasNewerBlocks, err := s.GetReader().FindLastKeys(meta.Span{}, hlc.Timestamp(at), 1, 1)
+			start, hasNewerBlocks, err := s.GetReader().FindLastKeys(meta.Span{}, hlc.Timestamp(at), SuffixOptions{KeyCount: 1, SizeBytes: 1})
 			testkit.RequireNoError(t, err)
 			requireEqual(t, string(start), string(formatEventKey(secondLogStart+at)))
 			maxCount := 2*at + 2*maxMoveCount
@@ -120,7 +120,7 @@ func TestLastKeysContinueBelowANewerSeriesOfTheBase(t *testing.T) {
 		testkit.RequireNoError(t, s.FlushNow())
 	}
 	requireEqual(t, s.GetStats().SortedRunCount, 0)
-	start, _, err := s.GetReader().FindLastKeys(meta.Span{}, 1, keyCount, 1<<20)
+	start, _, err := s.GetReader().FindLastKeys(meta.Span{}, 1, SuffixOptions{KeyCount: keyCount, SizeBytes: 1 << 20})
 	testkit.RequireNoError(t, err)
 	requireEqual(t, string(start), string(formatEventKey(seriesLength-keyCount)))
 }

@@ -17,6 +17,8 @@ import (
 type blockingEngine struct {
 	engine.Engine
 	remainingMoveCount int
+	// maxEstimatedCount makes the estimates too short, so that scans have several parts.
+	maxEstimatedCount int
 }
 
 func (e *blockingEngine) NewIterator(lower, upper []byte) (engine.Iterator, error) {
@@ -45,6 +47,12 @@ func (i *blockingIterator) SeekGE(key []byte) bool        { return i.tryMove() &
 func (i *blockingIterator) Next() bool                    { return i.tryMove() && i.Iterator.Next() }
 func (i *blockingIterator) Err() error                    { return i.err }
 func (i *blockingIterator) Close() error                  { return errors.Join(i.err, i.Iterator.Close()) }
+
+func (i *blockingIterator) SeekLT(key []byte) bool { return i.tryMove() && i.Iterator.SeekLT(key) }
+
+func (i *blockingIterator) EstimateKeyAt(key, limit []byte, entryOffset int) (estimate []byte, isKnown bool) {
+	return i.Iterator.EstimateKeyAt(key, limit, max(-i.engine.maxEstimatedCount, min(entryOffset, i.engine.maxEstimatedCount)))
+}
 
 type blockingFileReader struct {
 	engine.FileReader
@@ -88,7 +96,8 @@ func (m *blockingMachine) AttemptRead(t *rapid.T) {
 	var err error
 	if rapid.Bool().Draw(t, "isScan") {
 		read.Span, read.RowLimit = drawSpan(t), rapid.IntRange(1, 100).Draw(t, "rowLimit")
-		expected = m.committed.readSpan(read.Span, at)
+		read.IsReverse, m.engine.maxEstimatedCount = rapid.Bool().Draw(t, "isReverse"), rapid.IntRange(1, 20).Draw(t, "maxEstimatedCount")
+		expected = arrangeRows(m.committed.readSpan(read.Span, at), &read)
 		expected = expected[:min(len(expected), read.RowLimit)]
 		_, _, err = m.store.ReadSpan(&read, at, &actual)
 	} else {
@@ -139,7 +148,7 @@ func (m *blockingMachine) AttemptReads(t *rapid.T) {
 func TestBlockedAttemptsChangeNoAnswer(t *testing.T) {
 	var blockedCount, answeredCount, bookmarkCount int
 	rapid.Check(t, func(t *rapid.T) {
-		storage := &blockingEngine{Engine: memengine.New()}
+		storage := &blockingEngine{Engine: memengine.New(), maxEstimatedCount: 1}
 		cacheBytes := rapid.SampledFrom([]int64{4 << 10, 32 << 10, 1 << 20}).Draw(t, "cacheBytes")
 		// Without its background tasks, the cache gets only what the reads themselves load.
 		store, err := NewCachedStore(openVersions(t, storage), cacheBytes, func(func()) {})

@@ -48,6 +48,8 @@ type runLimits struct {
 	reloadsDiscardedRows bool
 	// blocks is that of the read that waits for the fill.
 	blocks *blockio.Set
+	// endsAtEstimate, with blocks, also ends the fill where the base probably has keyCount keys.
+	endsAtEstimate bool
 }
 
 // loadedRun describes a run fill.
@@ -96,7 +98,10 @@ func (s *Store) loadRun(rows *rowcache.Rows, span meta.Span, at hlc.Timestamp, l
 	if err != nil {
 		return loaded, err
 	}
-	useBlocks(c, limits.blocks, limits.keyCount)
+	c.ExpectRows(limits.blocks, limits.keyCount)
+	if limits.endsAtEstimate {
+		loaded.nextKey = c.EndAfterExpectedRows()
+	}
 	keyCount, listBytes := 0, 0
 	for c.SeekKey(span.Start); c.SkipAbsentKeys(); {
 		isCached := limits.stopsAtCachedRows && (keyCount+1)%cachedRowSampleInterval == 0 && s.cache.HasVersion(c.Key, at)

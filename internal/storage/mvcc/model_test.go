@@ -11,6 +11,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/tidemark-db/tidemark/internal/base/blockio"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/storage/engine/memengine"
@@ -230,7 +231,10 @@ func (m *storeMachine) Scan(t *rapid.T) {
 	var actual rowList
 	resumeKey, rowCount, err := m.store.ReadSpan(&read, at, &actual)
 	if errors.Is(err, ErrNotCached) {
-		actual, read.IsCacheOnly = nil, false
+		if actual, read.IsCacheOnly = nil, false; rapid.Bool().Draw(t, "hasBlocks") {
+			read.Blocks = new(blockio.Set)
+			read.Blocks.AllowWaiting()
+		}
 		resumeKey, rowCount, err = m.store.ReadSpan(&read, at, &actual)
 	}
 	testkit.RequireNoError(t, err)

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tidemark-db/tidemark/internal/base/blockio"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/storage/history"
@@ -16,7 +17,7 @@ const maxWindowKeyCount, maxWindowBytes = 1024, 256 << 10
 
 // scanReverse takes from the cache what it can. It reads the rest in windows, from the last to the first,
 // each of which is an ascending scan. So only one implementation decides which versions of the layers are visible.
-func (s *Store) scanReverse(span meta.Span, at hlc.Timestamp, output *rowcache.ScanOutput) error {
+func (s *Store) scanReverse(span meta.Span, at hlc.Timestamp, output *rowcache.ScanOutput, blocks *blockio.Set) error {
 	var window rowBuffer
 	keyCount := max(min(output.RowLimit, maxRunKeyCount-1)+1, minRunKeyCount)
 	for windowIndex := 0; span.EndsAfter(span.Start); windowIndex++ {
@@ -27,13 +28,15 @@ func (s *Store) scanReverse(span meta.Span, at hlc.Timestamp, output *rowcache.S
 				return nil
 			}
 		}
-		start, hasNewerBlocks, err := s.reader.FindLastKeys(span, at, keyCount, maxWindowBytes)
+		start, hasNewerBlocks, err := s.reader.FindLastKeys(span, at, history.SuffixOptions{
+			KeyCount: keyCount, SizeBytes: maxWindowBytes, EstimatesBase: blocks != nil && windowIndex < maxEstimatedPartCount, Blocks: blocks,
+		})
 		if err != nil {
 			return err
 		}
 		fillsCache := !hasNewerBlocks && windowIndex < maxRunFillsPerRead && s.cache != nil &&
 			(s.cache.HasCapacity() || output.RowLimit <= maxFillingRowLimit)
-		if err := s.readWindow(meta.Span{Start: start, End: span.End}, at, fillsCache, &window); err != nil {
+		if err := s.readWindow(meta.Span{Start: start, End: span.End}, at, fillsCache, &window, blocks); err != nil {
 			return err
 		}
 		for _, row := range slices.Backward(window.rows) {
@@ -50,14 +53,14 @@ func (s *Store) scanReverse(span meta.Span, at hlc.Timestamp, output *rowcache.S
 }
 
 // readWindow replaces the content of window with all rows of span.
-func (s *Store) readWindow(span meta.Span, at hlc.Timestamp, fillsCache bool, window *rowBuffer) error {
+func (s *Store) readWindow(span meta.Span, at hlc.Timestamp, fillsCache bool, window *rowBuffer, blocks *blockio.Set) error {
 	window.rows, window.data = window.rows[:0], window.data[:0]
 	if !fillsCache {
-		return s.scanEngine(span, at, &rowcache.ScanOutput{Rows: window, RowLimit: math.MaxInt}, nil)
+		return s.scanEngine(span, at, &rowcache.ScanOutput{Rows: window, RowLimit: math.MaxInt}, blocks)
 	}
 	for {
 		output := rowcache.ScanOutput{Rows: window, RowLimit: maxFillingRowLimit}
-		if err := s.scanForward(span, at, &output, nil); err != nil || output.ResumeKey == nil {
+		if err := s.scanForward(span, at, &output, blocks); err != nil || output.ResumeKey == nil {
 			return err
 		}
 		span.Start = output.ResumeKey

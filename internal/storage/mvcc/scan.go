@@ -4,7 +4,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/blockio"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/storage/history"
 	"github.com/tidemark-db/tidemark/internal/storage/rowcache"
 )
 
@@ -20,6 +19,9 @@ const (
 	scanAdmissionInterval = 8
 	// minRunKeyCount keeps short scans from cutting the key space into tiny runs.
 	minRunKeyCount = 32
+	// The first maxEstimatedPartCount parts of a short scan end where the indexes of the base suggest.
+	// Only the later ones pass a long series of absent keys unread. journal/scans-from-disk.md has the measurements.
+	maxEstimatedPartCount = 2
 )
 
 // Scan writes to rows the keys in span that exist at the timestamp at, in order. It stops after rowLimit
@@ -39,10 +41,10 @@ func (s *Store) ReadSpan(read *meta.Read, at hlc.Timestamp, rows meta.RowWriter)
 		output.Rows = nil
 	}
 	switch at = max(at, 0); {
-	case read.IsCacheOnly && (read.Blocks == nil || read.IsReverse):
+	case read.IsCacheOnly && read.Blocks == nil:
 		err = s.scanCache(read, at, &output)
 	case read.IsReverse:
-		err = s.scanReverse(read.Span, at, &output)
+		err = s.scanReverse(read.Span, at, &output, read.Blocks)
 	default:
 		err = s.scanForward(read.Span, at, &output, read.Blocks)
 	}
@@ -72,27 +74,30 @@ func (s *Store) scanCache(read *meta.Read, at hlc.Timestamp, output *rowcache.Sc
 	return nil
 }
 
+// scanEngine reads span in parts. Each has its own view, as do the rows of the cache.
 func (s *Store) scanEngine(span meta.Span, at hlc.Timestamp, output *rowcache.ScanOutput, blocks *blockio.Set) error {
-	c, err := s.reader.OpenScanCursor(span, at)
-	if err != nil {
-		return err
-	}
-	c.RestrictToTimestamp()
-	useBlocks(c, blocks, output.RowLimit)
-	for c.SeekKey(span.Start); c.MoveToRow() && output.AddVersion(c.Key, c.Version, at); {
-		c.MoveToNextKey()
-	}
-	if err = c.Close(); err == nil {
-		s.engineReadCount.Add(1)
-	}
-	return err
-}
-
-// useBlocks precedes the first move of a cursor that will probably pass rowCount rows. blocks may be nil.
-func useBlocks(c *history.ScanCursor, blocks *blockio.Set, rowCount int) {
-	if blocks != nil {
-		blocks.ExpectedRowCount = min(rowCount, maxRunKeyCount)
-		c.SetBlocks(blocks)
+	for partIndex := 0; ; partIndex++ {
+		c, err := s.reader.OpenScanCursor(span, at)
+		if err != nil {
+			return err
+		}
+		c.RestrictToTimestamp()
+		c.ExpectRows(blocks, output.RowLimit)
+		var partEnd []byte
+		if partIndex < maxEstimatedPartCount {
+			partEnd = c.EndAfterExpectedRows()
+		}
+		for c.SeekKey(span.Start); c.MoveToRow() && output.AddVersion(c.Key, c.Version, at); {
+			c.MoveToNextKey()
+		}
+		isComplete := c.IsValid || partEnd == nil
+		if err = c.Close(); err != nil {
+			return err
+		}
+		if span.Start = partEnd; isComplete {
+			s.engineReadCount.Add(1)
+			return nil
+		}
 	}
 }
 
@@ -169,7 +174,7 @@ func (s *fillingScan) tryRunFill() bool {
 	if hasCapacity {
 		keyCount = maxRunKeyCount
 	}
-	loaded, err := store.fillRun(s.span, s.at, runLimits{keyCount: keyCount, blocks: s.blocks})
+	loaded, err := store.fillRun(s.span, s.at, runLimits{keyCount: keyCount, blocks: s.blocks, endsAtEstimate: !s.hasFilledRun})
 	// A run without a visible key costs no more than skipping its keys in the engine, and spares the next scans that.
 	if !loaded.isStarted || loaded.hasVisibleKey || !store.cache.HasRun(s.span.Start, s.at) {
 		s.remainingRunFills--

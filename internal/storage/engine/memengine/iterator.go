@@ -32,6 +32,20 @@ func (i *iterator) seekKey(key []byte, prefixLength int) bool {
 	return i.moveTo(&i.pivot)
 }
 
+func (i *iterator) EstimateKeyAt(key, limit []byte, entryOffset int) (estimate []byte, isKnown bool) {
+	walker := iterator{view: i.view, lower: key, upper: limit}
+	seek, step := walker.SeekGE, walker.Next
+	if entryOffset < 0 {
+		walker.lower, walker.upper, seek, step, entryOffset = limit, key, walker.SeekLT, walker.Prev, -entryOffset-1
+	}
+	for isValid := seek(key); isValid; isValid = step() {
+		if entryOffset--; entryOffset < 0 {
+			return walker.Key(), true
+		}
+	}
+	return limit, true
+}
+
 func (i *iterator) Next() bool { return i.position != nil && i.moveTo(i.position) }
 
 func (i *iterator) SeekLT(key []byte) bool {

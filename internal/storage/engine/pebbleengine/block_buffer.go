@@ -33,9 +33,13 @@ func (b *blockBuffer) prepareRead(start, end, alignment uint64) []byte {
 	return b.stored
 }
 
+func (b *blockBuffer) hasBytes(start, end uint64) bool {
+	return start >= b.storedOffset && end <= b.storedOffset+uint64(len(b.stored))
+}
+
 // readBytes returns the bytes in [start, end), which are valid until the next call.
 func (b *blockBuffer) readBytes(source blockSource, start, end uint64) ([]byte, error) {
-	if start < b.storedOffset || end > b.storedOffset+uint64(len(b.stored)) {
+	if !b.hasBytes(start, end) {
 		if err := source.fillBuffer(b, start, end); err != nil {
 			b.stored = nil
 			return nil, err

@@ -15,10 +15,8 @@ const (
 	maxDirectBlockCount = 16
 	// A sorted run has no deleted ranges, so its scan instead continues in reads of readAheadBytes. That keeps merges out of the block cache.
 	readAheadBytes = 128 << 10
-	// maxGuessedBytes bounds a read that is sized by the rows that a short scan expects.
-	maxGuessedBytes = 56 << 10
 	// maxPooledBlockBytes keeps the blocks of large values out of the pool.
-	maxPooledBlockBytes = 64 << 10
+	maxPooledBlockBytes = 320 << 10
 )
 
 var directReaders = sync.Pool{New: func() any { return new(directReader) }}
@@ -33,8 +31,10 @@ type directReader struct {
 	// cursors starts with one for each element of levelIndexes. The rest is unused.
 	cursors      []*levelCursor
 	levelIndexes []int
-	prefixEnd    []byte
-	origin       []byte
+	// remainingTables has an element for each level that the last seek has searched. It omits only tables that end before key.
+	remainingTables [][]table
+	prefixEnd       []byte
+	origin          []byte
 	// mayMeetDeletions is false if no range deletion of a newer level can contain a key of the cursors.
 	mayMeetDeletions bool
 }
@@ -50,6 +50,7 @@ func (r *directReader) releaseReader() {
 		c.tables, c.buffer.blocks = nil, nil
 		return cap(c.buffer.memory)+cap(c.buffer.decompressed) > maxPooledBlockBytes
 	})
+	clear(r.remainingTables[:cap(r.remainingTables)])
 	r.levels, r.blocks = nil, nil
 	directReaders.Put(r)
 }
@@ -69,20 +70,27 @@ func (r *directReader) addCursor(levelIndex int) *levelCursor {
 	return c
 }
 
+// searchLevel is level.skipTo. A seek calls it for each level in order.
+func (r *directReader) searchLevel(levelIndex int, key []byte) []table {
+	r.remainingTables = append(r.remainingTables[:levelIndex], r.levels[levelIndex].skipTo(key))
+	return r.remainingTables[levelIndex]
+}
+
 // seekKey moves to the first key in [key, upper).
 func (r *directReader) seekKey(key, upper []byte) error {
 	r.levelIndexes = r.levelIndexes[:0]
-	for levelIndex, l := range r.levels {
-		if tables := l.skipTo(key); len(tables) > 0 && bytes.Compare(tables[0].start, upper) < 0 {
+	for levelIndex := range r.levels {
+		if tables := r.searchLevel(levelIndex, key); len(tables) > 0 && bytes.Compare(tables[0].start, upper) < 0 {
 			r.addCursor(levelIndex).tables = tables
 		}
 	}
 	cursors := r.cursors[:len(r.levelIndexes)]
 	// A level without a cursor has no table in [key, upper). A sorted run has one cursor, and so saves a search of each level per entry.
 	r.mayMeetDeletions = len(cursors) > 1
-	// Most rows are in the oldest level of the base.
-	if r.blocks != nil && len(cursors) > 0 && len(key) > 0 && key[0] == engine.PrefixBase {
-		cursors[len(cursors)-1].expectedRowCount = r.blocks.ExpectedRowCount
+	if r.blocks != nil && len(key) > 0 && key[0] == engine.PrefixBase {
+		for _, c := range cursors {
+			c.expectedRowCount = r.blocks.ExpectedRowCount
+		}
 	}
 	var blockedErr error
 	for _, c := range cursors {
@@ -104,8 +112,8 @@ func (r *directReader) seekPrefix(key []byte, expectsAbsence bool) error {
 	prefix := key[:engine.GetPrefixLength(key)]
 	r.levelIndexes, r.prefixEnd = r.levelIndexes[:0], appendNextPrefix(r.prefixEnd[:0], prefix)
 	r.mayMeetDeletions = engine.HasVersions(key[0]) // Other versions can be in other tables.
-	for levelIndex, l := range r.levels {
-		tables := l.skipTo(key)
+	for levelIndex := range r.levels {
+		tables := r.searchLevel(levelIndex, key)
 		if len(tables) == 0 || bytes.Compare(tables[0].start, r.prefixEnd) >= 0 {
 			continue
 		}
@@ -162,20 +170,20 @@ func (r *directReader) skipEntries() error {
 func (r *directReader) findVisibleKey() error {
 	for {
 		var lowest *levelCursor
-		var newerLevels []level
+		newerLevelCount := 0
 		for index, c := range r.cursors[:len(r.levelIndexes)] {
 			if c.key != nil && (lowest == nil || bytes.Compare(c.key, lowest.key) < 0) {
-				lowest, newerLevels = c, r.levels[:r.levelIndexes[index]]
+				lowest, newerLevelCount = c, r.levelIndexes[index]
 			}
 		}
 		if r.key = r.key[:0]; lowest == nil {
 			return nil
 		}
 		if !r.mayMeetDeletions {
-			newerLevels = nil
+			newerLevelCount = 0
 		}
 		if r.key, r.value = append(r.key, lowest.key...), lowest.value; !lowest.isDeleted {
-			if isDeleted, err := r.hasRangeDeletion(newerLevels, r.key); err != nil || !isDeleted {
+			if isDeleted, err := r.hasRangeDeletion(newerLevelCount); err != nil || !isDeleted {
 				return err
 			}
 		}
@@ -185,14 +193,19 @@ func (r *directReader) findVisibleKey() error {
 	}
 }
 
-func (r *directReader) hasRangeDeletion(levels []level, key []byte) (bool, error) {
-	for _, l := range levels {
-		if tables := l.skipTo(key); len(tables) > 0 && bytes.Compare(tables[0].start, key) <= 0 {
+// hasRangeDeletion reports whether one of the first levelCount levels deletes key.
+func (r *directReader) hasRangeDeletion(levelCount int) (bool, error) {
+	for levelIndex, tables := range r.remainingTables[:levelCount] {
+		if len(tables) > 0 && tables[0].endsBefore(r.key) {
+			tables = r.levels[levelIndex].skipTo(r.key)
+			r.remainingTables[levelIndex] = tables
+		}
+		if len(tables) > 0 && bytes.Compare(tables[0].start, r.key) <= 0 {
 			index := tables[0].file.getIndex(r.blocks.MayWait())
 			if index == nil {
 				return false, errNotDirect
 			}
-			if index.findDeletion(key) != nil {
+			if index.findDeletion(r.key) != nil {
 				return true, nil
 			}
 		}

@@ -3,6 +3,7 @@ package pebbleengine
 import (
 	"bytes"
 	"errors"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
@@ -32,6 +33,8 @@ type levelCursor struct {
 	buffer      blockBuffer
 	// readCount counts the blocks that were read since the last seek.
 	readCount int
+	// lastBlockIndex is the block of upper in index, or negative until it is needed.
+	lastBlockIndex int
 	// expectedRowCount is how many entries will probably follow a seek, or zero.
 	expectedRowCount int
 }
@@ -51,7 +54,7 @@ func (c *levelCursor) enterTable(key []byte) error {
 	if c.index = c.tables[0].file.getIndex(c.buffer.blocks.MayWait()); c.index == nil {
 		return errNotDirect
 	}
-	if c.index.getBlockCount() == 0 {
+	if c.lastBlockIndex = -1; c.index.getBlockCount() == 0 {
 		return c.leaveTable()
 	}
 	if bytes.Compare(key, c.tables[0].start) < 0 {
@@ -72,7 +75,7 @@ func (c *levelCursor) moveToNextEntry() error { return c.finishMove(c.entries.Ne
 
 func (c *levelCursor) finishMove(isInBlock bool) error {
 	for ; !isInBlock; isInBlock = c.entries.First() != nil {
-		if c.index.findBlock(c.upper) <= c.blockIndex {
+		if c.getLastBlockIndex() <= c.blockIndex {
 			return c.leaveTable()
 		}
 		if err := c.loadBlock(c.blockIndex + 1); err != nil {
@@ -95,20 +98,22 @@ func (c *levelCursor) finishMove(isInBlock bool) error {
 	return nil
 }
 
+func (c *levelCursor) getLastBlockIndex() int {
+	if c.lastBlockIndex < 0 {
+		c.lastBlockIndex = c.index.findBlock(c.upper)
+	}
+	return c.lastBlockIndex
+}
+
 // guessScanEnd returns the offset up to which a short scan will probably read. It covers the expected rows that are left,
-// or else as many bytes again as the scan has read, since each further read repeats the scan.
+// or else as many blocks again as the scan has read, since each further read repeats the scan.
 func (c *levelCursor) guessScanEnd(blockIndex int) uint64 {
+	laterCount := c.readCount - 1
+	if expectedCount := int(math.Ceil(float64(float32(c.expectedRowCount) / c.index.entriesPerBlock))); expectedCount >= laterCount {
+		laterCount = expectedCount - laterCount
+	}
 	offsets := c.index.offsets
-	start, blockBytes := int(offsets[blockIndex]), int(offsets[blockIndex+1]-offsets[blockIndex])
-	passedBytes := (c.readCount - 1) * blockBytes
-	sizeBytes := c.expectedRowCount*int(c.index.meanEntryBytes) - passedBytes
-	if sizeBytes <= 0 {
-		sizeBytes = passedBytes
-	}
-	if sizeBytes == 0 {
-		return 0
-	}
-	return uint64(min(start+min(sizeBytes+2*blockBytes, maxGuessedBytes), int(offsets[c.index.findBlock(c.upper)+1])))
+	return min(uint64(offsets[min(blockIndex+laterCount, c.getLastBlockIndex())+1]), uint64(offsets[blockIndex])+maxEstimatedBytes)
 }
 
 func (c *levelCursor) loadBlock(blockIndex int) error {
@@ -118,17 +123,18 @@ func (c *levelCursor) loadBlock(blockIndex int) error {
 	if c.loadedIndex != c.index {
 		c.buffer.stored = c.buffer.stored[:0]
 	}
+	handle := c.index.getBlockHandle(blockIndex)
 	c.buffer.readAheadEnd = 0
 	if c.readCount++; c.readCount > maxDirectBlockCount+c.expectedRowCount {
 		if c.tables[0].start[0] != engine.PrefixHistory {
 			return errNotDirect
 		}
 		c.buffer.readAheadEnd = min(uint64(c.index.offsets[blockIndex])+readAheadBytes, uint64(c.index.offsets[c.index.getBlockCount()]))
-	} else if c.buffer.blocks != nil && c.buffer.blocks.ExpectedRowCount > 0 {
+	} else if c.buffer.blocks != nil && c.buffer.blocks.ExpectedRowCount > 0 && !c.buffer.hasBytes(handle.Offset, handle.Offset+handle.Length+block.TrailerLen) {
 		c.buffer.readAheadEnd = c.guessScanEnd(blockIndex)
 	}
 	c.loadedIndex = nil
-	content, err := c.buffer.readBlock(c.tables[0].file, c.index.getBlockHandle(blockIndex), c.index.checksumType)
+	content, err := c.buffer.readBlock(c.tables[0].file, handle, c.index.checksumType)
 	if err == nil {
 		err = c.entries.Init(comparer.Compare, comparer.ComparePointSuffixes, comparer.Split, content, block.NoTransforms)
 	}

@@ -67,6 +67,15 @@ func applyRandomChange(e engine.Engine, seed uint64) error {
 	return ingestion.Commit()
 }
 
+func checkEstimateBounds(t *testing.T, iterator engine.Iterator, key, limit []byte, entryCount int) {
+	t.Helper()
+	entryOffset := entryCount * bytes.Compare(limit, key)
+	estimate, isKnown := iterator.EstimateKeyAt(key, limit, entryOffset)
+	if isKnown && bytes.Compare(estimate, key)*bytes.Compare(estimate, limit) > 0 {
+		t.Errorf("EstimateKeyAt(%q, %q, %d) returns %q, expected a key between the two", key, limit, entryOffset, estimate)
+	}
+}
+
 func compareIterators(t *testing.T, random *rand.Rand, actual, expected engine.Iterator) {
 	t.Helper()
 	for range 40 {
@@ -74,6 +83,7 @@ func compareIterators(t *testing.T, random *rand.Rand, actual, expected engine.I
 		if actual.SetExpectsAbsence(random.IntN(2) == 0); random.IntN(3) > 0 {
 			seek = engine.Iterator.SeekPrefixGE
 		}
+		checkEstimateBounds(t, actual, key, drawKey(random), 1<<random.IntN(6))
 		isFound, isExpected := seek(actual, key), seek(expected, key)
 		for stepCount := 1 << random.IntN(9); stepCount > 0 && (isFound || isExpected); stepCount-- {
 			if isFound != isExpected || !bytes.Equal(actual.Key(), expected.Key()) || !bytes.Equal(actual.Value(), expected.Value()) {

@@ -33,8 +33,8 @@ type tableIndex struct {
 	// deletions is ordered, and its ranges are disjoint.
 	deletions    []rangeDeletion
 	filterHandle block.Handle
-	// meanEntryBytes is the size of the data blocks over the number of entries.
-	meanEntryBytes uint32
+	// entriesPerBlock is a mean.
+	entriesPerBlock float32
 }
 
 // rangeDeletion hides the entries of older tables, and those of its own table that have a lower sequence number.
@@ -86,7 +86,7 @@ func loadTableIndex(file vfs.File, options sstable.ReaderOptions) (_ *tableIndex
 	if err != nil {
 		return nil, err
 	}
-	x.meanEntryBytes = uint32(uint64(x.offsets[len(layout.Data)]) / max(properties.NumEntries, 1))
+	x.entriesPerBlock = float32(max(properties.NumEntries, 1)) / float32(max(len(layout.Data), 1))
 	if len(layout.Filter) > 0 {
 		x.filterHandle = layout.Filter[0].Handle
 	}

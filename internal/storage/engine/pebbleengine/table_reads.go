@@ -99,16 +99,16 @@ func (f *tableFile) tryLockDescriptor(mode readMode) *descriptor {
 	return nil
 }
 
-// fillBuffer continues up to buffer.readAheadEnd, unless an earlier attempt has asked for the bytes.
+// fillBuffer continues up to buffer.readAheadEnd, but not beyond what an earlier attempt has asked for.
 func (f *tableFile) fillBuffer(buffer *blockBuffer, start, end uint64) error {
 	mayWait := buffer.blocks.MayWait()
-	switch loaded, location := buffer.blocks.FindBytes(f, start, end); {
+	switch loaded, location, extentEnd := buffer.blocks.FindBytes(f, start, end); {
 	case location == blockio.LocationSet:
 		// A pooled cursor keeps its last block, and so outlives the set.
 		copy(buffer.prepareRead(start, end, 1), loaded)
 		return nil
 	case location == blockio.LocationPageCache:
-		return f.fillBufferIn(modeBuffered, buffer, start, end, true)
+		return f.fillBufferIn(modeBuffered, buffer, start, min(max(end, buffer.readAheadEnd), extentEnd), true)
 	case location == blockio.LocationRequested && !mayWait:
 		return blockio.ErrWouldBlock
 	}

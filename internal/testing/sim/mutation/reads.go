@@ -21,7 +21,7 @@ var readPathMutations = []Mutation{
 	newMutation("Each range of a strong read is closed by a request of its own", inPackage("testing/sim", "TestStrongResolveClosesAnIdleRangeBeyondItsTimestamp"),
 		newEdit("kv/store/resolve.go", "pm.closePresent(r)", "")),
 	newMutation("A direct read ignores the range deletions of newer tables", engineModel,
-		newEdit("storage/engine/pebbleengine/direct_reader.go", "if index.findDeletion(key) != nil {", "if false {")),
+		newEdit("storage/engine/pebbleengine/direct_reader.go", "if index.findDeletion(r.key) != nil {", "if false {")),
 	newMutation("A direct read returns the excised end of a file", engineModel,
 		newEdit("storage/engine/pebbleengine/level_cursor.go", "c.tables[0].endsBefore(c.key) || ", "")),
 	newMutation("A direct read prefers the older of two overlapping tables", engineModel,
