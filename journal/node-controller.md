@@ -77,5 +77,8 @@ Each interval above the limit now moves (ratio / 45)² of the leases: 4% a secon
 
 ## The scenarios
 
-`overload` and `overload-pause` had failed about one run in three. Each passed seven of seven runs on three cores of a very busy machine, two of them with the variant that was not kept. **No cause was found.**
-The p99 of the time until `overloaded` was 0.34 to 0.88 s for writes, against a limit of 1 s.
+`overload` and `overload-pause` had failed about one run in three. On three cores of a very busy machine, `overload` passed seven of seven runs, and `overload-pause` **six of seven**. Two of each had the variant that was not kept.
+**Neither was fixed.** The p99 of the time until `overloaded` was 0.31 to 0.91 s for writes, against a limit of 1 s.
+
+In the failed run, the paused node lost its epoch. 70 ms after it had resumed, it logged that its epoch was not extended because its peers could not reach it.
+They had asked for the end of that epoch during the pause, and it ended 0.9 s later. Why the request outlasted the pause was not traced.
