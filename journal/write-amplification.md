@@ -142,13 +142,13 @@ Skewed writes had no control. The new emulation is harder on the smaller buffer,
 ## An unscaled node
 
 One node with `--memory 1GiB` and a retention of 20 s held 10 M rows of 1,000 bytes, on three cores of an overloaded machine. It took 12,000 uniform writes a second: 90% puts, 5% deletions, and 5% puts with a TTL of a minute.
-So each merge is a 40th of the data, as at a terabyte. Each figure covers three minutes, after six to nine of warm-up. No answer was wrong. About 9.4 of the 10.2 GB were live.
+So each merge is a 40th of the data, as at a terabyte. Each figure covers three minutes, after six to nine of warm-up. No answer was wrong. At the end, 9.3 of the 10.2 GB were live.
 
 | Build | Bytes per byte | Peak space, GB |
 |---|---|---|
 | Before | 7.5, 7.1, 7.3, 7.4 | 17.1, 17.4, 15.7, 17.0 |
 | Tables of merges cover a 64th of the last level, and a compaction at most a 16th | 5.3 and 6.0, still in the warm-up | 17.3, 15.8 |
-| No compaction for space while readers keep that much; a merge is urgent while compactions are | 7.0, 6.7, 7.2, 6.6 | 15.1, 14.2, 13.8, 13.9 |
+| No compaction for space while readers keep that much; a merge is urgent while compactions are | 7.0, 6.7, 7.2, 6.6, 7.0, 7.1 | 15.1, 14.2, 13.8, 13.9, 13.7, 13.3 |
 
 The bytes confirm the emulation. **The peak did not**, and my first explanation was wrong. I took 4 GB that came and went within 30 s for the scratch space of one compaction.
 The manifest showed hundreds of small ones. A slice of a merge keeps its view, and so every table that they replace. That made them urgent, and their time came out of the merge's share, so it crawled and kept more.
@@ -168,3 +168,4 @@ Bounds from the tables' metadata left 7%. Keeping each size until its tables cha
 | The share of those that missed the read cache | 55% | 93% | 93% |
 
 Those times include the connection and all wake-ups at a low rate, on shared cores, so they show only that a miss costs 80 to 130 µs there at each size.
+After 30 minutes of the steady load, the node had peaked at 900 MiB, answered 0.9 s after a SIGKILL, and took 133 µs per such get.
