@@ -48,6 +48,7 @@ Three such nodes ran side by side on a 32-core machine, the old and the new buil
 | New; 0% | 35.1, 42.1 | None | 60.8; none; 10.3 ms |
 
 The longer tick gained 10, 3 and 20%, and in the 3% only its own period had a merge. It raised the median from 1.6 to 2.1 or 2.2 ms, and the p99 from 12.5 and 11.4 to 12.8 and 16.7.
+The final rule, in three simultaneous pairs on four cores each of a busy machine: 45.5, 48.7 and 46.7 thousand instead of 38.8, 42.1 and 40.9. The median rose by 0.5 to 0.9 ms, and **the p99 from 12, 85 and 19 ms to 27, 107 and 25**.
 Two pairs that ran at the same time, on four cores each of a busy machine, gave 41.8 and 40.9 thousand for the old build, and 45.9 and 51.5 for the new one at 1 ms. The changes were not timed one by one.
 
 Without steal, lookups and submissions took 24 to 38 µs per miss at the normal load, and 35 and 42 µs at three times that. **So 35 µs is not shown**, and full size has more sorted runs and levels.
