@@ -82,9 +82,12 @@ func checkInlineGets(t *testing.T, isUncached bool) {
 			continue
 		}
 		request.Options.Time = &v1.ReadOptions_Timestamp{Timestamp: response.GetReadTimestamp()}
-		if expected, err := kv.Get(t.Context(), request); err != nil || !proto.Equal(&response, expected) {
-			t.Errorf("%s: the response is %v, expected %v, %v", name, &response, expected, err)
-		}
+		// A connection counts its read only after the reply, so this one must not precede another case.
+		defer func() {
+			if expected, err := kv.Get(t.Context(), request); err != nil || !proto.Equal(&response, expected) {
+				t.Errorf("%s: the response is %v, expected %v, %v", name, &response, expected, err)
+			}
+		}()
 	}
 }
 
