@@ -84,3 +84,34 @@ Two minutes after the region's return, 5,853 writes failed, while two nodes were
 2. What happens when a machine fails at three times the load, and when one is slow?
 3. What do an outage beyond the retention, a replaced disk and a backup cost?
 4. Does a loaded cluster upgrade from 0.6 without a failed request, and do standbys keep the reads local through a rolling restart?
+
+**Method.** Commit b0520663, one run each, in the order of the table: 36 M rows in 75,000 ranges, and 50,000 reads and 4,000 writes a second per server unless a row says otherwise. It took 121 core-hours.
+The machines lost up to 3 of 8 cores to steal, and their disks of 24 GB wrote 263 to 486 MB/s. **No checked answer was wrong.** Rates are per server.
+
+| Run | Result | What limits it |
+|---|---|---|
+| Load | 176 s, against a limit of 38. Nodes use 0.7 cores | The nodes at both ends of the 146 ms link; see [loads](bulk-loads.md) |
+| The mix | 32,700 reads per CPU-second; 99.96% hits | A quarter of the reads miss the cache |
+| All nodes restart | Requests fail for 5 s after the start; ready after 8 to 11 s | So the 31 s at full size were not the restart's own: one node had lost most of its cores to steal |
+| Three times the mix | 127,000 of 57 M reads fail; 95% hits | **The client.** No node refused anything. Clients refused the reads for a node that steal had slowed, although other replicas were idle |
+| A region is cut off for 24 s | 1.1 times the missed bytes; caught up after 8 s | |
+| A node is down for 20 s at three times the mix | No write fails; 80,000 reads do, in the client, after its return. Ready after 22 s | The catch-up's 75 MB/s |
+| A node runs for a tenth of the time | 50,000 reads and 4,000 writes fail in the first 5 s | The client for reads. For writes, the node sheds only 220 leases a second |
+| 200,000 and 300,000 reads | 200,000 and 270,000 are answered, on 3.8 cores | Steal, and the generators at the higher rate |
+| 1% gets of 32 keys and 1% scans of 100 rows | 17,700 requests per CPU-second; none fails | The scans |
+| 6,000 gets of 32 keys; 2,000 scans of 100 rows | 16 µs per row in both, on 3.1 and 3.3 cores. 103 scans fail | Scans read the base one block at a time |
+| 12,000 writes over all ranges | None fails | |
+| gRPC; HTTP, at 15,000 reads | 160 µs per read; none fails | Wake-ups and system calls per request. Two thirds are forwarded |
+| A disk is replaced | **Unfinished after 140 s**, at 105 MB/s on a disk of 395. No request fails | It slowed from 200 MB/s to under 50 |
+| A full backup to one S3 server | 124 s; no request fails; read p99 19 ms | |
+| A node is down for three times the retention | 1.16 times the missed bytes; ready after 24 s, against a limit of 13 | 10,181 writes were refused meanwhile, because the backup's history had filled the small disks |
+| 108,000 inserts in the whole cluster | 61,000 are accepted | All new keys follow the last one, so one node led them |
+| 24,000 and 40,000 writes over all ranges | 21,700 and 20,900 are accepted, on 3 cores and 170 MB/s. No read fails | The nodes' admission of writes. Not traced further |
+| TLS, just after a restart | Go client: 22,100 per CPU-second. gRPC at 20,000 reads: 180 µs each | |
+| HTTP with TLS, at 20,000 reads | **69% are answered**, with a p99 of 12 s | Not traced; the generators fell seconds behind |
+| A rolling upgrade from 0.6, with its clients and `finalize` | **No request fails.** 78 s for nine nodes with 4.6 GB each | |
+| Standbys are turned on, without load | 145 s to copy 4.6 GB to each node | One node then compacted 46 GB |
+| A rolling restart with standbys | 99.95% hits; no request fails | |
+
+- **My mistakes.** I stopped the nodes before the generators of the last run had read their keys back, so a lost write could have gone unnoticed there; 1,407 writes failed in its last seconds, probably for that reason. A run of the pipeline with TLS started late, and has no result.
+- **The disks were too small for the later runs.** 11.4 GB of rows took 16 to 22 GB, and nodes were degraded for lack of space in five runs, which moved leases and replicas.
