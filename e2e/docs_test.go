@@ -34,7 +34,7 @@ var (
 func listPages(t *testing.T) map[string]string {
 	t.Helper()
 	root, pages := clustertest.GetModuleRoot(t), map[string]string{}
-	for _, pattern := range []string{"*.md", "docs/*.md", "internal/*.md", "internal/*/README.md", "internal/*/*/README.md"} {
+	for _, pattern := range []string{"*.md", "docs/*.md", "proto/*.md", "internal/*.md", "internal/*/README.md", "internal/*/*/README.md"} {
 		paths, err := fs.Glob(os.DirFS(root), pattern)
 		testkit.RequireNoError(t, err)
 		for _, path := range paths {

@@ -280,7 +280,7 @@ That is `tidemark demo --nodes 3 --ranges 1000 --keys 200000 [--tls]` under `tid
 - **Strong and bounded reads of many ranges** first need a timestamp from each range.
   A scan needs one from every range of its interval, whatever its limit. Over 250,000 ranges on nine nodes of one 8-core machine, a build before the first release (recorded in f995352) took 2 ms for the first page with `staleness`,
   and 84 to 227 ms as a bounded or strong read. A gateway's first such scan also loads the directory, which took 1.1 s.
-- **Unary gRPC** is cheap only for gets in the past, of ranges of which the node has replicas, and with at most 16 KiB of reply. The [pipeline](../docs/api.md#pipeline) is cheap for any point read, if a message has many.
+- **Unary gRPC** is cheap only for gets in the past, of ranges of which the node has replicas, and with at most 16 KiB of reply. The [pipeline](../proto/README.md#pipeline) is cheap for any point read, if a message has many.
 - **Large writes.** Nodes that are short of CPU refuse some with `overloaded`.
 - **A small `--memory`** slows compactions: 128 MiB loads about 32 MB/s, and answers faster loads with `overloaded`. Such a node was at most 117 MiB resident under reads. Both were recorded in f995352.
 - **An import into one range** takes [at least twice as long](import-speed.md) as one into many. Create the ranges first.
