@@ -19,7 +19,8 @@ const (
 )
 
 // MinParallelBytes is the size from which a message of ChannelSnapshot may take a further connection, which changes its order.
-const MinParallelBytes = 512 << 10
+// It is below the size of most ranges, since one connection limits their snapshots to about 3 MB per round trip.
+const MinParallelBytes = 128 << 10
 
 // String returns the channel's metric label.
 func (c Channel) String() string {

@@ -33,14 +33,16 @@ type checkpointer struct {
 	// adoptions holds the staged snapshots that wait for a checkpoint. The running one has logged the first loggedAdoptionCount.
 	adoptions           []adoption
 	loggedAdoptionCount int
+	// adoptedAt is the start of the last checkpoint with any.
+	adoptedAt hlc.Instant
 }
 
 // startCheckpoint starts a new segment, and copies into it the entries that are not yet applied, the streams' timestamps and the exclusions.
 func (cp *checkpointer) startCheckpoint() {
 	maxLogBytes := cp.config.CheckpointBytes + cp.storage.versions.GetLoadExtensionBytes()
-	isDue := cp.log.SizeBytes >= maxLogBytes || cp.storage.versions.NeedsFlush() || cp.isFlushRequested || len(cp.adoptions) > 0
+	isDue := cp.log.SizeBytes >= maxLogBytes || cp.storage.versions.NeedsFlush() || cp.isFlushRequested
 	isDue = isDue || len(cp.onNextFlush) > 0 || cp.log.hasUnsavedSize && cp.now.Sub(cp.startedAt) >= sizeCheckpointInterval
-	if cp.isRunning || !isDue || !cp.health.isVerified() {
+	if cp.isRunning || !isDue && !cp.isAdoptionDue() || !cp.health.isVerified() {
 		return
 	}
 	cp.startedAt, cp.log.hasUnsavedSize = cp.now, false

@@ -16,3 +16,16 @@ func (st Stager) CanAdoptMoreStages(pending iter.Seq[*Stage]) bool {
 	}
 	return hasTurn || !st.store.isMergeBacklog(sortedRunCount) || st.store.areMergesBlocked.Load()
 }
+
+// GetSortedRunFraction returns the number of sorted runs, relative to that at which joins start.
+func (st Stager) GetSortedRunFraction() float64 {
+	return float64(st.store.layers.Load().weightedRunCount) / float64(st.store.config.MaxSortedRunCount)
+}
+
+// GetBufferedBytes returns the size of the versions that a finished stage keeps in memory until its batch commits.
+func (s *Stage) GetBufferedBytes() int64 {
+	if s.hasOwnSortedRun() {
+		return 0
+	}
+	return s.bufferedBytes
+}
