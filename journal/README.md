@@ -86,6 +86,7 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 - [Snapshots](snapshot-transfer.md)
 - [Catch-up in one stream per peer](catch-up-stream.md)
 - [Replacing a node](node-replacement.md)
+- [Recovery on real machines](recovery-on-real-machines.md)
 - [Read path](read-path.md)
 - [Row cache](row-cache.md)
 - [A warm return](warm-return.md)

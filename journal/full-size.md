@@ -57,8 +57,8 @@ The samples of one server were too large to fetch, so the last four columns may 
 | The mix again, for 45 s | **30,300**; 98.0% hits. None fails | | 6.7 ms, 76 ms | 94; 0; 5% | 1.7; 49, 49 | That merge had not ended on all nodes |
 | Three times the mix | 47,000. **971,000 of 270 M reads and 473,000 writes fail**; 89% hits | None fails | 25 ms, 920 ms | 100; 0; 0% | 3.2; 85, 117 | Half of the nodes were degraded, mostly by CPU |
 | A node is down for 48 s | None fails. Ready and local after **13 s**; 1.2 times the missed bytes | 6 s | One node | 83; 2; 15% | 1.6; 125, 49 | |
-| A region is cut off for 40 s | No read fails. 8.6 GB of catch-up for 4.9 GB missed, **1.75 times** | 5 s | **10; 13; 13 s** | 96; 0; 4% | 2.0; 103, 41 | It lost 3.4 cores to steal |
-| All nodes restart | Most requests fail for 10 s after the start, and **the last after 31 s** | 2 s | 13; 32; 34 s until ready | 98; 0; 1% | 3.3; 44, 136 | Not traced |
+| A region is cut off for 40 s | No read fails. 4.7 GB of catch-up for 4.9 GB missed; [the report first counted 8.6](recovery-on-real-machines.md#a-catch-up) | 5 s | **10; 13; 13 s** | 96; 0; 4% | 2.0; 103, 41 | It lost 3.4 cores to steal |
+| All nodes restart | Most requests fail for 10 s after the start, and **the last after 31 s** | 2 s | 13; 32; 34 s until ready | 98; 0; 1% | 3.3; 44, 136 | [It lost half of its cores to steal, and repeated its elections](recovery-on-real-machines.md) |
 
 Two minutes after the region's return, 5,853 writes failed, while two nodes were degraded for lack of disk space. The 30 disks had about 24 GB each.
 

@@ -1,0 +1,106 @@
+# Recovery on real machines
+
+The [second run at full size](full-size.md#second-run-after-the-loop-block-files-and-the-admission-by-followers) missed every target of recovery that three local nodes had met.
+This entry traces that run, and a later one on nine machines with the same load per node. The local models had two blind spots:
+all their nodes were equally fast, and `--simulated-round-trips` delays messages before the socket, so TCP never ramps up.
+
+The models here add both. One stops a node for 12 of every 20 ms, as CPU steal does. The other reflects packets through a TUN device with a delay and an MTU of 60,000.
+
+## A restart of all nodes
+
+| Seconds after the start | On 29 of the 30 nodes |
+|---|---|
+| 0 to 2 | The stores open |
+| 2.9; 3.7 | The system group has a leader; the epochs begin |
+| 4 to 8 | Elections. Clients retry, so a node gets four times its usual requests, and a message waits 0.4 to 0.9 s for the store's thread |
+| 8 to 9 | Their leases are served |
+
+**The other 22 s were one node**, which lost 3 to 4 of its 8 cores to steal. It started 27,000 campaigns for about 8,000 leases. Its thread was 1.5 to 3 s behind, and a campaign was repeated after about 1 s if a request waited for it.
+The repetition discarded the votes that were in the node's own queue, and each vote that its peers granted postponed their own campaigns. On nine machines without such a node, requests failed for 5 s.
+
+| Option | Result |
+|---|---|
+| A slow node gives up its precedence at the start | Not built. It needs peers to compare itself with, and all are slow then |
+| Refuse reads at once while a range has no lease | Not built. A refused read asks all replicas again within 200 ms, which costs more than holding it |
+| A longer fixed backoff | Not built. It would delay every failover |
+| **Timers do not run ahead of the thread's queue** | Chosen. The event loop estimates the age of its oldest task. Timers expire that much later, and a campaign's repetition twice that |
+
+Three smaller changes went with it, and were not measured separately. Reads that wait for a lease no longer each make the pipeline visit their replica, and share one error.
+The load of the read cache, which took 16% of the CPU time in those seconds, pauses while the thread is behind.
+
+Three nodes with 25,000 ranges and the generator shared three cores of a busy machine, under 40,000 reads and 3,200 writes a second. One node was stopped for 60% of the time. The builds alternated.
+
+| Seconds after the start | Before | After |
+|---|---|---|
+| Start of the last failed read | 10, 9, 10, 13 | 7, 7, 7, 7, 9 |
+| Start of the last failed write | 11, 9, 11, 11 | 3, 3, 4, 11, 9 |
+| Until all are ready | 12.3, 9.9, 10.6, 15.3 | 9.2, 9.9, 11.1, 12.7, 10.9 |
+
+In the three runs with metrics, the slow node started 12,600 campaigns before, and 8,400 after, for about 8,000 leases. The two late writes were not traced.
+
+The estimate is zero in the simulation, whose threads are never behind. So only unit tests and these runs cover it.
+
+### 450 nodes
+
+These are 450 processes on one machine of 32 cores, with `GOMAXPROCS=2`, after a kill and without boot markers, under 30,000 reads and 2,400 writes a second. Each row is one run, with the changes above.
+
+| Ranges | Result |
+|---|---|
+| 100,000 | The last failed request started after 9 s. The first system leader came after 3.5 s, was silent for 607 ms, and was replaced |
+| 250,000 | **No recovery within 22 s**, and the system group reached term 10. The machine was saturated, its host withheld a fifth of the CPU time, and stack dumps of slow passes added to that |
+
+In the second run, passes of the leader's thread took up to 1.8 s. The dumps show no single long step: they were in `copyLeases` most often, and otherwise in lookups, lease hints and the decoding of requests.
+Each new leader gets all lease hints again, and so meets the same load. Not built: a longer election timeout for the first seconds after an outage of the group, and a time limit for `copyLeases`.
+
+## A catch-up
+
+**The 1.75 times the missed bytes were a flaw of the report.** It counted all snapshots until the end of the run, and replicas moved for two minutes after the region's return, mostly off full disks.
+Until the last node had recovered, it was 4.74 GB for 4.89 GB missed.
+
+The time was real. Senders 64 ms away had finished after 5 s, and those 146 ms away took 10 s, while the receivers were half idle. Each far sender fell back to its initial window as soon as it had reached about 12 MB/s.
+
+| Cause | Change |
+|---|---|
+| At that rate, chunks overflow into parallel connections. The first chunk of each took two round trips for the handshake, and about four for TCP's slow start | A message takes only an open connection. If all have a backlog, one more is opened |
+| Acknowledgements were cumulative, so one late chunk made all later ones look late, and then the stream timed out | The receiver reports each chunk's arrival |
+| The window doubled once per apply, which waits for the turns of all other streams | It counts a chunk only until it arrives. The receiver's grant bounds the chunks that are not applied |
+| Streams that had ended kept their share of that grant for 16 s, and a sender read 4 MiB per sync of its log. One far sender stayed at 52 MB/s | Only active streams share the grant, and a sender reads half of its window ahead |
+
+I first acknowledged arrivals cumulatively. That changed nothing over simulated round trips (3.4 and 2.5 s against 2.6 and 3.3), or over delayed packets (16.2 against 16.9 s), which then showed the first two causes.
+
+One of three nodes, 146 ms from both others, missed 306 MB, under 12,000 writes a second. All shared three busy cores, which limit the new build. The builds alternated.
+
+| | Before | After |
+|---|---|---|
+| Until it is ready | 15.1, 16.5, 16.0 s | 11.8, 11.8, 14.9 s |
+| Bytes sent until then, over bytes missed | 1.38, 1.36, 1.19 | 1.22, 1.28, 1.28 |
+| Snapshots, whose cause was not traced | 35, 42, 16 | 43, 72, 26 |
+
+What stands in the way of 6 s: a node gets its epoch and its first chunk 1.5 s after the return, and TCP needs another 1.5 to 2 s to fill a link of 146 ms.
+The receiver then writes each byte to its log and to a sorted run, so 490 MB take 3.5 s on those disks.
+
+## A replacement
+
+On nine machines, a replacement of 11.4 GB in 25,000 ranges had not ended after 140 s. It began at 200 MB/s, on a disk of 395 MB/s, and fell to 30 to 100.
+
+| Observation | Cause | Change |
+|---|---|---|
+| Near senders stayed at 46 MB/s and far ones at 20: both are 3 MB per round trip | Only messages from 512 KiB took parallel connections, and these ranges are just below that | The limit is 128 KiB |
+| Later, the snapshots per second followed the joins per second, at about 40 sorted runs | Checkpoints ran back to back to adopt snapshots, and each added two sorted runs. A node with leases and over 40 takes one snapshot per merge | Learners wait for a common checkpoint: up to 750 ms, in proportion to the sorted runs |
+
+Three nodes of two cores held 2.1 GB in 4,500 ranges, in tmpfs, under 5,000 reads and 4,000 writes a second. The new node was 66 ms from both others. The builds alternated, two runs each.
+
+| | Before | After |
+|---|---|---|
+| Rate from 30 to 90% of the bytes | 98, 104 MB/s | 321, 313 MB/s |
+| From the new node's start to the last snapshot | 24.6, 25.7 s | 14.7, 14.4 s |
+| Its CPU time | 39, 40 s | 16, 18 s |
+| Bytes written per byte | 1.11, 1.16 | 1.03, 1.03 |
+| Highest read p99 of a second, in the first 7 s | 22, 9 ms | 12, 13 ms |
+
+That p99 was 2 to 9 ms before the replacement, on a busy machine. In a smaller run, the joins fell from 44 to 2. The two changes were measured only together.
+
+| What stands in the way of 800 MB/s | Measurement |
+|---|---|
+| The ramp | The full rate takes 8 s above. With large ranges at 146 ms it takes as long, and 2 GB took 15.3 s before the change of the transport and 18.6 s after, in one run each. Snapshots still have cumulative replies |
+| The throttle | With large ranges, nodes of 8 cores and simulated round trips, one run reached 1,400 MB/s after 4 s, and was cut short. Another moved 4.7 GB at 571 MB/s once steady, and 361 overall. Its far sender's p99 went from 1.2 to 2.5 ms, so it fell from 262 to 35 MiB/s. Clients' p99 went from 6 to 11 ms to at most 14 |
