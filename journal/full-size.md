@@ -115,3 +115,11 @@ The machines lost up to 3 of 8 cores to steal, and their disks of 24 GB wrote 26
 
 - **My mistakes.** I stopped the nodes before the generators of the last run had read their keys back, so a lost write could have gone unnoticed there; 1,407 writes failed in its last seconds, probably for that reason. A run of the pipeline with TLS started late, and has no result.
 - **The disks were too small for the later runs.** 11.4 GB of rows took 16 to 22 GB, and nodes were degraded for lack of space in five runs, which moved leases and replicas.
+
+## Both releases alternately, on nine servers
+
+**Questions**, written before the run. The changes that the last run prompted were measured on one machine only.
+
+1. What is the ratio to release 0.6 when the builds alternate? The idle build's data waits in the tmpfs that limits a server's memory.
+2. Do reads still fail in the burst and beside a slow node? What do scans, a catch-up and a replacement cost now?
+3. Do TCP's buffers limit the load?
