@@ -47,6 +47,7 @@ type callPolicy struct {
 	// hasProgressTimeout is true for a read of WithProgressTimeout.
 	hasProgressTimeout bool
 	// isSpeculative is true for a part of a scan that the page may not need, and whose byte limit one row can exceed many times.
+	// It is also true for ForwardGet, whose byte limit is zero.
 	isSpeculative bool
 	// isStep is true for a stepCall. isSingleRound makes the call fail where it would pause.
 	isStep, isSingleRound bool

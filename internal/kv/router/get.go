@@ -68,15 +68,22 @@ func newGetCall() any {
 }
 
 func (g *getCall) beginCall(client *Client, key []byte, options *ReadOptions, now, deadline hlc.Instant, canceled <-chan struct{}) {
+	if g.prepareCall(client, key, options, now, deadline, canceled) {
+		g.dispatchIfValid(now)
+	}
+}
+
+// prepareCall returns false if invalid options have ended the call.
+func (g *getCall) prepareCall(client *Client, key []byte, options *ReadOptions, now, deadline hlc.Instant, canceled <-chan struct{}) bool {
 	g.client = client
 	plan, err := client.planRead(options, now, deadline)
 	if err != nil {
 		g.receiveError(err)
-		return
+		return false
 	}
 	g.keys[0] = append(g.keys[0][:0], key...)
 	g.initializeCall(client, &plan, now, canceled)
-	g.dispatchIfValid(now)
+	return true
 }
 
 func (g *getCall) dispatchIfValid(now hlc.Instant) {

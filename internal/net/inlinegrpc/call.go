@@ -110,14 +110,18 @@ func (c *conn) handleStreamFrame(header http2.FrameHeader, payload []byte) (isCo
 		return true
 	case c.answerCall(call, append(call.body, payload...)):
 		if call.deferral == nil {
-			clear(call.fields)
-			c.spareFields = call.fields
+			c.recycleFields(call.fields)
 			c.heldCalls = slices.Delete(c.heldCalls, index, index+1)
 		}
 		return true
 	}
 	c.releaseCalls(header.StreamID)
 	return false
+}
+
+func (c *conn) recycleFields(fields []hpack.HeaderField) {
+	clear(fields)
+	c.spareFields = fields
 }
 
 // answerCall appends the reply or defers the call, if body is one uncompressed message that the handler takes.

@@ -70,9 +70,10 @@ type conn struct {
 	forwarded forwardBuffer
 
 	// heldCalls is in the order of stream IDs, all of which are above those that grpc-go has seen.
-	heldCalls    []heldCall
-	lastStreamID uint32
-	replyTable   replyTable
+	heldCalls       []heldCall
+	lastStreamID    uint32
+	replyTable      replyTable
+	deferralBalance deferralBalance
 	// spareFields is the memory of the last answered call's fields, or nil.
 	spareFields []hpack.HeaderField
 	// isDisabled is true once the client has asked for a stream window or a header table that replies do not respect.
@@ -225,6 +226,9 @@ func (c *conn) handleConnectionFrame(header http2.FrameHeader, payload []byte) (
 	case header.Type == http2.FramePing && header.Flags == http2.FlagPingAck && len(payload) == pingBytes && payload[0] == confirmationTag:
 		c.calls.confirmations.handleAcknowledgement(payload)
 		return true
+	case header.Type == http2.FramePing && header.Flags == http2.FlagPingAck && !bytes.Equal(payload, wakePing[frameHeaderBytes:]):
+		// After this acknowledgement, a graceful stop of grpc-go completes only the calls that it has seen.
+		c.releaseCalls(c.lastStreamID)
 	case header.Type == http2.FrameSettings:
 		for ; len(payload) >= settingBytes; payload = payload[settingBytes:] {
 			id, value := http2.SettingID(binary.BigEndian.Uint16(payload)), binary.BigEndian.Uint32(payload[2:])

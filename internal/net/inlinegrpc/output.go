@@ -31,6 +31,8 @@ type output struct {
 	// resetStreamIDs holds the streams of ResetCall that the reading goroutine has yet to reset. hasResets is set after each addition.
 	resetStreamIDs sync.Map
 	hasResets      atomic.Bool
+	// hasSettledDeferrals is set after each change of a deferral's state.
+	hasSettledDeferrals atomic.Bool
 }
 
 func newOutput(client io.Writer, calls *callTable) *output {

@@ -5,10 +5,11 @@ import (
 	"sync/atomic"
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
+	"github.com/tidemark-db/tidemark/internal/base/bufferpool"
 	"github.com/tidemark-db/tidemark/internal/net/socket"
 )
 
-// outputQueue holds what the reading goroutine leaves to the next writer. That goroutine must not wait for a write,
+// outputQueue holds what the reading goroutine and deferrals leave to the next writer. The former must not wait for a write,
 // because some clients do not read while a write of their own is blocked. It is safe for concurrent use.
 type outputQueue struct {
 	// sizeBytes includes the frames that are being written. memory is charged for them.
@@ -28,24 +29,40 @@ func (o *output) isBacklogged() bool {
 
 // writeOrQueueFrames is for the reading goroutine. It waits only if the queue is full, which inline replies alone do not cause.
 func (o *output) writeOrQueueFrames(frames []byte) error {
-	queue := &o.queue
-	queuedBytes := int(queue.sizeBytes.Load())
+	queuedBytes := int(o.queue.sizeBytes.Load())
 	if queuedBytes == 0 && o.writeLock.TryAcquire(1) {
 		defer o.writeLock.Release(1)
-		var err error
-		if frames, err = o.tryWriteLocked(frames); err != nil || len(frames) == 0 {
-			return err
+		rest, err := o.tryWriteLocked(frames)
+		if err == nil && len(rest) > 0 {
+			o.queueFramesFirst(rest)
 		}
-	} else if queuedBytes+len(frames) > 2*o.calls.client.GetBufferBytes()+maxFramePayloadBytes {
+		return err
+	}
+	if queuedBytes+len(frames) > 2*(o.calls.client.GetBufferBytes()+maxFramePayloadBytes) {
 		return o.writeFrames(frames)
 	}
-	queue.mutex.Lock()
-	defer queue.mutex.Unlock()
-	queue.frames = append(queue.frames, frames...)
-	queue.sizeBytes.Add(int64(len(frames)))
-	queue.memory.Charge(len(frames))
-	o.scheduleFlushLocked()
+	o.queue.mutex.Lock()
+	defer o.queue.mutex.Unlock()
+	o.queueFramesLocked(frames)
 	return nil
+}
+
+// queueFramesLocked requires the queue's mutex.
+func (o *output) queueFramesLocked(frames []byte) {
+	o.queue.frames = append(bufferpool.GrowBuffer(o.queue.frames, len(frames)), frames...)
+	o.queue.sizeBytes.Add(int64(len(frames)))
+	o.queue.memory.Charge(len(frames))
+	o.scheduleFlushLocked()
+}
+
+// queueFramesFirst requires writeLock. rest may start within a frame, so it precedes the replies that deferrals have queued during the write.
+func (o *output) queueFramesFirst(rest []byte) {
+	o.queue.mutex.Lock()
+	defer o.queue.mutex.Unlock()
+	later := o.queue.frames
+	o.queue.frames = nil
+	o.queueFramesLocked(rest)
+	o.queue.frames = append(o.queue.frames, later...)
 }
 
 // tryWriteLocked returns the end of data that the socket would not take at once. TLS permits no write that may fail.
@@ -106,5 +123,6 @@ func (o *output) flushQueueLocked() {
 		_ = o.writeLocked(frames) // The reading goroutine sees a failed connection.
 		queue.memory.Release(len(frames))
 		queue.sizeBytes.Add(-int64(len(frames)))
+		bufferpool.RecycleBuffer(frames)
 	}
 }

@@ -13,11 +13,13 @@ import (
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
-// InlineGetter answers the small calls of KV.Get that this node's own replicas can serve, from and to their
-// encodings. It serves one gRPC connection, and is not safe for concurrent use.
+// InlineGetter answers the small calls of KV.Get that this node's own replicas can serve, and forwards those of one key
+// to a node of the region, from and to their encodings. It serves one gRPC connection, and is not safe for concurrent use.
 type InlineGetter struct {
 	service *Service
 	gateway *gateway.Gateway
+	// client checks no limits, so it serves only callers without any.
+	client *router.Client
 	// reply grows up to maxReplyLength. isTooLarge is true once a part of the response did not fit.
 	reply          []byte
 	maxReplyLength int
@@ -27,7 +29,7 @@ type InlineGetter struct {
 
 // NewInlineGetter returns a getter whose answers are those of the KV server of client.
 func (s *Service) NewInlineGetter(client *router.Client) *InlineGetter {
-	return &InlineGetter{service: s, gateway: gateway.New(client)}
+	return &InlineGetter{service: s, gateway: gateway.New(client), client: client}
 }
 
 // AppendResponse is an inlinegrpc.Handler for an authorized call. It leaves every error to the KV server.
@@ -44,12 +46,17 @@ func (g *InlineGetter) AppendResponse(reply, encodedRequest []byte, caller *secu
 	}
 	defer func() {
 		// The KV server accounts for the calls that are left to it.
-		if extended != nil || start != nil {
+		if extended != nil {
 			caller.RecordRead(len(request.GetKeys()))
+		} else if start != nil && caller != nil {
+			start = recordOnStart(start, *caller, len(request.GetKeys()))
 		}
 	}()
 	if extended = points.appendResponse(g, reply, request.GetKeys(), options); extended != nil {
 		return extended, nil
+	}
+	if keys := request.GetKeys(); len(keys) == 1 && !caller.HasLimits() && g.client.CanForwardGet(keys[0], options) {
+		return nil, g.newForwardedGet(keys[0], options)
 	}
 	// What remains is bounded gets of several keys, and cache misses.
 	read, isLocal := g.gateway.PlanLocalRead(slices.Clone(request.GetKeys()), options)
@@ -65,6 +72,17 @@ func (g *InlineGetter) AppendResponse(reply, encodedRequest []byte, caller *secu
 		return extended, nil
 	}
 	return nil, get.startGet
+}
+
+// recordOnStart copies caller, which would otherwise be allocated for every inline get.
+func recordOnStart(start inlinegrpc.DeferFunc, caller security.Caller, keyCount int) inlinegrpc.DeferFunc {
+	return func(finish func(response []byte)) bool {
+		isStarted := start(finish)
+		if isStarted {
+			caller.RecordRead(keyCount)
+		}
+		return isStarted
+	}
 }
 
 // readResponse returns nil unless it has answered. isMiss is true if only isCacheOnly has prevented that.

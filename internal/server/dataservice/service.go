@@ -80,7 +80,7 @@ type Service struct {
 	diskReadTokens   chan struct{}
 	diskQueue        blockio.Queue
 	loops            *tickloop.Pool
-	// deferredGetTokens bounds the workers of InlineGetters, which may wait for their clients.
+	// deferredGetTokens bounds the workers of InlineGetters.
 	deferredGetTokens *semaphore.Weighted
 	missWorkers       workerPool
 	responders        sync.Pool
