@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
@@ -181,10 +182,10 @@ func (c *Connection) newHTTPDriver(clock clusterClock, nodes []localcluster.Node
 	driver := &httpDriver{clusterClock: clock, httpClient: c.httpClient, timeout: c.options.Timeout}
 	for _, node := range nodes {
 		if node.HTTPAddress != "" {
-			driver.baseURLs = append(driver.baseURLs, c.getBaseURL(node))
+			driver.gateways = append(driver.gateways, httpGateway{c.getBaseURL(node), semaphore.NewWeighted(maxHTTPConnectionsPerNode)})
 		}
 	}
-	if len(driver.baseURLs) == 0 {
+	if len(driver.gateways) == 0 {
 		return nil, errors.New("the cluster file has no http_address in this region")
 	}
 	return driver, nil

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -12,6 +13,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -26,8 +29,30 @@ const replyGracePeriod = time.Second
 type httpDriver struct {
 	clusterClock
 	httpClient *http.Client
-	baseURLs   []string
+	gateways   []httpGateway
 	timeout    time.Duration
+}
+
+// httpGateway is one node. Requests wait for one of its connections before their timeout starts. In net/http's own queue, a backlog
+// would leave each too little time, so that each would close its connection, and the handshakes would sustain the backlog.
+type httpGateway struct {
+	baseURL     string
+	connections *semaphore.Weighted
+}
+
+var errNoConnection = errors.New("no connection to the node was free within the timeout")
+
+// acquireConnection must be followed by a release of connections, unless it returns an error.
+func (g httpGateway) acquireConnection(timeout time.Duration) error {
+	if g.connections.TryAcquire(1) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	if g.connections.Acquire(ctx, 1) != nil {
+		return errNoConnection
+	}
+	return nil
 }
 
 // httpReply is the union of the bodies that a node sends.
@@ -140,10 +165,15 @@ func (d *httpDriver) sendWrite(write client.Write) client.WriteResult {
 }
 
 func (d *httpDriver) sendRequest(method, path string, query url.Values, body []byte) (httpReply, error) {
+	gateway := d.gateways[rand.N(len(d.gateways))]
+	if err := gateway.acquireConnection(d.timeout); err != nil {
+		return httpReply{}, err
+	}
+	defer gateway.connections.Release(1)
 	ctx, cancel := context.WithTimeout(context.Background(), d.timeout+replyGracePeriod)
 	defer cancel()
 	query.Set("timeout", d.timeout.String())
-	request, err := http.NewRequestWithContext(ctx, method, d.baseURLs[rand.N(len(d.baseURLs))]+path+"?"+query.Encode(), bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, method, gateway.baseURL+path+"?"+query.Encode(), bytes.NewReader(body))
 	if err != nil {
 		return httpReply{}, err
 	}
