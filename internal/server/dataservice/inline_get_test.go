@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
 	"github.com/tidemark-db/tidemark/internal/net/inlinegrpc"
+	"github.com/tidemark-db/tidemark/internal/net/security"
 	"github.com/tidemark-db/tidemark/internal/server/dataservice"
 	"github.com/tidemark-db/tidemark/internal/testing/fakecluster"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
@@ -104,6 +105,8 @@ func TestForwardedGetAgreesWithTheKVServer(t *testing.T) {
 		defer cluster.Close()
 		cluster.Load("small", "booked")
 		cluster.Load("large", strings.Repeat("v", inlinegrpc.MaxResponseBytes))
+		limited, err := security.NewCaller("billing", security.RoleReader, security.Limits{Prefixes: [][]byte{[]byte("s")}})
+		testkit.RequireNoError(t, err)
 		stale := &v1.ReadOptions_Staleness{Staleness: durationpb.New(3 * time.Second)}
 		recent := &v1.ReadOptions_Staleness{Staleness: durationpb.New(time.Millisecond)}
 		bounded := &v1.ReadOptions_MaxStaleness{MaxStaleness: durationpb.New(10 * time.Second)}
@@ -139,6 +142,9 @@ func TestForwardedGetAgreesWithTheKVServer(t *testing.T) {
 			}
 			if (reply != nil) != test.isAnswered {
 				t.Errorf("%s: isAnswered is %t, expected %t", name, reply != nil, test.isAnswered)
+			}
+			if _, start = node.GetService().NewInlineGetter(node.GetGateway()).AppendResponse(nil, encoded, &limited); start != nil {
+				t.Errorf("%s: the get of a caller with limits is forwarded", name)
 			}
 			if reply == nil {
 				continue
