@@ -106,6 +106,7 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 - [HTTP gets](http-get.md)
 - [HTTP as a complete interface](complete-http.md)
 - [Unary gRPC](unary-grpc.md)
+- [Forwarded gets over gRPC and HTTP](forwarded-gets.md)
 - [Limits on clients](client-limits.md)
 - [Reserving a reply's memory before it is read](reply-memory.md)
 - [Request IDs and write order](request-ids.md)
