@@ -33,6 +33,7 @@ var variants = map[string]variant{
 	"points":       {1, "{}"},
 	"burst":        {3, "{}"},
 	"nearest-only": {1, "reads: [{route: nearest_only}]"},
+	"scans":        {0.02, "reads: [{operation: scan, key_count: 100}]"},
 	// A request reads 3.9 rows on average, so a quarter of the rate reads about as many rows as "points".
 	"mixed": {0.25, `reads:
   - {name: point, weight: 85}
