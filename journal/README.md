@@ -72,6 +72,7 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 - [Watch](watch.md)
 - [Write amplification at a terabyte](write-amplification.md)
 - [Scans that skip by timestamp](scans-by-timestamp.md)
+- [Short scans from the disk](scans-from-disk.md)
 - [Sorted runs in block files](block-files.md)
 - [Slices and pacing](background-pacing.md)
 - [Uncached reads](uncached-reads.md)
