@@ -47,7 +47,7 @@ Three real nodes gain less (`benchmarks/slice`, 256 MiB, three shared cores, alt
 
 | Variant | Reads per CPU-second before | After |
 |---|---|---|
-| `scans`, 1,500 a second over 400,000 rows. The row cache answers over half, and the base has nearly all rows | 1,965, 2,013, 1,740 (9% steal) | 2,299, 2,166, 2,564 |
+| `scans`, 1,500 a second over 400,000 rows. The caches leave a third of the bytes to the disk | 1,965, 2,013, 1,740 (9% steal) | 2,299, 2,166, 2,564 |
 | `mixed`, 5,625 a second, during the merge of the load. Scans take under a tenth of the CPU time | 4,596, 4,318 | 4,214, 4,191 |
 
 So `mixed` shows no gain, and may have lost a few percent. The full size was not measured again.
