@@ -110,7 +110,7 @@ The machines lost up to 3 of 8 cores to steal, and their disks of 24 GB wrote 26
 | TLS, just after a restart | Go client: 22,100 per CPU-second. gRPC at 20,000 reads: 180 µs each | |
 | HTTP with TLS, at 20,000 reads | **69% are answered**, with a p99 of 12 s | Not traced; the generators fell seconds behind |
 | A rolling upgrade from 0.6, with its clients and `finalize` | **No request fails.** 78 s for nine nodes with 4.6 GB each | |
-| Standbys are turned on, without load | 145 s to copy 4.6 GB to each node | One node then compacted 46 GB |
+| Standbys are turned on, without load | 145 s to copy 4.6 GB to each node | One node then [compacted 46 GB](bugs/rewrites-cancel-compactions.md) |
 | A rolling restart with standbys | 99.95% hits; no request fails | |
 
 - **My mistakes.** I stopped the nodes before the generators of the last run had read their keys back, so a lost write could have gone unnoticed there; 1,407 writes failed in its last seconds, probably for that reason. A run of the pipeline with TLS started late, and has no result.

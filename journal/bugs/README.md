@@ -352,6 +352,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [A snapshot reopened an obsolete table for each block](obsolete-table-reopened-per-block.md)
 - [A promotion queued a second snapshot, which blocked others](promotion-duplicates-snapshot.md)
 - [Repairs and moves filled the receiving disks](repair-fills-disks.md)
+- [Rewrites canceled a compaction every second, for minutes](rewrites-cancel-compactions.md)
 - [Rows vanished while the engine rewrote them](rows-vanish-during-rewrite.md)
 - [A leaseholder's slow disk delays requests](slow-disk-of-a-leaseholder.md)
 - [Snapshots took a node far beyond `--memory`](snapshots-exceed-memory.md)

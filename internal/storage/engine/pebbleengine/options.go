@@ -97,8 +97,12 @@ func (e *Engine) newOptions() *pebble.Options {
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				e.recordFailure(newCorruptionError(info.Path, info.Details))
 			},
-			CompactionBegin: func(pebble.CompactionInfo) { e.requestLoadCheck() },
+			CompactionBegin: func(info pebble.CompactionInfo) {
+				e.compactions.addCompaction(info)
+				e.requestLoadCheck()
+			},
 			CompactionEnd: func(info pebble.CompactionInfo) {
+				e.compactions.removeCompaction(info)
 				e.lacksCompactionSpace.Store(diskspace.IsNoSpace(info.Err))
 				sendSignal(e.compactionEnds)
 				e.handleTableChange()

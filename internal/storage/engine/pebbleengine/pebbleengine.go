@@ -63,6 +63,7 @@ type Engine struct {
 	// ingestedEntryCount counts the entries in rewritableSpan that have become visible since Open.
 	ingestedEntryCount atomic.Uint64
 
+	compactions runningCompactions
 	// lacksCompactionSpace is true if the last compaction has failed for lack of space.
 	lacksCompactionSpace atomic.Bool
 

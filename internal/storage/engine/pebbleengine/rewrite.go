@@ -205,15 +205,18 @@ func (e *Engine) listSliceEnds(span pebble.KeyRange, tables []tableSpan) [][]byt
 }
 
 // rewriteSpan pauses only between slices, because a checkpoint waits for the one in progress.
+// It ends early after a wait for a compaction, which may have made the remaining slices unnecessary.
 func (e *Engine) rewriteSpan(span pebble.KeyRange, tables []tableSpan) error {
 	start := span.Start
 	for _, end := range e.listSliceEnds(span, tables) {
+		slice := pebble.KeyRange{Start: start, End: end}
+		hasWaited := e.waitForCompactions(slice)
 		startTime := time.Now()
-		if err := e.rewriteSlice(pebble.KeyRange{Start: start, End: end}); err != nil {
+		if err := e.rewriteSlice(slice); err != nil {
 			return err
 		}
 		// The shortest pause lets a waiting ingestion take commitMutex.
-		if !e.pacer.sleepFor(max(e.pacer.chargeWork(startTime, selectPriority(e.isDiskLow.Load())), time.Millisecond)) {
+		if !e.pacer.sleepFor(max(e.pacer.chargeWork(startTime, selectPriority(e.isDiskLow.Load())), time.Millisecond)) || hasWaited {
 			return nil
 		}
 		start = end

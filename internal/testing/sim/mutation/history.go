@@ -77,6 +77,8 @@ var historyMutations = []Mutation{
 		newEdit("storage/engine/pebbleengine/pacing.go", "a.paidAt = now.Add(pause)", "")),
 	newMutation("Engine: compactions add to the tables that a reader keeps", inPackage("storage/engine/pebbleengine", "TestUpperLevelsShrinkOnlyWhileFewRemovedTablesAreKept"),
 		newEdit("storage/engine/pebbleengine/upper_levels.go", "if e.db.Metrics().Table.ZombieSize >=", "if false && e.db.Metrics().Table.ZombieSize >=")),
+	newMutation("Engine: a rewrite cancels a running compaction", inPackage("storage/engine/pebbleengine", "TestRewriteDoesNotCancelARunningCompaction"),
+		newEdit("storage/engine/pebbleengine/rewrite.go", "e.waitForCompactions(slice)", "false")),
 	newMutation("Engine: deletions wait for a compaction", inPackage("storage/engine/pebbleengine", "TestDeletionsFreeSpaceWithoutFurtherWrites"),
 		newEdit("storage/engine/pebbleengine/deleted_spans.go", "totalBytes < minDeletedBytes", "true")),
 	newMutation("Engine: the index keeps long keys whole", inPackage("storage/engine/pebbleengine", "TestLongKeysKeepTheIndexSmall"),
