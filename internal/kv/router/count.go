@@ -57,7 +57,7 @@ func (c *Client) runSummary(ctx context.Context, interval Interval, options Read
 // It passes the replies to collect, in no particular order. They are all at one timestamp, and cover each key once.
 func (m *multiRead) summarizeSpan(span meta.Span, grouping *meta.Grouping, collect func(*readPart) *Error) (result CountResult, err *Error) {
 	defer m.beginAdmission()()
-	for pending, width := []meta.Span{span}, minSummaryBatchRanges; len(pending) > 0; {
+	for pending, width, maxWidth := []meta.Span{span}, minSummaryBatchRanges, maxBatchRanges; len(pending) > 0; {
 		var spans []meta.Span
 		if spans, pending, err = m.splitSpans(pending, width); err != nil {
 			return result, err
@@ -81,6 +81,11 @@ func (m *multiRead) summarizeSpan(span meta.Span, grouping *meta.Grouping, colle
 		rowCount, replyBytes := 0, 0
 		for i := range parts {
 			part := &parts[i]
+			if part.isRefused {
+				// The batch itself may have caused the overload.
+				pending, maxWidth = append(pending, spans[i]), max(len(parts)/2, minSummaryBatchRanges)
+				continue
+			}
 			if err := m.checkGeneration(part.reply.Generation); err != nil {
 				return result, err
 			}
@@ -95,7 +100,7 @@ func (m *multiRead) summarizeSpan(span meta.Span, grouping *meta.Grouping, colle
 		result = CountResult{ReadTimestamp: parts[0].reply.Timestamp, Count: result.Count + int64(rowCount)}
 		widthForRows := minSummaryBatchRanges * meta.MaxCountRows / max(rowCount/len(parts), 1)
 		widthForBytes := max(summaryBatchBytes/max(replyBytes/len(parts), 1), 1)
-		width = min(widthForRows, widthForBytes, 2*width, maxBatchRanges)
+		width = min(widthForRows, widthForBytes, 2*width, maxWidth)
 	}
 	return result, nil
 }
@@ -108,6 +113,7 @@ func newSummaryParts(spans []meta.Span, grouping *meta.Grouping) []readPart {
 	parts := newScanParts(spans, meta.MaxCountRows, byteLimit)
 	for i := range parts {
 		parts[i].request.Output, parts[i].request.Grouping = output, grouping
+		parts[i].isOptional = i >= minSummaryBatchRanges
 	}
 	return parts
 }

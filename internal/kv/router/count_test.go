@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -84,5 +85,28 @@ func TestReverseScanRefusesTheCursorOfAForwardScan(t *testing.T) {
 		testkit.RequireNoError(t, err)
 		_, err = db.ScanPage(newContext(t), router.ScanRequest{Cursor: page.Cursor, Reverse: true}, stale)
 		expectError(t, err, router.ErrInvalidArgument)
+	})
+}
+
+// Each part holds 16 KiB of its replica's memory while it waits for its timestamp, so the widest batch takes 4 MiB.
+func TestCountNarrowsABatchThatExceedsTheMemoryOfItsReplicas(t *testing.T) {
+	const rangeCount = 1000
+	config := fakecluster.Config{Regions: fakecluster.ThreeRegions[:1], MaxPendingBytes: 8 << 20}
+	for index := 1; index < rangeCount; index++ {
+		config.SplitKeys = append(config.SplitKeys, formatKey(index))
+	}
+	runInVirtualTime(t, config, func(t *testing.T, cluster *fakecluster.Cluster) {
+		for index := range rangeCount {
+			cluster.Load(formatKey(index), "")
+		}
+		node := cluster.GetNode(1)
+		node.SetLag(time.Minute)
+		node.SetClosingDelay(time.Millisecond)
+		result, err := dialNode(t, cluster, 1).Count(newContext(t), router.Interval{}, stale)
+		testkit.RequireNoError(t, err)
+		expectEqual(t, "count", result.Count, rangeCount)
+		if node.CountReads("overloaded") == 0 {
+			t.Error("the replica has refused no part, expected at least 1")
+		}
 	})
 }

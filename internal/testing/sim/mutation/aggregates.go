@@ -27,4 +27,6 @@ var aggregateMutations = []Mutation{
 		newEdit("kv/router/count.go", "\t\t\tpending = spans\n", "\t\t\tpending, _ = spans, collect(&parts[0])\n")),
 	newMutation("An aggregate reaches nodes of the previous release", inPackage("kv/router", "TestAggregateWaitsForTheFinalizationOfItsVersion"),
 		newEdit("kv/router/aggregate.go", "if m.client.isVersionActive(version) {", "if true {")),
+	newMutation("Aggregates: a count omits a refused part", inPackage("kv/router", "TestCountNarrowsABatchThatExceedsTheMemoryOfItsReplicas"),
+		newEdit("kv/router/count.go", "append(pending, spans[i]), max(", "pending, max(")),
 }
