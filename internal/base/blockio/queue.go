@@ -45,6 +45,14 @@ type device interface {
 	closeDevice()
 }
 
+// waitingAdd has the arguments of a call of AddWhenPossible, and receives its result.
+type waitingAdd struct {
+	set      *Set
+	waiter   Waiter
+	isUrgent bool
+	result   chan bool
+}
+
 // Queue loads the blocks of sets. Its zero value is ready for use, and takes no resources before its first Add.
 // It is safe for concurrent use.
 type Queue struct {
@@ -59,9 +67,8 @@ type Queue struct {
 	isClosed atomic.Bool
 
 	mutex sync.Mutex
-	// waitingCount calls of AddWhenPossible wait for slotFreed.
-	waitingCount int
-	slotFreed    sync.Cond
+	// waiting lists the calls of AddWhenPossible that have no slot yet, from the oldest.
+	waiting []waitingAdd
 	// device is nil before the first Add, and once the queue is closed and empty.
 	device    device
 	extents   [capacity]*extent
@@ -104,13 +111,26 @@ func (q *Queue) Add(set *Set, waiter Waiter, isUrgent bool) bool {
 // by the caller's own thread would be no faster, and would take three times the CPU time.
 func (q *Queue) AddWhenPossible(set *Set, waiter Waiter, isUrgent bool) bool {
 	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	for q.waitingCount++; set.isLoadable() && q.IsAvailable() && !q.hasSlot(); {
-		q.scheduleRetryLocked()
-		q.slotFreed.Wait()
+	if !set.isLoadable() || !q.isFull() {
+		defer q.mutex.Unlock()
+		return q.addLocked(set, waiter, isUrgent)
 	}
-	q.waitingCount--
-	return q.addLocked(set, waiter, isUrgent)
+	result := make(chan bool, 1)
+	q.waiting = append(q.waiting, waitingAdd{set, waiter, isUrgent, result})
+	q.scheduleRetryLocked()
+	q.mutex.Unlock()
+	return <-result
+}
+
+func (q *Queue) isFull() bool { return q.IsAvailable() && !q.hasSlot() }
+
+// addWaitingSetsLocked wakes only the callers that get a slot. Each connection can have several, so there may be thousands.
+func (q *Queue) addWaitingSetsLocked() {
+	for len(q.waiting) > 0 && !q.isFull() {
+		oldest := q.waiting[0]
+		q.waiting[0], q.waiting = waitingAdd{}, q.waiting[1:]
+		oldest.result <- q.addLocked(oldest.set, oldest.waiter, oldest.isUrgent)
+	}
 }
 
 func (q *Queue) addLocked(set *Set, waiter Waiter, isUrgent bool) bool {
@@ -149,7 +169,7 @@ func (q *Queue) tryOpenLocked() bool {
 		q.isClosed.Store(true)
 		return false
 	}
-	q.device, q.reportResult, q.slotFreed.L = opened, q.finishReadLocked, &q.mutex
+	q.device, q.reportResult = opened, q.finishReadLocked
 	for slot := range capacity {
 		q.freeSlots = append(q.freeSlots, slot)
 	}
@@ -197,7 +217,7 @@ func (q *Queue) submitBatch(mayWait bool) {
 
 // scheduleRetryLocked keeps urgent blocks and AddWhenPossible from depending on the callers whose reads fill the queue, and signal nothing.
 func (q *Queue) scheduleRetryLocked() {
-	if !q.isRetryScheduled && (q.waitingCount > 0 || q.hasUrgent && q.countSubmittableLocked() == 0) {
+	if !q.isRetryScheduled && (len(q.waiting) > 0 || q.hasUrgent && q.countSubmittableLocked() == 0) {
 		q.isRetryScheduled = true
 		time.AfterFunc(retryInterval, func() {
 			q.mutex.Lock()
@@ -268,9 +288,7 @@ func (q *Queue) unlockAndNotify() {
 		q.device.closeDevice()
 		q.device = nil
 	}
-	if q.hasSlot() || q.isClosed.Load() {
-		q.slotFreed.Broadcast()
-	}
+	q.addWaitingSetsLocked()
 	q.mutex.Unlock()
 	for _, waiter := range waiters {
 		waiter.FinishLoad()

@@ -319,3 +319,60 @@ func TestQueueWithoutADeviceRefusesAllSets(t *testing.T) {
 		t.Error("the queue takes a set, or reports capacity")
 	}
 }
+
+// steppedDevice completes one read for each increment of allowedCount.
+type steppedDevice struct {
+	hungDevice
+	slots        []int
+	allowedCount int
+}
+
+func (d *steppedDevice) tryPrepareRead(slot int, _ *extent) bool {
+	d.slots = append(d.slots, slot)
+	return true
+}
+
+func (d *steppedDevice) takeResults(report func(slot, sizeBytes int)) {
+	for ; d.allowedCount > 0; d.allowedCount, d.slots = d.allowedCount-1, d.slots[1:] {
+		report(d.slots[0], sectorBytes)
+	}
+}
+
+func TestWaitingSetsGetFreedSlotsInOrderUntilTheQueueCloses(t *testing.T) {
+	const waitingCount, freedCount = 20, 10
+	synctest.Test(t, func(t *testing.T) {
+		stepped, waiter := &steppedDevice{}, make(channelWaiter, freedCount)
+		queue := &Queue{openDevice: func() (device, error) { return stepped, nil }}
+		newSet := func() *Set {
+			set := new(Set)
+			set.RequestBytes(&testFile{}, 0, 1, sectorBytes)
+			return set
+		}
+		for queue.Add(newSet(), waiter, false) {
+			queue.Submit()
+		}
+		addedIndexes := make(chan int, waitingCount)
+		for index := range waitingCount {
+			go func() {
+				if queue.AddWhenPossible(newSet(), waiter, false) {
+					addedIndexes <- index
+				}
+			}()
+			synctest.Wait()
+		}
+		for expected := range freedCount {
+			stepped.allowedCount++
+			if queue.TakeCompletions(); queue.Add(newSet(), waiter, false) {
+				t.Errorf("Add has taken the slot of waiting set %d", expected)
+				break
+			}
+			if index := <-addedIndexes; index != expected {
+				t.Errorf("waiting set %d is added, expected %d", index, expected)
+			}
+		}
+		queue.Close()
+		if synctest.Wait(); len(addedIndexes) > 0 {
+			t.Errorf("%d sets are added without a slot", len(addedIndexes))
+		}
+	})
+}
