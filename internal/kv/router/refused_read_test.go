@@ -1,7 +1,6 @@
 package router_test
 
 import (
-	"cmp"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -135,31 +134,15 @@ func (f *readFlood) recordResult(second int, wait time.Duration, err error) {
 	f.longestWaits[second] = max(f.longestWaits[second], wait)
 }
 
-// measureUpTo repeats measure until it returns at most limit, and returns its last result. The order of goroutines
-// decides how the excess of a flood is spread, which spoils about one measurement in 30. A fault spoils all.
-func measureUpTo[T cmp.Ordered](limit T, measure func() T) (result T) {
-	const maxMeasurementCount = 5
-	for range maxMeasurementCount {
-		if result = measure(); result <= limit {
-			break
-		}
-		time.Sleep(time.Second)
-	}
-	return result
-}
-
 func TestReadsWaitBrieflyInALastingOverload(t *testing.T) {
-	const maxWait = 250 * time.Millisecond
 	runInVirtualTime(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster) {
-		expectAtMost(t, "longest wait in the third second", measureUpTo(maxWait, func() time.Duration {
-			db := dialNode(t, cluster, 3)
-			getKey(t, db, "a", stale)
-			flood := runReadFlood(cluster, db, func(*readFlood) { time.Sleep(3 * time.Second) })
-			if flood.refusalCount.Load() == 0 {
-				t.Error("no read was refused, expected an overload")
-			}
-			return flood.longestWaits[2]
-		}), maxWait)
+		db := dialNode(t, cluster, 3)
+		getKey(t, db, "a", stale)
+		flood := runReadFlood(cluster, db, func(*readFlood) { time.Sleep(3 * time.Second) })
+		if flood.refusalCount.Load() == 0 {
+			t.Error("no read was refused, expected an overload")
+		}
+		expectAtMost(t, "longest wait in the third second", flood.longestWaits[2], 250*time.Millisecond)
 	})
 }
 
@@ -176,12 +159,9 @@ func TestRetriesOfRefusedReadsLeaveTheBudgetToAWrite(t *testing.T) {
 		})
 		runReadFlood(cluster, db, func(flood *readFlood) {
 			testkit.WaitUntil(t, testTimeout, "10,000 refused reads", func() bool { return flood.refusalCount.Load() >= 10_000 })
-			expectAtMost(t, "duration of a write with one retry", measureUpTo(time.Second, func() time.Duration {
-				hasFailed.Store(false)
-				startedAt := time.Now()
-				putKey(t, db, "a", "2")
-				return time.Since(startedAt)
-			}), time.Second)
+			startedAt := time.Now()
+			putKey(t, db, "a", "2")
+			expectAtMost(t, "duration of a write with one retry", time.Since(startedAt), time.Second)
 		})
 	})
 }
@@ -199,16 +179,14 @@ func TestOtherRegionsServeWhatASlowNodeCannotDespiteTheirStalls(t *testing.T) {
 				return nil
 			})
 		}
-		expectEqual(t, "refused reads", measureUpTo(0, func() int64 {
-			db, flood := dialNode(t, cluster, 3), &readFlood{longestWaits: map[int]time.Duration{}}
-			getKey(t, db, "a", stale)
-			var reads sync.WaitGroup
-			for range tickCount {
-				flood.startReads(db, &reads, readsPerTick, 0)
-				time.Sleep(tickInterval)
-			}
-			reads.Wait()
-			return flood.refusalCount.Load()
-		}), 0)
+		db, flood := dialNode(t, cluster, 3), &readFlood{longestWaits: map[int]time.Duration{}}
+		getKey(t, db, "a", stale)
+		var reads sync.WaitGroup
+		for range tickCount {
+			flood.startReads(db, &reads, readsPerTick, 0)
+			time.Sleep(tickInterval)
+		}
+		reads.Wait()
+		expectEqual(t, "refused reads", flood.refusalCount.Load(), 0)
 	})
 }

@@ -141,7 +141,8 @@ func (c *Conn) addSamplingPingLocked(now hlc.Instant) {
 		c.queuePingLocked(now)
 	}
 	if c.health.isPingQueued {
-		c.health.isPingQueued, c.health.ping.SentAt, c.health.isPingBehindReads = false, now, c.isBusy()
+		c.health.isPingQueued, c.health.ping.SentAt = false, now
+		c.health.isPingBehindReads = c.isBusy() || c.node.window.smallReads.hasRecentQueue(now)
 	}
 }
 

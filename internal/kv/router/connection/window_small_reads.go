@@ -27,17 +27,26 @@ const (
 // because another replica can answer. So their limit is what the node answers within the permitted delay (Little's law).
 // The age of the oldest read would show an overload too late: at twice the capacity, the newest then waits twice as long.
 type smallReadLimiter struct {
-	// limit is zero while there is none. Only the monitor uses the other fields.
-	limit          atomic.Int32
+	// limit is zero while there is none.
+	limit atomic.Int32
+	// limitedAt is the hlc.Instant of the last check that has found a limit in effect, or zero. Only the monitor uses the other fields.
+	limitedAt      atomic.Int64
 	readsPerSecond float64
 	// answerCount covers the time since sampledAt.
 	answerCount int
 	sampledAt   hlc.Instant
 	// Until overloadedUntil, maxStandingQueueDelay applies.
 	overloadedUntil hlc.Instant
-	// limitedAt is the last check that has found a limit in effect, and drainedAt the last that has found none for minQueueAge.
-	limitedAt, drainedAt hlc.Instant
-	reports              smallReadReports
+	// drainedAt is the last check that has found no limit for minQueueAge.
+	drainedAt hlc.Instant
+	reports   smallReadReports
+}
+
+// hasRecentQueue reports whether the node has had a limit within overloadDuration. Fewer than spillReadCount reads can then
+// delay a ping. If that counted as the client's own delay, it would lengthen the permitted queue of every node.
+func (l *smallReadLimiter) hasRecentQueue(now hlc.Instant) bool {
+	limitedAt := hlc.Instant(l.limitedAt.Load())
+	return limitedAt != 0 && now.Sub(limitedAt) < overloadDuration
 }
 
 // smallReadReports combines what a node's connections have found in one check.
@@ -91,10 +100,10 @@ func (n *Node) limitSmallReads(now hlc.Instant) {
 		limiter.answerCount, limiter.sampledAt = 0, now
 	}
 	if isLimited {
-		if limiter.limitedAt = now; reports.hasRefusedRead && now.Sub(limiter.drainedAt) >= maxBurstDuration {
+		if limiter.limitedAt.Store(int64(now)); reports.hasRefusedRead && now.Sub(limiter.drainedAt) >= maxBurstDuration {
 			limiter.overloadedUntil = now.Add(overloadDuration)
 		}
-	} else if now.Sub(limiter.limitedAt) > minQueueAge {
+	} else if now.Sub(hlc.Instant(limiter.limitedAt.Load())) > minQueueAge {
 		// A large batch of replies can hide a queue from a few checks. One that shows again within minQueueAge has never drained.
 		limiter.drainedAt = now
 	}

@@ -142,3 +142,16 @@ func TestSmallAndLargeReadsDoNotCountAgainstEachOther(t *testing.T) {
 		t.Fatal("a flood of large reads must refuse a large read, and admit a small one")
 	}
 }
+
+func TestPingCountsAsBehindReadsWhileTheNodeHasARecentQueue(t *testing.T) {
+	c, now := newTestConnection(), hlc.Instant(time.Hour)
+	age := c.node.GetRoundTrip() + 2*maxQueueDelay
+	admitsRead(c, now, KindShortRead, spillReadCount, spillReadCount, age)
+	admitsRead(c, now, KindShortRead, spillReadCount/2, spillReadCount/2, age)
+	for elapsed, isExpected := range map[time.Duration]bool{0: true, overloadDuration / 2: true, overloadDuration: false} {
+		c.health.isPingQueued = true
+		if c.addSamplingPingLocked(now.Add(elapsed)); c.health.isPingBehindReads != isExpected {
+			t.Errorf("isPingBehindReads is %t at %s after the limit, expected %t", !isExpected, elapsed, isExpected)
+		}
+	}
+}
