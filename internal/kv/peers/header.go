@@ -12,7 +12,7 @@ import (
 type Header struct {
 	// StartEpoch is the sender's Update.StartEpoch.
 	StartEpoch meta.Epoch
-	// Epoch is one that the sender had started when it sent the message. From clusterversion.ExclusionCertificates on, it is the last.
+	// Epoch is one that the sender had started when it sent the message. From clusterversion.ExclusionCertificates on, it is the last that the sender knows of.
 	Epoch meta.Epoch
 
 	flags     uint8

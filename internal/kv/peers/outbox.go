@@ -52,6 +52,8 @@ type Outboxes struct {
 	// Now, StartEpoch and Epoch point to the owner's time, its Update.StartEpoch and its last epoch.
 	Now               *hlc.Instant
 	StartEpoch, Epoch *meta.Epoch
+	// ReadmittedEpoch is the highest of this node that a peer has reported as started.
+	ReadmittedEpoch meta.Epoch
 	// HasEpochs is true once clusterversion.ExclusionCertificates is active.
 	HasEpochs bool
 	// HasCredits is true once clusterversion.PeerCredits is active. While IsIntakePaused is true, no credit is granted.
@@ -82,9 +84,9 @@ func (ob *Outboxes) ReserveItem(p *Peer, level Urgency, sizeBytes int) *[]byte {
 			o.message = append(o.message, make([]byte, creditHeaderBytes)...)
 		}
 		o.message = wire.AppendInt(wire.AppendInt(o.message, *ob.StartEpoch), p.RaftStream.GetSentSequence()+1)
-		if ob.HasEpochs && *ob.Epoch != *ob.StartEpoch {
+		if ob.HasEpochs && ob.getLastEpoch() != *ob.StartEpoch {
 			o.message[0] |= flagEpoch
-			o.message = wire.AppendInt(o.message, *ob.Epoch)
+			o.message = wire.AppendInt(o.message, ob.getLastEpoch())
 		}
 	}
 	if level == UrgencyReply && ob.Deferral > 0 && *ob.Now >= o.promptUntil {
@@ -94,6 +96,8 @@ func (ob *Outboxes) ReserveItem(p *Peer, level Urgency, sizeBytes int) *[]byte {
 	o.message = bufferpool.GrowBuffer(o.message, sizeBytes)
 	return &o.message
 }
+
+func (ob *Outboxes) getLastEpoch() meta.Epoch { return max(*ob.Epoch, ob.ReadmittedEpoch) }
 
 // FlushMessages sends the messages that are due, and returns when the next will be.
 func (ob *Outboxes) FlushMessages(now hlc.Instant, includesDeferred bool) hlc.Instant {

@@ -53,6 +53,8 @@ const (
 	// envelopeCertificate leaves a report for an excluded node with another voter; see restart_check_certificates.go.
 	envelopeCertificate
 	envelopeCertificateReceipt
+	// envelopeReadmission tells a node that its excluded epoch has started, in case the system group's answer does not reach it.
+	envelopeReadmission
 	envelopeKindCount
 )
 

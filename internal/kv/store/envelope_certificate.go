@@ -8,7 +8,7 @@ import (
 
 func appendCertificateBody(buffer []byte, e envelope) []byte {
 	buffer = wire.AppendInt(wire.AppendInt(buffer, e.certificate.subject.NodeID), e.certificate.subject.Epoch)
-	if e.kind == envelopeCertificateReceipt {
+	if e.kind != envelopeCertificate {
 		return buffer
 	}
 	return e.certificate.certificate.AppendTo(buffer)
@@ -29,4 +29,8 @@ func (dp *dispatcher) handleCertificate(_ *localReplica, sender meta.Replica, e 
 
 func (dp *dispatcher) handleCertificateReceipt(_ *localReplica, sender meta.Replica, e *envelope) {
 	dp.certifier.recordReceipt(sender.NodeID, e)
+}
+
+func (dp *dispatcher) handleReadmission(_ *localReplica, _ meta.Replica, e *envelope) {
+	dp.outboxes.ReadmittedEpoch = max(dp.outboxes.ReadmittedEpoch, e.certificate.subject.Epoch)
 }

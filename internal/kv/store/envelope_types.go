@@ -76,5 +76,9 @@ func init() {
 			appendBody: appendCertificateBody, decodeBody: decodeCertificateBody, handle: (*dispatcher).handleCertificateReceipt,
 			isForNode: true,
 		},
+		envelopeReadmission: {
+			appendBody: appendCertificateBody, decodeBody: decodeCertificateBody, handle: (*dispatcher).handleReadmission,
+			isForNode: true, ignoresExclusion: true,
+		},
 	}
 }

@@ -71,6 +71,9 @@ func (dp *dispatcher) handleEnvelopes(p *peers.Peer, payload []byte) error {
 	}
 	p.RecordHeader(&header, dp.now)
 	group, isExcluded := &dp.envelopes, dp.certifier.isFromExcludedEpoch(p, &header)
+	if isExcluded {
+		dp.certifier.reportReadmission(p)
+	}
 	usedCount := 0
 	var firstErr error
 	for decoder.HasMore() {

@@ -52,7 +52,7 @@ type certificateHolder struct {
 	nodeID  meta.NodeID
 }
 
-// certificateMessage is the content of an envelopeCertificate. An envelopeCertificateReceipt has only the subject.
+// certificateMessage is the content of an envelopeCertificate. An envelopeCertificateReceipt and an envelopeReadmission have only the subject.
 type certificateMessage struct {
 	subject     restartcheck.Subject
 	certificate restartcheck.Certificate
@@ -141,4 +141,13 @@ func (ce *certifier) recordReceipt(holder meta.NodeID, e *envelope) {
 // isFromExcludedEpoch reports whether a message of p may be missing from a certificate of this node, or of an earlier process of it.
 func (ce *certifier) isFromExcludedEpoch(p *peers.Peer, header *peers.Header) bool {
 	return header.Epoch < ce.exclusions.GetMinEpoch(p.ID) && ce.deps.Versions.IsActive(clusterversion.ExclusionCertificates)
+}
+
+// reportReadmission answers a message from an excluded epoch. Only one process of a node runs at a time, so the one
+// that receives the answer has not preceded the subject of any certificate.
+func (ce *certifier) reportReadmission(p *peers.Peer) {
+	if !ce.exclusions.IsExcluded(p.ID) {
+		subject := restartcheck.Subject{NodeID: p.ID, Epoch: ce.exclusions.GetMinEpoch(p.ID)}
+		ce.outboxes.sendEnvelope(p.ID, &envelope{kind: envelopeReadmission, certificate: &certificateMessage{subject: subject}})
+	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
+	"github.com/tidemark-db/tidemark/internal/kv/peers"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 	"github.com/tidemark-db/tidemark/internal/kv/restartcheck"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
@@ -111,4 +112,21 @@ func BenchmarkCertificateSweep(b *testing.B) {
 		sweep.receipts[certificateHolder{meta.RangeID(index + 1), 3}] = 1
 	}
 	b.Run("reviewing", runSteps)
+}
+
+// A process that named its next epoch during the exclusion could get a delayed append past a certificate.
+func TestReadmissionIsReportedOnlyAfterTheExclusion(t *testing.T) {
+	s, _ := openCertifyingStore(t, 1)
+	s.exclusions.ExcludeAllAbsent(1, s.deps.Cluster.GetNode)
+	subject := s.peers.GetOrCreate(2)
+	isReported := func() bool {
+		s.certifier.reportReadmission(subject)
+		return len(*s.outboxes.ReserveItem(subject, peers.UrgencyDeferred, 0)) > len(*s.outboxes.ReserveItem(s.peers.GetPeer(3), peers.UrgencyDeferred, 0))
+	}
+	if isReported() {
+		t.Error("an excluded node is told that its epoch has started")
+	}
+	if s.exclusions.Readmit(2, meta.NodeRecord{ID: 2, Epoch: 2, IsLive: true}); !isReported() {
+		t.Error("a readmitted node is not told that its epoch has started")
+	}
 }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"runtime"
 	"slices"
 	"testing"
@@ -165,7 +164,7 @@ func TestReadmittedProcessTakesPartInRaft(t *testing.T) {
 	})
 }
 
-// startUnknownEpoch lets the heartbeats of unanswered start an epoch, and drops the answers for duration. Its peers then drop its Raft messages.
+// startUnknownEpoch lets the heartbeats of unanswered start an epoch, and drops the answers for duration.
 func (s *scenario) startUnknownEpoch(unanswered, other *machine, duration time.Duration) {
 	s.isolateMachine(unanswered, allChannels, 2*certificationTime)
 	for _, m := range s.machines {
@@ -197,19 +196,16 @@ func TestRangesContinueBesideANodeThatDoesNotKnowItsNewEpoch(t *testing.T) {
 	}
 }
 
-func TestKnownIssueNodeThatDoesNotKnowItsNewEpochCompletesNoQuorum(t *testing.T) {
+func TestNodeThatDoesNotKnowItsNewEpochCompletesAQuorum(t *testing.T) {
 	t.Parallel()
-	var violation error
 	runScenario(t, newTwoRangeParameters(), func(s *scenario) {
 		s.startUnknownEpoch(s.follower, s.holder, verifierOutage)
 		s.isolateMachine(s.otherFollower, storeChannels, verifierOutage)
-		if put := s.startPut(s.holder, 0); !s.waitUntil(verifierOutage/2, func() bool { return put.acknowledgedAt != 0 }) {
-			violation = errors.New("a range with two connected voters of three acknowledges no write")
-		}
+		put := s.startPut(s.holder, 0)
+		s.requireEvent(verifierOutage/2, "an acknowledgement", func() bool { return put.acknowledgedAt != 0 })
 		s.runFor(verifierOutage)
 		s.requireProgress()
 	})
-	testkit.RequireKnownIssue(t, violation)
 }
 
 func TestRandomFailuresDuringRebootsReachACertificate(t *testing.T) {
