@@ -56,7 +56,7 @@ func (s *simulation) requireWithin(timeout time.Duration, check func() error) {
 // requireProgress demands a full recovery. Refusing every request would pass all other checks.
 // No write is sent until the cluster is idle, because a write could wake a range that is stuck.
 func (s *simulation) requireProgress() {
-	s.requireWithin(progressTimeout, func() error {
+	s.requireWithin(progressTimeout+s.estimateBacklogDuration(), func() error {
 		if err := s.checkRecovery(); err != nil {
 			return err
 		}
@@ -70,6 +70,24 @@ func (s *simulation) requireProgress() {
 		s.counts[CounterNonVoter] += uint64(len(r.Descriptor.ListNonVoters()))
 	}
 	s.requireWritable(availabilityTimeout, s.listRanges())
+}
+
+// estimateBacklogDuration is zero unless the credit is so small that a round trip carries a single entry.
+// It is then one round trip for each entry that the node with the longest backlog lacks.
+func (s *simulation) estimateBacklogDuration() time.Duration {
+	if s.parameters.node.IntakeBytes >= minHotIntakeBytes {
+		return 0
+	}
+	var maxEntryCount meta.LogIndex
+	for _, p := range s.listProcesses() {
+		var entryCount meta.LogIndex
+		for _, r := range s.listRanges() {
+			status, _ := p.getStore().GetReplicaStatus(r.key.GetKey())
+			entryCount += max(status.AnnouncedIndex, status.AppliedIndex) - status.AppliedIndex
+		}
+		maxEntryCount = max(maxEntryCount, entryCount)
+	}
+	return time.Duration(maxEntryCount) * 2 * s.parameters.regionLatency
 }
 
 func (s *simulation) checkRecovery() error {
