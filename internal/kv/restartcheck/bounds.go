@@ -82,6 +82,8 @@ type Bounds struct {
 	// voters may be in force. knownVoterCount also counts those that have been removed during the check.
 	voters          []meta.NodeID
 	knownVoterCount int
+	// hasPromotionCandidate is true once a verifier that is not among voters may have become one.
+	hasPromotionCandidate bool
 	// removalVersion is the argument of RecordRemoval, or zero once that is confirmed.
 	removalVersion ConfigVersion
 }

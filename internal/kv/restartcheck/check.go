@@ -26,6 +26,8 @@ type Check struct {
 	// applied is the newest descriptor that any replica is known to have applied, and logged holds the later ones in their logs.
 	applied *meta.Descriptor
 	logged  []*meta.Descriptor
+	// destroyedIDs are the members that have answered in PhaseDestroyed.
+	destroyedIDs []meta.ReplicaID
 
 	// requestedAt is when the verifiers were last asked, or zero if they have changed since.
 	requestedAt   hlc.Instant
@@ -102,23 +104,28 @@ func (c *Check) MayVote() bool {
 	})
 }
 
-// ListVerifiers returns the other voters, apart from the excluded ones and those that an operator has ruled out.
+// ListVerifiers returns the other voters and promotion candidates, apart from the excluded ones and those that an operator has ruled out.
 func (c *Check) ListVerifiers(getNode GetNodeFunc, isExcluded func(meta.NodeID) bool) (verifiers []meta.Replica) {
 	add := func(member meta.Replica) {
 		record, isKnown := getNode(member.NodeID)
 		isRuledOut := isKnown && !record.CanBeVerifier() || isExcluded(member.NodeID)
-		if member.IsVoter() && member.NodeID != c.self.NodeID && !isRuledOut && !containsNode(verifiers, member.NodeID) {
+		if member.NodeID != c.self.NodeID && !isRuledOut && !containsNode(verifiers, member.NodeID) {
 			verifiers = append(verifiers, member)
 		}
 	}
 	for _, descriptor := range c.listDescriptors() {
 		for _, member := range descriptor.Replicas {
-			add(member)
+			if member.IsVoter() {
+				add(member)
+			}
 		}
 	}
 	// A sole voter adds other voters alone, so any node may have become one.
 	if own, _ := c.applied.FindReplica(c.self.ID); c.applied.CountVoters() == 1 && own.IsVoter() {
 		getNode.visitAll(func(record meta.NodeRecord) { add(meta.Replica{NodeID: record.ID, ID: math.MaxUint64}) })
+	}
+	for _, member := range c.listPromotionCandidates(getNode) {
+		add(member)
 	}
 	return verifiers
 }
@@ -148,10 +155,10 @@ func (c *Check) HasAllReports(verifiers []meta.Replica) bool {
 	return !slices.ContainsFunc(verifiers, func(member meta.Replica) bool { return !c.HasReport(member.NodeID) })
 }
 
-// ListAwaited returns the verifiers that have given no final answer, or none if the others suffice.
+// ListAwaited returns the verifiers that have given no answer and the voters that have given no final one, or none if the others suffice.
 func (c *Check) ListAwaited(verifiers []meta.Replica, hasUnappliedEntries bool) (awaited []meta.NodeID) {
 	for _, member := range verifiers {
-		if !c.HasFinalAnswer(member.NodeID) {
+		if !c.HasReport(member.NodeID) || member.IsVoter() && !c.HasFinalAnswer(member.NodeID) {
 			awaited = append(awaited, member.NodeID)
 		}
 	}

@@ -22,6 +22,8 @@ const (
 	PhaseCollected
 	// PhaseEnded means that it has no check.
 	PhaseEnded
+	// PhaseDestroyed means that its node has destroyed the replica after a removal. The answer has no report.
+	PhaseDestroyed
 )
 
 // VerifierStatus follows a Report.
@@ -53,7 +55,7 @@ func (s *VerifierStatus) AppendTo(buffer []byte) []byte {
 		for index := range s.Certificates {
 			buffer = s.Certificates[index].AppendTo(buffer)
 		}
-	case PhaseUnknown, PhaseCollecting:
+	case PhaseUnknown, PhaseCollecting, PhaseDestroyed:
 	}
 	return buffer
 }
@@ -71,7 +73,7 @@ func DecodeVerifierStatus(decoder *wire.Decoder) (s VerifierStatus) {
 		for range decoder.ReadCount() {
 			s.Certificates = append(s.Certificates, DecodeCertificate(decoder))
 		}
-	case PhaseUnknown, PhaseCollecting:
+	case PhaseUnknown, PhaseCollecting, PhaseDestroyed:
 	}
 	return s
 }
@@ -86,15 +88,22 @@ func (b *Bounds) SetVoters(voters []meta.NodeID) (hasRemovedVoter bool) {
 	}
 	hasRemovedVoter = slices.ContainsFunc(b.voters, func(nodeID meta.NodeID) bool { return !slices.Contains(voters, nodeID) })
 	if b.voters = voters; !hadLargeQuorum && b.hasLargeQuorum() {
-		for _, end := range b.ends {
-			b.RaiseTerm(max(end.term, end.status.Term))
-		}
+		b.addRelayedTerms()
 	}
 	return hasRemovedVoter
 }
 
+// addRelayedTerms takes the terms of the answers that counted as final before hasLargeQuorum.
+func (b *Bounds) addRelayedTerms() {
+	for _, end := range b.ends {
+		b.RaiseTerm(max(end.term, end.status.Term))
+	}
+}
+
 // hasLargeQuorum reports whether a quorum can have had a third member, beside the replica and its leader.
-func (b *Bounds) hasLargeQuorum() bool { return b.knownVoterCount > maxSmallVoterCount }
+func (b *Bounds) hasLargeQuorum() bool {
+	return b.knownVoterCount > maxSmallVoterCount || b.hasPromotionCandidate
+}
 
 func (b *Bounds) addRelayedTerm(status VerifierStatus) {
 	if b.hasLargeQuorum() {
@@ -112,9 +121,11 @@ func (b *Bounds) HasFinalAnswer(nodeID meta.NodeID) bool {
 	return end != nil && b.isFinal(end.status)
 }
 
-// IsAwaitingEmptyVerifier reports whether a verifier without a replica has yet to give its final answer. It needs the reports of all voters.
+// IsAwaitingEmptyVerifier reports whether a voter without a replica has yet to give its final answer. It needs the reports of all voters.
 func (b *Bounds) IsAwaitingEmptyVerifier() bool {
-	return slices.ContainsFunc(b.ends, func(end logEnd) bool { return end.term == 0 && !b.isFinal(end.status) })
+	return slices.ContainsFunc(b.ends, func(end logEnd) bool {
+		return end.term == 0 && !b.isFinal(end.status) && slices.Contains(b.voters, end.nodeID)
+	})
 }
 
 // isChecking reports whether the node has said that it may lack something that it has verified.

@@ -87,8 +87,11 @@ func (mv *replicaMover) executeAssignment(r *localReplica) {
 		return
 	}
 	if len(assignment.Replicas) > 0 {
+		mv.requestListing(r)
 		if next, isBlocked := mv.planReplicaChange(r, assignment); next != nil {
-			mv.proposeDescriptor(r, next)
+			if !slices.ContainsFunc(next.Replicas, func(member meta.Replica) bool { return member.IsVoter() && r.isUnlistedCandidate(member) }) {
+				mv.proposeDescriptor(r, next)
+			}
 			return
 		} else if isBlocked {
 			return
@@ -108,6 +111,29 @@ func (mv *replicaMover) executeAssignment(r *localReplica) {
 	}
 	if successor != nil && mv.leases.admitTransfer(r) {
 		mv.passAssignment(r, successor.Replica)
+	}
+}
+
+// isUnlistedCandidate reports whether a member is no voter, and may be missing from the directory. It must not be promoted:
+// voters that boot on disks from before its addition would not ask it; see package restartcheck.
+func (r *localReplica) isUnlistedCandidate(member meta.Replica) bool {
+	current, isMember := r.state.Descriptor.FindReplica(member.ID)
+	return isMember && !current.IsVoter() && member.ID >= r.listedNextReplicaID
+}
+
+// requestListing overlaps the directory's answer with the catch-up of a learner.
+func (mv *replicaMover) requestListing(r *localReplica) {
+	if slices.ContainsFunc(r.state.Descriptor.Replicas, r.isUnlistedCandidate) {
+		mv.deps.Cluster.PublishRange(r.state.GetInfo())
+		mv.deps.Cluster.LookUpRange(r.getRangeID())
+	}
+}
+
+func (mv *replicaMover) recordListedDescriptor(r *localReplica, listed *meta.Descriptor) {
+	if own := r.state.Descriptor; listed.Version >= own.Version {
+		if r.listedNextReplicaID = own.NextReplicaID; r.assignment != nil {
+			mv.scheduler.requestReconcile(r)
+		}
 	}
 }
 

@@ -20,7 +20,7 @@ func TestGoldenFormats(t *testing.T) {
 			return e.appendTo(nil)
 		})
 	}
-	for phase := restartcheck.PhaseCollecting; phase <= restartcheck.PhaseEnded; phase++ {
+	for phase := restartcheck.PhaseCollecting; phase <= restartcheck.PhaseDestroyed; phase++ {
 		golden.AddFormat(f, fmt.Sprintf("verifier status %d", phase), func(status *restartcheck.VerifierStatus) []byte {
 			status.Phase = phase
 			return status.AppendTo(nil)

@@ -8,6 +8,9 @@ import (
 // HandleDirectoryEntry takes the answer to Cluster.LookUpRange.
 func (s *Store) HandleDirectoryEntry(info meta.RangeInfo) {
 	s.splitter.finishSplitLookup(info)
+	if r := s.replicas.GetReplica(info.Descriptor.RangeID); r != nil {
+		s.mover.recordListedDescriptor(r, info.Descriptor)
+	}
 	if r := s.replicas.GetReplica(info.Descriptor.RangeID); r != nil && info.Descriptor.HasRemoved(r.group.GetID()) && !r.isAwaitingFirstDirectoryEntry() {
 		s.lifecycle.handleInferredRemoval(r, info.Descriptor.Replicas...)
 	} else if r != nil {

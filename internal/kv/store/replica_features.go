@@ -44,4 +44,6 @@ type moveState struct {
 	unlistedSenders []meta.Replica
 	// listedVersion is that of the last directory entry that did not remove the replica, or zero. Periodic lookups fetch only newer ones.
 	listedVersion meta.DescriptorVersion
+	// listedNextReplicaID is the NextReplicaID of a descriptor that the directory has, or has superseded.
+	listedNextReplicaID meta.ReplicaID
 }

@@ -173,6 +173,7 @@ func (r *localReplica) listAwaited(verifiers []meta.Replica) []meta.NodeID {
 func (wc *restartChecks) advanceCheck(r *localReplica) bool {
 	c := r.check
 	wc.addCheckedDescriptors(r, r.state.Descriptor, nil)
+	c.CountPromotionCandidates(wc.deps.Cluster.GetNode)
 	verifiers := wc.listVerifiers(r)
 	c.RestrictReports(verifiers)
 	if !c.hasPassed {

@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 
+	"github.com/tidemark-db/tidemark/internal/base/clusterversion"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/restartcheck"
 )
@@ -64,10 +65,12 @@ func (ew *earlyVerifiers) trackMissingReplica(e *envelope) *missingReplica {
 	return m
 }
 
-// answerWithoutReplica gives no answer for a destroyed replica, whose log is gone. The requester must learn which replicas have succeeded it.
+// answerWithoutReplica gives no report for a destroyed replica, whose log is gone. The requester must learn which replicas have succeeded it.
 func (ew *earlyVerifiers) answerWithoutReplica(requester meta.NodeID, request *envelope) {
 	if !ew.storage.local.WasDestroyed(request.rangeID, request.to) {
 		ew.checks.sendAnswer(requester, request, &restartCheckMessage{status: ew.buildMissingStatus(request)})
+	} else if ew.deps.Versions.IsActive(clusterversion.RelayedBounds) {
+		ew.checks.sendAnswer(requester, request, &restartCheckMessage{status: restartcheck.VerifierStatus{Phase: restartcheck.PhaseDestroyed}})
 	}
 }
 
@@ -120,6 +123,12 @@ func (ew *earlyVerifiers) askReportedVoters(rangeID meta.RangeID, m *missingRepl
 func (ew *earlyVerifiers) handleEarlyReport(sender meta.NodeID, e *envelope) {
 	m := ew.missing[e.rangeID]
 	if m == nil || e.to != m.id || e.verifier.startEpoch != ew.health.startEpoch {
+		return
+	}
+	if e.verifier.status.Phase == restartcheck.PhaseDestroyed {
+		if m.check != nil {
+			m.check.RecordDestroyedReplica(e.from)
+		}
 		return
 	}
 	if m.check != nil {

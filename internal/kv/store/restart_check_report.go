@@ -147,6 +147,11 @@ func (wc *restartChecks) handleRestartCheckReport(r *localReplica, sender meta.N
 	if r.check == nil {
 		return
 	}
+	if e.verifier.status.Phase == restartcheck.PhaseDestroyed {
+		r.check.RecordDestroyedReplica(e.from)
+		wc.scheduler.requestReconcile(r)
+		return
+	}
 	// The answer then precedes the offer of a snapshot.
 	if applied := e.verifier.applied; applied != nil && !r.check.HasReport(sender) && !r.isHeldElsewhere(applied.Span.End) {
 		wc.requestSplitOffRanges(r, sender)

@@ -26,6 +26,9 @@ type scenario struct {
 	hasLoggedExclusions bool
 	// hasLearnerPass lets a replica that votes in no configuration of its check pass without all answers.
 	hasLearnerPass bool
+	// hasListedLearners lets a check ask every node that is no voter. It needs hasLearnerPass.
+	// A promoted node then counts as a keeper only once it has applied its promotion, because it cannot be elected before.
+	hasListedLearners bool
 }
 
 type model struct {

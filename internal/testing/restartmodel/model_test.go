@@ -79,6 +79,12 @@ var exhaustiveScenarios = []struct {
 		candidates: newNodeSet(1), restored: newNodeSet(0, 2), issuers: newNodeSet(3), subjects: newNodeSet(2),
 	}, []rule{ruleFormerVotersCount, ruleLearnerAwaitsChecks}},
 	{scenario{
+		name: "unlisted_swap", nodeCount: 4, configurations: standbySwap, lagging: newNodeSet(1), campaignsLast: true,
+		hasLoggedExclusions: true, hasLearnerPass: true, hasListedLearners: true,
+		budget:     budget{campaigns: 1, writes: 1, snapshots: 1, reboots: 2, exclusions: 1},
+		candidates: newNodeSet(1), restored: newNodeSet(0, 2), issuers: newNodeSet(2, 3), subjects: newNodeSet(2, 3),
+	}, []rule{ruleLearnersAsked, ruleLearnersCount}},
+	{scenario{
 		name: "expansion", nodeCount: 5, configurations: expansion, campaignsLast: true,
 		budget:     budget{campaigns: 1, reboots: 1, exclusions: 1},
 		candidates: newNodeSet(2, 3), restored: newNodeSet(1), issuers: newNodeSet(0), subjects: newNodeSet(1),
@@ -134,8 +140,8 @@ func TestKnownIssueOldDisksLoseAnEntryInASwapBeforeVersion9(t *testing.T) {
 	requireKnownLoss(t, sc, ruleProvisionalAwaited)
 }
 
-// No node that the old disks ask knows that the keeper votes.
-func TestKnownIssueOldDisksFromBeforeAnUnlistedSwapLoseAnEntry(t *testing.T) {
+// The system group has no directory that could name the keeper.
+func TestKnownIssueOldSystemVotersFromBeforeASwapLoseAnEntry(t *testing.T) {
 	requireKnownLoss(t, twoOldDisksInASwap, ruleNone)
 }
 
@@ -149,11 +155,15 @@ func TestRandomWalksFindNoViolation(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			nodes := slices.MaxFunc(configurations, func(a, b configuration) int { return int(a.getVoters()) - int(b.getVoters()) }).getVoters()
-			requireNoViolation(t, newModel(scenario{
+			sc := scenario{
 				nodeCount: nodes.countNodes(), configurations: configurations, hasDirectory: true, hasLoggedExclusions: true, hasLearnerPass: true,
 				budget:     budget{campaigns: 5, writes: 2, snapshots: 4, reboots: 5, exclusions: 8, epochs: 2, delays: 2},
 				candidates: allNodes, rebooted: allNodes, restored: allNodes, issuers: allNodes, subjects: allNodes,
-			}, ruleNone).runRandomWalks(*walkCount))
+			}
+			if requireNoViolation(t, newModel(sc, ruleNone).runRandomWalks(*walkCount)); configurations[0].getVoters() != nodes {
+				sc.hasDirectory, sc.hasListedLearners = false, true
+				requireNoViolation(t, newModel(sc, ruleNone).runRandomWalks(*walkCount))
+			}
 		})
 	}
 }

@@ -174,6 +174,9 @@ func (m *model) findHolders(s *state) (logHolders, termHolders nodeSet) {
 	committed := &s.oracle.committed
 	voters := m.configurations[committed.getVersion(committed.length)].getVoters()
 	for index := range m.nodeCount {
+		if m.hasListedLearners && !m.getConfiguration(&s.nodes[index]).getVoters().hasNode(index) {
+			continue
+		}
 		if s.nodes[index].log.hasPrefix(*committed) {
 			logHolders |= newNodeSet(index)
 		}

@@ -28,6 +28,8 @@ const (
 	ruleRemovalVoidsExclusions   rule = "removal_of_a_voter_voids_exclusions"
 	ruleRemovalVoidsCertificates rule = "removal_of_a_voter_voids_certificates"
 	ruleLearnerAwaitsChecks      rule = "verifier_with_a_check_may_have_promoted_the_learner"
+	ruleLearnersAsked            rule = "quorum_with_checks_asks_the_learners"
+	ruleLearnersCount            rule = "asked_learners_count_as_voters"
 )
 
 func (m *model) hasRule(r rule) bool { return m.omitted != r }
@@ -184,12 +186,20 @@ func (m *model) findAwaited(n *node, index int) nodeSet {
 	if c.removalVersion != 0 && m.hasRule(ruleRemovalVoidsExclusions) {
 		excluded = 0
 	}
-	return m.findVoters(c) &^ (newNodeSet(index) | c.answered&^c.outdated | excluded)
+	return (m.findVoters(c) | m.findPromotionCandidates(c, index)) &^ (newNodeSet(index) | c.answered&^c.outdated | excluded)
+}
+
+func (m *model) findPromotionCandidates(c *check, index int) nodeSet {
+	isOldQuorum := func(checked configuration) bool { return checked.hasQuorum(c.checking | newNodeSet(index)) }
+	if !m.hasListedLearners || !m.hasRule(ruleLearnersAsked) || !slices.ContainsFunc(m.listCheckedConfigurations(c), isOldQuorum) {
+		return 0
+	}
+	return (1<<m.nodeCount - 1) &^ m.findVoters(c)
 }
 
 // needsFinalAnswers reports whether a quorum can have a third member, beside the replica and its leader.
 func (m *model) needsFinalAnswers(c *check) bool {
-	return c.voters.countNodes() > 3
+	return c.voters.countNodes() > 3 || c.hasPromotionCandidate
 }
 
 // answerRequest can repeat an answer, which then replaces the ends of the previous one.
@@ -205,6 +215,12 @@ func (m *model) answerRequest(s *state, verifier, requester int) bool {
 		if c.outdated &^= sender; isCounted && r.appliedVersion >= c.removalVersion {
 			c.removalVersion, c.outdated = 0, 0
 		}
+	}
+	if isFirst {
+		if c.checking &^= sender; m.hasLearnerPass && v.check.phase != phaseEnded && m.hasRule(ruleLearnerAwaitsChecks) {
+			c.checking |= sender
+		}
+		c.hasPromotionCandidate = c.hasPromotionCandidate || m.findPromotionCandidates(c, requester) != 0 && m.hasRule(ruleLearnersCount)
 	}
 	if !isProvisional && m.needsFinalAnswers(c) && m.hasRule(ruleBoundsRelayed) {
 		r.term, r.last = max(r.term, v.check.term), max(r.last, slices.Max(v.check.ownEnds[:]))
@@ -222,9 +238,6 @@ func (m *model) answerRequest(s *state, verifier, requester int) bool {
 	if c.provisional &^= sender; isProvisional {
 		c.provisional |= sender
 	}
-	if c.checking &^= sender; m.hasLearnerPass && v.check.phase != phaseEnded && m.hasRule(ruleLearnerAwaitsChecks) {
-		c.checking |= sender
-	}
 	if c.answered, c.certificates[verifier] = c.answered|sender, (report{}); v.check.phase != phaseEnded && m.hasRule(ruleReportersChecked) {
 		c.certificates = [maxNodeCount]report{}
 	}
@@ -238,7 +251,7 @@ func (m *model) passCheck(s *state, index, _ int) bool {
 	n := &s.nodes[index]
 	awaited := m.findAwaited(n, index)
 	if m.needsFinalAnswers(&n.check) && m.hasRule(ruleProvisionalAwaited) {
-		awaited |= n.check.provisional
+		awaited |= n.check.provisional & n.check.voters
 	}
 	mayHaveVoted := !m.hasLearnerPass || slices.ContainsFunc(m.listCheckedConfigurations(&n.check), func(c configuration) bool {
 		return c.getVoters().hasNode(index) || c.hasQuorum(awaited|n.check.checking)

@@ -114,6 +114,8 @@ type check struct {
 	term, appliedVersion, loggedVersion uint8
 	// voters are those of every configuration that the check has known.
 	voters nodeSet
+	// hasPromotionCandidate is true once the check has had to ask a learner.
+	hasPromotionCandidate bool
 	// removalVersion has removed a voter, and no remaining one has reported it as applied. outdated have answered before it.
 	removalVersion uint8
 	outdated       nodeSet
