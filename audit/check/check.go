@@ -66,6 +66,8 @@ var promises = []struct {
 	{"P6 no write skew", newSerializabilityCheck(history.KindWriteSkew)},
 	{"P6 no phantom", newSerializabilityCheck(history.KindPhantom)},
 	{"P6 a repeated commit has one result", checkRepeatedCommits},
+	{"an addition has no conflict, and follows earlier commits", checkAdditions},
+	{"an aggregate equals the rows at its timestamp", checkAggregates},
 	{"Transact sees every write acknowledged before it", checkReadOnlyTransactions},
 	{"a watch from now misses no later write", checkWatchCompleteness},
 	{"a watch delivers only committed writes", checkWatchedChanges},

@@ -187,6 +187,12 @@ var defects = []struct {
 	{"P6 no lost update", "overwritten balance", newConcurrentCommit(firstAccount)},
 	{"P6 no write skew", "changed read", newConcurrentCommit("duty/1")},
 	{"P6 no phantom", "inserted row", newConcurrentCommit("slot/1")},
+	{"an addition", "conflict", func(h *record) { h.Ledger.Transactions[3].Calls[0].Code = history.CodeConditionFailed }},
+	{"an addition", "commit below an earlier one", func(h *record) { h.Ledger.Transactions[3].Calls[0].Timestamp = newTimestamp(1100) }},
+	{"an aggregate", "lost addition", func(h *record) { h.Ledger.Aggregates[0].Groups[0].Min, h.Ledger.Aggregates[0].Groups[0].Max = -5, 5 }},
+	{"an aggregate", "half a commit below the initial state", func(h *record) {
+		h.Ledger.Initial.Timestamp, h.Ledger.Aggregates[0].Groups[0].Sum = newTimestamp(4000), 2
+	}},
 	{"P6 a repeated", "second timestamp", func(h *record) { h.Ledger.Transactions[0].Calls[1].Timestamp++ }},
 	{"P1 a read", "lost write", func(h *record) { h.Reads[staleRead].Items[0] = initialA }},
 	{"P1 an acknowledged", "one replica", func(h *record) { h.Writes[repeatedPut].LocalReadCodes[1] = history.CodeNotClosed }},
@@ -227,6 +233,10 @@ var defects = []struct {
 	{"min_timestamp and", "above the maximum", func(h *record) { h.Writes[boundedPut].MaxTimestamp = newTimestamp(9049) }},
 	{"min_timestamp and", "below the minimum", func(h *record) { h.Writes[boundedPut].MinTimestamp = newTimestamp(9051) }},
 	{"the read mode", "staleness", func(h *record) { h.Reads[staleRead].Timestamp = newTimestamp(4000) }},
+	{"the read mode", "0.7 s too recent in a healthy cluster", func(h *record) { h.Reads[staleRead].Timestamp = newTimestamp(2800) }},
+	{"the read mode", "1.2 s too recent during a fault", func(h *record) {
+		h.Phases[0].IsHealthy, h.Reads[staleRead].Timestamp = false, newTimestamp(3300)
+	}},
 	{"the read mode", "max_staleness", func(h *record) { h.Reads[cutOffRead].Staleness = time.Second }},
 	{"the read mode", "timestamp", func(h *record) { h.Reads[multiRangeRead].Timestamp++ }},
 	{"the read mode", "min_timestamp", func(h *record) {

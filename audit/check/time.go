@@ -23,10 +23,17 @@ func (m *model) trustsStoppedClock(read *history.Read) bool {
 	})
 }
 
+// getStalenessTolerance returns the documented error of a staleness, in either direction.
+func getStalenessTolerance(staleness time.Duration) time.Duration { return time.Second + staleness/25 }
+
+// checkReadModes allows a read to be too recent by the documented tolerance only around a fault, which can step the cluster time.
 func checkReadModes(m *model, result *Result) {
 	for _, read := range m.successfulReads {
 		oldest := history.Timestamp(read.Start.Add(-read.Staleness - maxClockOffset))
 		newest := history.Timestamp(read.End.Add(-read.Staleness + maxClockOffset))
+		if read.Mode == history.ModeStaleness && read.Timestamp > newest && !m.isHealthyDuring(read.Call) {
+			newest = history.Timestamp(read.End.Add(-read.Staleness + getStalenessTolerance(read.Staleness)))
+		}
 		switch {
 		case read.Mode == history.ModeTimestamp:
 			result.addObservation(read.Timestamp == read.Bound, read)
@@ -45,7 +52,7 @@ func checkReadModes(m *model, result *Result) {
 func checkStaleness(m *model, result *Result) {
 	for _, read := range m.successfulReads {
 		if read.Mode == history.ModeStaleness || read.Mode == history.ModeMaxStaleness {
-			m.observeRecency(result, read, read.Staleness+read.Staleness/25+time.Second)
+			m.observeRecency(result, read, read.Staleness+getStalenessTolerance(read.Staleness))
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strconv"
@@ -25,10 +26,20 @@ func buildLedgerModel(ledger *history.Ledger) *ledgerModel {
 	for _, item := range ledger.Initial.Items {
 		m.addVersion(item.Key, &version{Timestamp: item.Timestamp, Value: item.Value})
 	}
-	for _, transaction := range ledger.Transactions {
+	// An addition depends on the versions below it.
+	transactions := slices.SortedFunc(slices.Values(ledger.Transactions), func(a, b history.Transaction) int {
+		_, first := getTransactionOutcome(&a)
+		_, second := getTransactionOutcome(&b)
+		return cmp.Compare(first.Timestamp, second.Timestamp)
+	})
+	for _, transaction := range transactions {
 		switch result, call := getTransactionOutcome(&transaction); result {
 		case outcomeAcknowledged:
 			for _, write := range transaction.Writes {
+				if transaction.Kind == history.KindAddition {
+					previous := history.Item{Value: m.findVersion(write.Key, call.Timestamp).Value}
+					write.Value = strconv.FormatInt(previous.ParseInteger()+write.ParseInteger(), 10)
+				}
 				m.addVersion(write.Key, &version{Timestamp: call.Timestamp, Value: write.Value, KnownAt: call.End})
 			}
 		case outcomeUnknown:
@@ -52,6 +63,57 @@ func (m *ledgerModel) listItems(keys []string, timestamp history.Timestamp, ownW
 	return items
 }
 
+func (m *ledgerModel) isStaleStrongRead(read *history.Read) bool {
+	return read.Mode == history.ModeStrong && !read.TrustsLease && slices.ContainsFunc(read.Keys, func(key string) bool {
+		return m.findNewestKnown(key, read.Start).Timestamp > read.Timestamp
+	})
+}
+
+// checkAggregates computes the groups from the committed transactions. Where an outcome is unknown, it checks only their total.
+func checkAggregates(m *model, result *Result) {
+	ledger := buildLedgerModel(&m.Ledger)
+	for _, aggregate := range m.Ledger.Aggregates {
+		var total int64
+		for _, group := range aggregate.Groups {
+			total += group.Sum
+		}
+		expected := aggregate.Groups
+		if aggregate.Timestamp >= m.Ledger.Initial.Timestamp && aggregate.Timestamp <= ledger.knownThrough {
+			expected = computeGroups(ledger.listItems(aggregate.Keys, aggregate.Timestamp, nil), aggregate.GroupSegments)
+		}
+		isValid := total == 0 && slices.Equal(aggregate.Groups, expected) && !ledger.isStaleStrongRead(&aggregate.Read)
+		result.addObservation(isValid, aggregate, "expected", expected)
+	}
+}
+
+func computeGroups(items []history.Item, segmentCount int) (groups []history.Group) {
+	for _, item := range items {
+		key, value := strings.Join(strings.Split(item.Key, "/")[:segmentCount], "/"), item.ParseInteger()
+		if len(groups) == 0 || groups[len(groups)-1].Key != key {
+			groups = append(groups, history.Group{Key: key, Min: value, Max: value})
+		}
+		g := &groups[len(groups)-1]
+		g.Count, g.Sum, g.Min, g.Max = g.Count+1, g.Sum+value, min(g.Min, value), max(g.Max, value)
+	}
+	return groups
+}
+
+// checkAdditions requires that an addition conflicts with nothing, and commits above what preceded it. The checks of the reads verify its effect.
+func checkAdditions(m *model, result *Result) {
+	ledger := buildLedgerModel(&m.Ledger)
+	for _, transaction := range m.Ledger.Transactions {
+		if transaction.Kind != history.KindAddition {
+			continue
+		}
+		outcome, call := getTransactionOutcome(&transaction)
+		hasConflict := slices.ContainsFunc(transaction.Calls, func(c history.Call) bool { return c.Code == history.CodeConditionFailed })
+		isReordered := outcome == outcomeAcknowledged && slices.ContainsFunc(transaction.Writes, func(write history.Item) bool {
+			return ledger.findNewestKnown(write.Key, transaction.Calls[0].Start).Timestamp >= call.Timestamp
+		})
+		result.addObservation(!hasConflict && !isReordered, transaction)
+	}
+}
+
 // checkAtomicVisibility compares each scan with the committed transactions. A strong scan must have all that preceded it.
 func checkAtomicVisibility(m *model, result *Result) {
 	ledger := buildLedgerModel(&m.Ledger)
@@ -60,9 +122,7 @@ func checkAtomicVisibility(m *model, result *Result) {
 			continue
 		}
 		expected := ledger.listItems(scan.Keys, scan.Timestamp, nil)
-		isStale := scan.Mode == history.ModeStrong && !scan.TrustsLease && slices.ContainsFunc(scan.Keys, func(key string) bool {
-			return ledger.findNewestKnown(key, scan.Start).Timestamp > scan.Timestamp
-		})
+		isStale := ledger.isStaleStrongRead(&scan)
 		result.addObservation(slices.Equal(scan.Items, expected) && !isStale, scan, "expected", expected, "misses an acknowledged commit", isStale)
 	}
 }

@@ -1,7 +1,10 @@
 // Package history defines the record of an audit: what clients sent and received, and which faults were active.
 package history
 
-import "time"
+import (
+	"strconv"
+	"time"
+)
 
 // Timestamp is a Tidemark timestamp, in Unix nanoseconds.
 type Timestamp int64
@@ -97,6 +100,12 @@ type Item struct {
 	Key       string    `json:"key"`
 	Value     string    `json:"value"`
 	Timestamp Timestamp `json:"timestamp,string"`
+}
+
+// ParseInteger returns zero for an absent row, or one whose value is no decimal integer.
+func (i Item) ParseInteger() int64 {
+	value, _ := strconv.ParseInt(i.Value, 10, 64)
+	return value
 }
 
 // Server is an entry of served_by.

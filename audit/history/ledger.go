@@ -13,6 +13,7 @@ type TransactionKind string
 const (
 	KindTransfer  TransactionKind = "transfer"   // Reads and writes two accounts.
 	KindWriteSkew TransactionKind = "write skew" // Reads two keys, and writes one.
+	KindAddition  TransactionKind = "addition"   // Adds the values of its writes to two accounts. Its commit omits the snapshot.
 	KindPhantom   TransactionKind = "phantom"    // Scans an interval, and adds or removes a key in it.
 )
 
@@ -29,4 +30,18 @@ type Ledger struct {
 	Initial      Read // A strong read of all keys, before the first transaction.
 	Transactions []Transaction
 	Scans        []Read // Successful reads of all keys.
+	Aggregates   []Aggregate
+}
+
+// Group is an element of the reply to an aggregate.
+type Group struct {
+	Key                  string
+	Count, Sum, Min, Max int64
+}
+
+// Aggregate is a successful aggregate of the values of Keys, which are all accounts. It has no items.
+type Aggregate struct {
+	Read
+	GroupSegments int
+	Groups        []Group
 }

@@ -37,6 +37,7 @@ type response struct {
 	Timestamp     history.Timestamp              `json:"timestamp,string"`
 	Items         []history.Item                 `json:"items"`
 	ServedBy      []history.Server               `json:"served_by"`
+	Groups        []history.Group                `json:"groups"`
 	Cursor        string                         `json:"cursor"`
 	Ranges        []rangeInfo                    `json:"ranges"`
 	Settings      []struct{ Name, Value string } `json:"settings"`

@@ -12,16 +12,21 @@ import (
 
 func (e httpEndpoint) sendCommit(transaction *history.Transaction, requestID string) history.Call {
 	snapshot := &transaction.Snapshot
-	body := jsonObject{"request_id": requestID, "read_timestamp": formatTimestamp(snapshot.Timestamp)}
+	body, isAddition := jsonObject{"request_id": requestID}, transaction.Kind == history.KindAddition
+	if !isAddition {
+		body["read_timestamp"] = formatTimestamp(snapshot.Timestamp)
+	}
 	if start, end := getInterval(snapshot.Keys); snapshot.Limit > 0 {
 		body["read_intervals"] = []jsonObject{{"start": start, "end": end}}
-	} else {
+	} else if !isAddition {
 		body["read_keys"] = snapshot.Keys
 	}
 	writes := make([]jsonObject, len(transaction.Writes))
 	for i, write := range transaction.Writes {
 		if writes[i] = (jsonObject{"key": write.Key, "value": write.Value}); write.Value == "" {
 			writes[i] = jsonObject{"key": write.Key, "is_deleted": true}
+		} else if isAddition {
+			writes[i] = jsonObject{"key": write.Key, "delta": write.Value}
 		}
 	}
 	body["writes"] = writes
@@ -37,8 +42,15 @@ func (e grpcEndpoint) sendCommit(transaction *history.Transaction, requestID str
 	} else {
 		request.ReadKeys = convertKeys(snapshot.Keys)
 	}
+	if transaction.Kind == history.KindAddition {
+		request.ReadTimestamp, request.ReadKeys = 0, nil
+	}
 	for _, write := range transaction.Writes {
-		request.Writes = append(request.Writes, &pb.CommitWrite{Key: []byte(write.Key), Value: []byte(write.Value), IsDeleted: write.Value == ""})
+		encoded := &pb.CommitWrite{Key: []byte(write.Key), Value: []byte(write.Value), IsDeleted: write.Value == ""}
+		if transaction.Kind == history.KindAddition {
+			encoded.Value, encoded.Delta = nil, new(write.ParseInteger())
+		}
+		request.Writes = append(request.Writes, encoded)
 	}
 	reply, call := invokeGRPC(e.kv.Commit, request)
 	return completeGRPCCall(call, reply.GetTimestamp())
@@ -57,8 +69,15 @@ func (e goEndpoint) sendCommit(transaction *history.Transaction, requestID strin
 	} else {
 		request.ReadKeys = convertKeys(snapshot.Keys)
 	}
+	if transaction.Kind == history.KindAddition {
+		request.ReadTimestamp, request.ReadKeys = 0, nil
+	}
 	for _, write := range transaction.Writes {
-		request.Writes = append(request.Writes, client.CommitWrite{Key: []byte(write.Key), Value: []byte(write.Value), IsDelete: write.Value == ""})
+		encoded := client.CommitWrite{Key: []byte(write.Key), Value: []byte(write.Value), IsDelete: write.Value == ""}
+		if transaction.Kind == history.KindAddition {
+			encoded.Value, encoded.IsAddition, encoded.Delta = nil, true, write.ParseInteger()
+		}
+		request.Writes = append(request.Writes, encoded)
 	}
 	return decodeGoResult(e.db.Commit(context.Background(), request))
 }

@@ -13,6 +13,7 @@ type endpoint interface {
 	// sendWrites returns one call per attempt. Several attempts are sent as a batch, which HTTP lacks.
 	sendWrites(attempts []attempt) []history.Call
 	sendCommit(transaction *history.Transaction, requestID string) history.Call
+	aggregateAccounts(aggregate *history.Aggregate) (history.Call, []history.Group)
 }
 
 // page is the result of a get, or of one request of a scan.

@@ -65,7 +65,7 @@ func (r *recorder) runTransactions(ctx context.Context, seeds *rand.Rand) {
 		group.Go(func() {
 			for ; ctx.Err() == nil; sleepFor(ctx, chooseDuration(random, 0, 100*time.Millisecond)) {
 				r.runTransaction(ctx, random)
-				r.scanLedger(random)
+				chooseElement(random, r.scanLedger, r.aggregateLedger)(random)
 				if random.IntN(20) == 0 {
 					r.administrationMutex.Lock()
 					r.transferRandomly(random, r.chooseNode(random), chooseElement(random, ledgerKeys...))
@@ -87,10 +87,10 @@ func (r *recorder) scanLedger(random *rand.Rand) {
 
 // runTransaction repeats an ambiguous commit until it is settled, and sometimes a settled one.
 func (r *recorder) runTransaction(ctx context.Context, random *rand.Rand) {
-	transaction := history.Transaction{Kind: chooseElement(random, history.KindTransfer, history.KindWriteSkew, history.KindPhantom)}
+	transaction := history.Transaction{Kind: chooseElement(random, history.KindTransfer, history.KindWriteSkew, history.KindPhantom, history.KindAddition)}
 	read := history.Read{Keys: dutyKeys, Route: history.RouteNearest, Mode: history.ModeStrong}
 	switch order := random.Perm(len(accountKeys)); transaction.Kind {
-	case history.KindTransfer:
+	case history.KindTransfer, history.KindAddition:
 		read.Keys = []string{accountKeys[order[0]], accountKeys[order[1]]}
 	case history.KindPhantom:
 		read.Keys, read.Limit = slotKeys, MaxKeyCount
@@ -115,13 +115,15 @@ func (r *recorder) runTransaction(ctx context.Context, random *rand.Rand) {
 	r.updateHistory(func(h *history.History) { h.Ledger.Transactions = append(h.Ledger.Transactions, transaction) })
 }
 
-// chooseLedgerWrites moves an amount between the accounts of a transfer. Otherwise it adds or removes one of the keys that were read.
+// chooseLedgerWrites moves an amount between the accounts of a transfer or an addition. Otherwise it adds or removes one of the keys that were read.
 func chooseLedgerWrites(random *rand.Rand, transaction *history.Transaction) (writes []history.Item) {
 	values := map[string]string{}
 	for _, item := range transaction.Snapshot.Items {
 		values[item.Key] = item.Value
 	}
-	if transaction.Kind != history.KindTransfer {
+	if transaction.Kind == history.KindAddition {
+		clear(values)
+	} else if transaction.Kind != history.KindTransfer {
 		write := history.Item{Key: chooseElement(random, transaction.Snapshot.Keys...)}
 		if values[write.Key] == "" {
 			write.Value = strconv.FormatUint(random.Uint64(), 36)
