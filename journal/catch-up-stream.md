@@ -165,6 +165,7 @@ Another independent tester (a model) used real processes on a real disk, on a bu
 |---|---|---|
 | With a queue file from another cluster in a sender's directory, the returning node committed foreign entries, and stopped on their timestamps. Later timestamps would have passed that check | A follower commits each batch that follows its log, and nothing tied a file to its store. All clusters start in generation 0 | The store ID and the start of the generation seed the checksums. The same test then ended with a snapshot and the right rows |
 | Seed 7200011 made no progress within 5 s | The check of availability started up to 240 writes a second on 60 ranges, and a credit of 200 bytes carried about 70. It timed out behind its own backlog | With so little credit, the check has one pending write per range. Its timeouts are unchanged |
+| Seed 81230178 made no progress within a minute | For 84 s, a transaction every 60 ms outran a follower that a credit of 200 bytes gave 20 entries a second. It was still catching up at that rate at the timeout. A real node's credit is a 32nd of its memory | With that credit only, the timeout grows by a round trip per missing entry. The workload is unchanged |
 
 These runs had no wrong answer:
 

@@ -91,9 +91,10 @@ Its certificates never get lost. It omits pre-votes, unsynced entries, lost repl
 | The same with logged exclusions | 26,145 | The three rules of [final answers](bugs/two-old-disks-of-five.md) |
 | A swap that removes the leader | 13,390 | 8, and its two [counterparts](bugs/removed-verifier.md) |
 | The same with two old disks | 5,345 | Counting former voters, and the learner's wait |
+| A swap that the directory has not listed | 442,525 | The two rules for a [forgotten promotion](bugs/forgotten-promotion.md) |
 | Expansion to five voters | 1,143,716 | None |
 
-Each search is exhaustive only within its scenario's budgets and roles. The last five allow no campaign before the last reboot. With `-early-campaigns`, the three with five voters had 1.5, 4.0 and 2.4 million states, and no violation either.
+Each search is exhaustive only within its scenario's budgets and roles. The last six allow no campaign before the last reboot. With `-early-campaigns`, the three with five voters had 1.5, 4.0 and 2.4 million states, and no violation either.
 Random walks let every node do everything, with five reboots, and include the contraction to three voters.
 `go test -v` prints a shortened counterexample for each omitted rule. Two that the tester's model could not show:
 
@@ -111,7 +112,9 @@ An independent tester (a model) read the proof against the code, and extended th
 - **Lemma 3 was false.** A [removed leader](bugs/removed-verifier.md) can have committed with an issuer after the certificate. Rule 8 is the fix.
 - With that rule, 22 further searches found no violation: swaps, expansions and contractions with one or two old disks, a snapshot at any time and an exclusion. Three of them stopped at 2.5 million states.
 - Splits, merges, `recover` and delayed messages gave no counterexample, by argument and in the simulation. Certificates are in memory only, so none outlives a `recover`.
-- A node whose heartbeats start an epoch and are never answered does not learn of that epoch. Its peers then drop its Raft messages. Its ranges go on without it, but would stop if a second voter failed meanwhile.
+- A node whose heartbeats start an epoch and are never answered does not learn of that epoch. Its peers then drop its Raft messages. Its ranges went on without it, but stopped if a second voter failed meanwhile.
+  A peer that has readmitted it now answers a dropped message with that epoch, which the node names from then on. Lemma 2 holds: the epoch has started by then, so by A2 the receiver is no earlier process than its starter.
+  The alternative, to drop only the messages of earlier processes, needs each process's first epoch in the system group's stored records.
 
 `BenchmarkCertificateSweep` measures one step of a sweep, which runs every 200 ms for each excluded node, among 250,000 shared ranges. On three cores of an overloaded machine, in three runs:
 

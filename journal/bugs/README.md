@@ -210,6 +210,7 @@ One file per bug: how it showed, its cause, its fix and its test. The [known iss
 - [Cursors, clients and backup chains continued on a rolled-back cluster](rollback-with-seals-goes-unnoticed.md)
 - [A running majority waited for witnesses](running-majority-waits.md)
 - [One old disk lost an entry that a removed leader had committed](removed-verifier.md)
+- [Two old disks forgot a promotion, and lost what the new voter had kept](forgotten-promotion.md)
 - [Two old disks among five voters lost a committed entry](two-old-disks-of-five.md)
 - [A second init succeeded](second-init.md)
 - [Set-aside data kept a node from getting its replicas back](set-aside-data-blocks-repair.md)

@@ -46,4 +46,4 @@ Both have a test in the model that is expected to fail.
 - Before cluster version 9, a range's answers have no status: the previous release rejects an envelope with further bytes. Its ranges have over three voters only during a swap.
   Asking twice needs no status, but cannot tell a delayed first answer from the second, and leaves the second row.
 - L and Z commit a promotion without the third voter, and then an entry with the promoted H. Both boot on disks from before the promotion, and the directory has not listed it yet. Nobody asks H.
-  Awaiting learners would not end that, since H can have been added after the copies too. A change would have to be in the directory before it is proposed, which needs the system group for every change.
+  That is [fixed for ranges](forgotten-promotion.md), and cannot be for the system group.
