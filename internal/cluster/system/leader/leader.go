@@ -78,6 +78,8 @@ type session struct {
 	awaitedEpoch meta.Epoch
 	awaitedUntil hlc.Instant
 	answerLag    answerLag
+	// lateSentAt is the SentAt of the last heartbeat if that was too late for awaitedEpoch, and otherwise zero.
+	lateSentAt hlc.Instant
 	// isChangePending is true while a command that ends the epoch, or marks or removes the node, is in flight.
 	isChangePending bool
 	// copyReportedAt is that of the first recent call of RetireCopy.

@@ -30,12 +30,10 @@ func (l *Leader) handleHeartbeat(from meta.NodeID, node *state.Node, r *protocol
 	session.isDraining = r.Heartbeat.IsDraining
 	l.timekeeper.RecordReport(node.ID, r.Clocks, now)
 	// A process that has not passed the disk check says nothing about other nodes.
-	isRegistered := heartbeat.Incarnation == node.Liveness.Incarnation
+	isRegistered, isLate := heartbeat.Incarnation == node.Liveness.Incarnation, false
 	if isRegistered {
 		l.handleEpochEndRequests(r.EpochEnds, now)
-		if l.isHeartbeatTooLate(node, r, now) {
-			session.endingEpoch = node.Liveness.Epoch
-		}
+		isLate = l.checkHeartbeatDelay(node, r, now)
 		l.revokeAwaitedNodes(r.Hints.AwaitedNodes)
 		session.hasReported = true
 		l.growth.recordReport(node.ID, r.Redundancy)
@@ -47,7 +45,7 @@ func (l *Leader) handleHeartbeat(from meta.NodeID, node *state.Node, r *protocol
 	switch {
 	case heartbeat.Counter == 0 && !node.IsGone():
 		l.answerHeartbeat(received, protocol.OutcomeDiskAccepted)
-	case isRegistered && session.endingEpoch == node.Liveness.Epoch:
+	case isLate || isRegistered && session.endingEpoch == node.Liveness.Epoch:
 		l.answerHeartbeat(received, protocol.OutcomeEpochEnding)
 	default:
 		l.addCollectionReport(node, r.Collection)

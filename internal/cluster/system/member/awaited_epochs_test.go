@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/system/agent"
 )
@@ -54,4 +55,46 @@ func TestDelayedHeartbeatsExtendOnlyAnEpochThatIsNotAwaited(t *testing.T) {
 		requireEqual(t, "the epoch before the reports", target.getEpoch(), 1)
 		requireEqual(t, "whether the awaited epoch has ended", c.awaitEpoch(requester, target, 4*time.Second), true)
 	}
+}
+
+// holdMessages queues the messages of channel from or to target for holdDuration, and sends them at releaseAt.
+func (c *testCluster) holdMessages(target *testNode, channel meta.Channel, holdDuration time.Duration, releaseAt hlc.Instant) {
+	holdUntil := c.now.Add(holdDuration)
+	c.interceptMessage = func(from, to meta.NodeID, sentOn meta.Channel, payload []byte) bool {
+		isHeld := c.now < holdUntil && sentOn == channel && (from == target.id || to == target.id)
+		if isHeld {
+			c.scheduleEvent(releaseAt, func() { c.getNode(from).Send(to, channel, payload) })
+		}
+		return isHeld
+	}
+}
+
+// A busy node has a heartbeat in its send queue, or an answer in its receive queue, when the pause begins.
+func TestPauseWithQueuedMessagesEndsNoAwaitedEpoch(t *testing.T) {
+	const pauseDuration, phaseStep = 1500 * time.Millisecond, 50 * time.Millisecond
+	for _, test := range []struct {
+		channel      meta.Channel
+		holdDuration time.Duration
+	}{{meta.ChannelSystemRequest, 2 * phaseStep}, {meta.ChannelSystemReply, 600 * time.Millisecond}} {
+		for phase := time.Duration(0); phase < 500*time.Millisecond; phase += phaseStep {
+			c := startTestCluster(t, 9, 10, nil)
+			requester, target := c.listNonMembers()[0], c.listNonMembers()[1]
+			c.runFor(phase)
+			resumeAt := c.now.Add(test.holdDuration + pauseDuration)
+			c.holdMessages(target, test.channel, test.holdDuration, resumeAt)
+			c.runFor(test.holdDuration)
+			target.pausedUntil = resumeAt
+			if c.awaitEpoch(requester, target, 5*time.Second) {
+				t.Errorf("the epoch has ended with channel %v and phase %v, expected it to outlast a pause of %v", test.channel, phase, pauseDuration)
+			}
+		}
+	}
+}
+
+func TestSeveralHeartbeatsOfAStalledConnectionEndAnAwaitedEpoch(t *testing.T) {
+	const stallDuration = 1800 * time.Millisecond
+	c := startTestCluster(t, 9, 10, nil)
+	requester, target := c.listNonMembers()[0], c.listNonMembers()[1]
+	c.holdMessages(target, meta.ChannelSystemRequest, stallDuration, c.now.Add(stallDuration))
+	requireEqual(t, "whether the awaited epoch has ended", c.awaitEpoch(requester, target, 5*time.Second), true)
 }
