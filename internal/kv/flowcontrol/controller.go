@@ -81,12 +81,13 @@ type Request struct {
 	Priority hlc.Timestamp
 }
 
-// GetPriority returns zero unless step is one of many parts.
+// GetPriority returns zero unless step is one of many parts. A coordinator whose clock was ahead keeps its first attempt's priority,
+// which would make all later transactions count as begun. The attempt's expiration, which the store has checked, bounds it.
 func GetPriority(step *meta.Step) hlc.Timestamp {
 	if len(step.Participants) <= maxNarrowPartCount {
 		return 0
 	}
-	return step.Priority
+	return min(step.Priority, step.ID.Attempt.Expiration)
 }
 
 // Admit reserves the size of request until Release, or returns a refusal with the time in which its class drains.

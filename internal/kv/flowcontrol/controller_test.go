@@ -171,3 +171,19 @@ func TestNodeAdmitsAllPartsOfAWideTransactionOrNone(t *testing.T) {
 		}
 	}
 }
+
+func TestPriorityFromAFastClockLeavesLaterTransactionsLimited(t *testing.T) {
+	var c Controller
+	c.SetLimit(2 << 20)
+	admitPart := func(priority, expiration hlc.Timestamp) *meta.Error {
+		step := meta.Step{Priority: priority, Participants: make([]meta.Participant, maxNarrowPartCount+1)}
+		step.ID.Attempt.Expiration = expiration
+		return c.Admit(Request{Class: ClassWrite, SizeBytes: meta.MaxTransactionBytes, Priority: GetPriority(&step)})
+	}
+	if refusal := admitPart(hlc.MaxTimestamp, 15); refusal != nil {
+		t.Fatalf("an idle node refuses a part with %v", refusal)
+	}
+	if admitPart(20, 25) == nil {
+		t.Error("a full node admits the first part of a later transaction, expected a refusal")
+	}
+}
