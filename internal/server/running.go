@@ -210,7 +210,7 @@ func (p *process) newNodeConfig(nodeID meta.NodeID) node.Config {
 	config.Store.IncomingSnapshotBytes, config.IntakeBytes = p.plan.IntakeBytes, p.plan.IntakeBytes
 	config.InboxBytes = p.plan.InboxBytes
 	config.Store.CheckpointBytes = max(config.Store.CheckpointBytes, p.plan.BufferBytes)
-	config.Store.LoadExtensionBytes = p.plan.GetLoadExtensionBytes()
+	config.Store.LoadExtensionBytes = p.plan.LoadExtensionBytes
 	config.Store.FlushesToBase = p.plan.BufferBytes >= minBaseFlushBufferBytes
 	config.System.Versions = p.versions
 	config.System.RandomSeed = rand.Uint64()

@@ -21,6 +21,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/server/hotspots"
 	"github.com/tidemark-db/tidemark/internal/server/httpapi"
 	"github.com/tidemark-db/tidemark/internal/server/memory"
+	"github.com/tidemark-db/tidemark/internal/server/monitor"
 	"github.com/tidemark-db/tidemark/internal/server/node"
 	"github.com/tidemark-db/tidemark/internal/server/startup"
 	"github.com/tidemark-db/tidemark/internal/storage/datadir"
@@ -117,7 +118,7 @@ func newProcess(config Config) (*process, error) {
 	if err != nil {
 		return nil, errors.Join(err, p.directory.Close())
 	}
-	p.plan = p.plan.FitToDisk(space.TotalBytes)
+	p.plan = p.plan.FitToDisk(space.TotalBytes, monitor.GetReservedBytes(space.TotalBytes))
 	p.guardFiles()
 	p.versions, p.starter = p.newVersionTracker(), p.newStarter()
 	if config.HasFaultInjection {

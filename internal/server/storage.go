@@ -25,7 +25,7 @@ const firstLevelFactor = 2
 // guardFiles reserves enough space for the checkpoint of both write buffers.
 func (p *process) guardFiles() {
 	p.guardedFS = diskspace.Wrap(p.fs, diskspace.Config{
-		BallastPath: p.directory.GetBallastPath(), BallastBytes: max(2*p.plan.BufferBytes, minBallastBytes), Logger: p.config.Logger,
+		BallastPath: p.directory.GetBallastPath(), BallastBytes: max(p.plan.GetCheckpointSpaceBytes(), minBallastBytes), Logger: p.config.Logger,
 	})
 	p.fs = p.guardedFS
 	p.directory.GuardWrites(p.guardedFS.RunRequiredWrite)

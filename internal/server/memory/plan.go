@@ -21,6 +21,9 @@ type Plan struct {
 	IndexBytes int64
 	// BufferBytes is one write buffer. The Go heap holds two.
 	BufferBytes int64
+	// LoadExtensionBytes is what each write buffer may grow by during a fast bulk load (journal/bulk-loads.md).
+	// That memory comes out of the read cache's loan, and leaves a quarter of it. FitToDisk sets it.
+	LoadExtensionBytes int64
 	// CacheBytes is the read cache, which is outside the Go heap. It gets maxLoanBytes of that only out of goHeapBytes.
 	CacheBytes, maxLoanBytes int64
 	// goHeapBytes is the soft limit of the Go runtime, which holds all the parts below.
@@ -116,18 +119,19 @@ func NewPlan(totalBytes int64) Plan {
 	}
 }
 
-// FitToDisk returns the plan for a file system of diskBytes. The Go heap gets the memory of a smaller write buffer.
-func (p Plan) FitToDisk(diskBytes uint64) Plan {
+// FitToDisk returns the plan for a file system of diskBytes, which is low below reservedBytes of free space.
+// The Go heap gets the memory of a smaller write buffer.
+func (p Plan) FitToDisk(diskBytes, reservedBytes uint64) Plan {
+	const maxExtensionFactor = 2
 	p.BufferBytes = min(p.BufferBytes, max(int64(diskBytes/diskShareDivisor), smallDiskBufferBytes))
+	p.LoadExtensionBytes = min(maxExtensionFactor*p.BufferBytes, maxBufferBytes-p.BufferBytes, p.maxLoanBytes*3/8)
+	// With a ballast above half of reservedBytes, a disk would count as full almost as soon as it is low.
+	p.LoadExtensionBytes = min(p.LoadExtensionBytes, max(int64(reservedBytes/2)-2*p.BufferBytes, 0))
 	return p
 }
 
-// GetLoadExtensionBytes returns what each write buffer may grow by during a fast bulk load (journal/bulk-loads.md).
-// That memory comes out of the read cache's loan, and leaves a quarter of it.
-func (p Plan) GetLoadExtensionBytes() int64 {
-	const maxFactor = 2
-	return min(maxFactor*p.BufferBytes, maxBufferBytes-p.BufferBytes, p.maxLoanBytes*3/8)
-}
+// GetCheckpointSpaceBytes returns the disk space for the checkpoint of both write buffers, of which a load has extended one.
+func (p Plan) GetCheckpointSpaceBytes() int64 { return 2*p.BufferBytes + p.LoadExtensionBytes }
 
 func (p Plan) newCacheLoan(cache ResizableCache) cacheLoan {
 	return cacheLoan{cache: cache, ownBytes: p.CacheBytes - p.maxLoanBytes, maxBytes: p.maxLoanBytes}

@@ -45,14 +45,14 @@ func newDiskMonitor(config Config) *diskMonitor {
 	}
 }
 
-// getReservedBytes returns the free space below which the disk is low: 1% of the disk,
+// GetReservedBytes returns the free space below which the disk is low: 1% of the disk,
 // but at least minReservedBytes, unless that is more than a quarter of the disk.
-func getReservedBytes(totalBytes uint64) uint64 {
+func GetReservedBytes(totalBytes uint64) uint64 {
 	return min(max(totalBytes/100, minReservedBytes), totalBytes/4)
 }
 
 // getPlacementReserveBytes returns the free space below which the node takes no further replicas, so that copying them never makes the disk low.
-func getPlacementReserveBytes(totalBytes uint64) uint64 { return getReservedBytes(totalBytes) * 3 / 2 }
+func getPlacementReserveBytes(totalBytes uint64) uint64 { return GetReservedBytes(totalBytes) * 3 / 2 }
 
 // checkSpace leaves the low state only with a quarter more than the reserve, so that it does not oscillate.
 func (m *diskMonitor) checkSpace() {
@@ -68,7 +68,7 @@ func (m *diskMonitor) checkSpace() {
 		space.AvailableBytes = 0
 	}
 	m.space = space
-	requiredBytes := getReservedBytes(space.TotalBytes)
+	requiredBytes := GetReservedBytes(space.TotalBytes)
 	m.hasBeenLow = m.hasBeenLow || space.AvailableBytes < requiredBytes
 	if isBelowReserve := space.AvailableBytes < getPlacementReserveBytes(space.TotalBytes) || m.hasBeenLow && space.AvailableBytes < 2*requiredBytes; isBelowReserve != m.isBelowReserve {
 		m.isBelowReserve = isBelowReserve
@@ -90,7 +90,7 @@ func (m *diskMonitor) checkSpace() {
 
 // checkFull takes a low disk for full at half of the reserve. The release of the ballast alone does not end that state.
 func (m *diskMonitor) checkFull(space datadir.Space) {
-	requiredBytes := max(getReservedBytes(space.TotalBytes)/2, m.ballastBytes*3/2)
+	requiredBytes := max(GetReservedBytes(space.TotalBytes)/2, m.ballastBytes*3/2)
 	if m.isFull {
 		requiredBytes *= 2 // The catch-up comes all at once.
 	}
