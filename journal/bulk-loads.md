@@ -118,6 +118,24 @@ The nodes peaked at 2.7 GiB. Nodes of 1 GiB have almost no loan, and so gain lit
 A restore of 700 MB wrote 2.13 bytes per byte instead of 2.21, and a sorted import 2.25 instead of 2.20. In two runs each on an overloaded machine, both were slower: 95 and 113 MB/s against 109 and 121, and 108 and 47 against 113 and 69. I could not tell that from the noise.
 Three kills with over 260 MB in the write buffer lost no row. None of this has run at full size.
 
+### Independent test
+
+An independent tester (a model) ran one node on tmpfs, with loads into 2,500 ranges. Beside each load ran checked gets and scans 3 s in the past, puts, deletions and TTLs of other keys. No row was lost, and no answer was wrong.
+
+| Case | Result |
+|---|---|
+| 2 GB into a node of 2 GiB, with three kills at over 240 MB of write buffers | All rows. The peak was 1,939 MiB |
+| The same on data of 0.6, going back to 0.6 at one such kill, and forward again | All rows |
+| `--memory 128MiB` | No extension, and a peak of 125 MiB. **Every count was refused**, as in 0.6: its batch of 256 ranges exceeded the connection's share. It now narrows, as a scan's does |
+| A restart with 256 MiB after a kill with 170 MB in the buffer | 260 MiB at the peak |
+| The load fills a disk of 2.5 GB | Puts are refused with 480 MB left |
+| **The free space vanishes at once, with 170 MB in the buffer** | **The node waited for space for good**, although all rows had been deleted. The build without the extension freed its disk in 10 s |
+
+The ballast had the size of two usual write buffers, and the checkpoint needed three. It now includes the extension, and the node freed its disk within 10 s in both runs.
+That costs 128 MiB of disk at the default `--memory`. The extension shrinks where the ballast would exceed half of the space below which a disk is low.
+
+Power losses were tried only in the simulation, with the extension turned on for 1,500 seeds. None failed, but the extension began only three times.
+
 ## Why the load is slow
 
 The nodes slept for 28% of the time, and held a tenth of the rows that the loaders had in flight. My first guesses were the client's window and the loader; but one loader reaches 170 MB/s with the same simulated round trips.
