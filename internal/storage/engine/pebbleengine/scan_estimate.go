@@ -6,6 +6,7 @@ import (
 )
 
 // maxEstimatedBytes bounds the blocks that an estimate passes in one level, and so the read that it sizes.
+// A descending estimate counts their uncompressed size, because a reverse scan copies all their rows.
 const maxEstimatedBytes = 248 << 10
 
 // EstimateKeyAt implements engine.Iterator. It returns the nearest key at which one level has passed entryOffset entries.
@@ -27,15 +28,14 @@ func (i *iterator) EstimateKeyAt(key, limit []byte, entryOffset int) (estimate [
 
 // indexWalk passes the blocks of one level without reading them. It does not count the block at which it starts.
 type indexWalk struct {
-	remainingEntryCount float32
-	passedBytes         uint32
-	mayWait             bool
+	remainingEntryCount, passedBytes float32
+	mayWait                          bool
 }
 
-// passBlock returns true if the walk ends with the block.
-func (w *indexWalk) passBlock(index *tableIndex, blockIndex int) (isFinished bool) {
+// passBlock returns true if the walk ends with the block, whose stored size counts sizeFactor times.
+func (w *indexWalk) passBlock(index *tableIndex, blockIndex int, sizeFactor float32) (isFinished bool) {
 	w.remainingEntryCount -= index.entriesPerBlock
-	w.passedBytes += index.offsets[blockIndex+1] - index.offsets[blockIndex]
+	w.passedBytes += sizeFactor * float32(index.offsets[blockIndex+1]-index.offsets[blockIndex])
 	return w.remainingEntryCount <= 0 || w.passedBytes >= maxEstimatedBytes
 }
 
@@ -55,7 +55,7 @@ func (w *indexWalk) findLaterKey(l *level, key, limit []byte) (estimate []byte, 
 			first++
 		}
 		for blockIndex := first; blockIndex <= last; blockIndex++ {
-			if !w.passBlock(index, blockIndex) {
+			if !w.passBlock(index, blockIndex, 1) {
 				continue
 			}
 			if blockIndex == last {
@@ -87,7 +87,7 @@ func (w *indexWalk) findEarlierKey(l *level, key, limit []byte) (estimate []byte
 			last--
 		}
 		for blockIndex := last; blockIndex >= first; blockIndex-- {
-			if !w.passBlock(index, blockIndex) {
+			if !w.passBlock(index, blockIndex, index.compressionRatio) {
 				continue
 			}
 			if blockIndex == first {

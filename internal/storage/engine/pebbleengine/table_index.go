@@ -33,8 +33,8 @@ type tableIndex struct {
 	// deletions is ordered, and its ranges are disjoint.
 	deletions    []rangeDeletion
 	filterHandle block.Handle
-	// entriesPerBlock is a mean.
-	entriesPerBlock float32
+	// These are means. compressionRatio is the size of the keys and values over that of their blocks, and at least 1.
+	entriesPerBlock, compressionRatio float32
 }
 
 // rangeDeletion hides the entries of older tables, and those of its own table that have a lower sequence number.
@@ -87,6 +87,7 @@ func loadTableIndex(file vfs.File, options sstable.ReaderOptions) (_ *tableIndex
 		return nil, err
 	}
 	x.entriesPerBlock = float32(max(properties.NumEntries, 1)) / float32(max(len(layout.Data), 1))
+	x.compressionRatio = max(float32(properties.RawKeySize+properties.RawValueSize)/float32(max(x.offsets[len(layout.Data)], 1)), 1)
 	if len(layout.Filter) > 0 {
 		x.filterHandle = layout.Filter[0].Handle
 	}
