@@ -165,7 +165,7 @@ A *target* is a goal that the [benchmark profiles](../internal/tools/workload/RE
 - [Local cluster](local-cluster.md)
 - [Deployment files](deployment.md)
 - [Kubernetes](kubernetes.md)
-- [The manual's structure](manual.md)
+- [The manual's structure](manual.md), and [a newcomer's trial of it](newcomer-trial.md)
 - [The transaction protocol](transactions.md)
 - [Shared locks for blind puts and additions](shared-write-locks.md)
 - [Inquiries that cannot sustain an overload](bounded-inquiries.md)
