@@ -90,6 +90,7 @@ func (m *multiRead) summarizeSpan(span meta.Span, grouping *meta.Grouping, colle
 				return result, err
 			}
 			rowCount, replyBytes = rowCount+part.reply.Count, replyBytes+len(part.reply.Rows)
+			result.ReadTimestamp = part.reply.Timestamp
 			if err := collect(part); err != nil {
 				return result, err
 			}
@@ -97,7 +98,7 @@ func (m *multiRead) summarizeSpan(span meta.Span, grouping *meta.Grouping, colle
 				pending = append(pending, meta.Span{Start: part.resumeKey, End: part.spanEnd})
 			}
 		}
-		result = CountResult{ReadTimestamp: parts[0].reply.Timestamp, Count: result.Count + int64(rowCount)}
+		result.Count += int64(rowCount)
 		widthForRows := minSummaryBatchRanges * meta.MaxCountRows / max(rowCount/len(parts), 1)
 		widthForBytes := max(summaryBatchBytes/max(replyBytes/len(parts), 1), 1)
 		width = min(widthForRows, widthForBytes, 2*width, maxWidth)
@@ -113,7 +114,7 @@ func newSummaryParts(spans []meta.Span, grouping *meta.Grouping) []readPart {
 	parts := newScanParts(spans, meta.MaxCountRows, byteLimit)
 	for i := range parts {
 		parts[i].request.Output, parts[i].request.Grouping = output, grouping
-		parts[i].isOptional = i >= minSummaryBatchRanges
+		parts[i].isOptional = len(parts) > minSummaryBatchRanges // Any of them can arrive after the others have taken the memory.
 	}
 	return parts
 }
