@@ -134,6 +134,15 @@ An independent tester (a model) ran one node on tmpfs, with loads into 2,500 ran
 The ballast had the size of two usual write buffers, and the checkpoint needed three. It now includes the extension, and the node freed its disk within 10 s in both runs.
 That costs 128 MiB of disk at the default `--memory`. The extension shrinks where the ballast would exceed half of the space below which a disk is low.
 
+Restore and import are not slower beyond the noise. These are MB/s of `benchmarks/bulk` with 700 MB on eight reserved cores, in alternating runs:
+
+| Input | Without the extension | With it |
+|---|---|---|
+| Random values: `import`; `restore` | 129, 121, 135; 142, 153, 165 | 121, 127, 127; 155, 177, 157 |
+| JSON documents, against an earlier build of 0.7: `import`; `restore` | 98, 91, 100; 160, 155, 156 | 85, 95, 98; 156, 163, 151 |
+
+An earlier pair with random values, against that earlier build, had 131 and 154 against 102 and 140. With the extension, random values cost 1.8 to 2.0 bytes per byte instead of 2.1 to 2.2.
+
 Power losses were tried only in the simulation, with the extension turned on for 1,500 seeds. None failed, but the extension began only three times.
 
 ## Why the load is slow
