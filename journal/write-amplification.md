@@ -154,11 +154,10 @@ The bytes confirm the emulation. **The peak did not**, and my first explanation 
 The manifest showed hundreds of small ones. A slice of a merge keeps its view, and so every table that they replace. That made them urgent, and their time came out of the merge's share, so it crawled and kept more.
 A full-size node had filled its disk in the same way. I did not measure the last row without the second.
 
-In two periods, 62,000 and 16,000 of 2.2 M writes failed, while other programs shared the cores. **The cause is unknown.** An independent tester (a model) repeated the workload with 1.5 and 4.5 GB,
-on three cores, at times beside up to 24 busy loops: none of 5.7 M writes failed. Those builds had the fix of [canceled compactions](bugs/rewrites-cancel-compactions.md), the larger run was in tmpfs, and neither had 10 GB.
-
 With both changes, the emulated terabyte writes 4.8, 6.0 and 6.8 bytes per byte, at peaks of 1.34, 1.47 and 1.45. The node of 2.75 GB writes 6.4.
 In two periods, 62,000 and 16,000 of 2.2 M writes failed, the latter with `overloaded`. The machine then had three runnable threads per core, and I did not trace them.
+An independent tester (a model) could not reproduce that. It repeated the workload with 1.5 and 4.5 GB, on three cores, at times beside up to 24 busy loops, and none of 5.7 M writes failed.
+Its builds had the fix of [canceled compactions](bugs/rewrites-cancel-compactions.md), and the larger run was in tmpfs.
 
 The search for deleted spans took 10% of that node's CPU time: each check estimated the size of the span of every table with a deletion, which reads the tables at its ends. At a terabyte that would have taken a whole core.
 Bounds from the tables' metadata left 7%. Keeping each size until its tables change leaves 1.5%. Compactions now take 23 to 36% of that node, merges 9% and checkpoints 6%.
