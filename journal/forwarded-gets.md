@@ -58,3 +58,13 @@ None of these was measured again, because their gets are local or use HTTP, and 
 - **110 µs through HTTPS gateways.** A forwarded get wakes its connection's goroutine twice, and the writer and the reader of the connection to the replica. Gathering removed only 2 to 11%.
   The handler would have to return before its reply exists, which `net/http`'s interface does not allow.
 - A forwarded get also searches the node's own replicas for its key, in case one has just arrived. With 25,000 replicas that is 2 to 3% of the node.
+
+## Independent test
+
+An independent tester (a model) ran five real nodes with 256 MiB each, with TLS, and without it under the race detector. It found no wrong answer, data race or call without a reply.
+It used grpcio, grpc-js, grpcurl and an HTTP/2 client that checks flow control and the end of each stream. The Python and Node.js packages work too, but use `KV.Pipeline`, and so not this path.
+
+- Read options, errors and generations agreed with those of grpc-go's path. Roles, prefixes, rates, revoked tokens and cluster IDs were enforced, and denials were audited.
+- Slow readers, the smallest connection window, 150 connections that did not read, and 75,000 resets a second kept the gateway below 185 MiB.
+- Six graceful stops under load lost no call. Two frozen replicas in turn failed no get.
+- With both frozen replicas and a flood of resets, the gateway refused other gets as `overloaded`: 726, 73 and 8 in three runs of 120,000 to 200,000 gets, against 1, 28 and 18 before. The cause was not determined.

@@ -59,3 +59,21 @@ So `mixed` shows no gain, and may have lost a few percent. The full size was not
 - With many sorted runs, searching their intervals is 30% of a scan's time in storage, in each attempt.
 - Rows that are only in sorted runs give no estimate, since their indexes count no entries. Such a scan reads 32 KiB, and then three times as much in each attempt.
 - A get of 32 uncached keys takes three attempts and 28 µs per key, as before. Probably one of its keys usually matches a filter falsely, and each attempt repeats the keys that the cache has not admitted.
+
+## Independent test
+
+An independent tester (a model) compared 650,000 pages of real nodes, and 6,000 counts and aggregates, with a model of all versions. None differed.
+One node had 256 MiB, with data from 9720c0a7 or from this build, and three had 512 MiB each. Their files were evicted ten times a second, during writes, merges and splits, and between restarts.
+The scans ran in both directions, with cursors, on polled and other connections. The data had binary and 4 KiB keys, values of up to 1 MiB, TTLs, deleted intervals, and later inserts at prefixes of stored keys.
+A node whose files were truncated stopped with an error, and returned no wrong row. In one of two runs that error was only `EOF`, without the file's name. Other I/O errors were not injected.
+
+**The estimate counted stored bytes, but a reverse scan copies all rows of its window.** So compressible values made a window up to 20 times its limit. A descending estimate now counts the uncompressed size, by each table's mean ratio.
+These are three alternating runs of 100 reverse scans of one compressible row of 1 MiB, by four callers, at 256 MiB on a busy machine:
+
+| Window | Median, ms | Answered `overloaded` | Peak resident memory, MiB |
+|---|---|---|---|
+| Exact, before the estimates | 26, 28, 31 | 0, 2, 0 | 227, 231, 222 |
+| By stored bytes | 33, 44, 41 | 3, 5, 3 | 243, 262, 250 |
+| **By uncompressed bytes** | 23, 24, 20 | 2, 2, 1 | 224, 213, 216 |
+
+Before that fix, the saturated node of the model's run refused 45 of 107,000 reads, against 8 of 102,000 without estimates, in one run each.
