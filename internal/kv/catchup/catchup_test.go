@@ -269,6 +269,38 @@ func TestBusyReceiverGetsOneWindowOnce(t *testing.T) {
 	p.requireEnd(true)
 }
 
+func TestBusyReceiverHoldsItsMemoryLimitForManySenders(t *testing.T) {
+	const senderCount, memoryBytes = 20, 16 << 20
+	pairs := make([]*testPair, senderCount)
+	for i := range pairs {
+		pairs[i] = newTestPair(t)
+		pairs[i].addEntries(1, 600, 10_000)
+	}
+	first := pairs[0]
+	first.hasCapacity, first.receiver.MemoryBytes = false, memoryBytes
+	first.receiver.Send = func(to meta.NodeID, payload []byte) { pairs[to].deliverMessage(payload) }
+	for range 100 {
+		for i, p := range pairs {
+			p.runPass(20 * time.Millisecond)
+			for _, payload := range p.messages {
+				m, err := DecodeMessage(payload)
+				if err != nil {
+					t.Fatal(err)
+				}
+				first.receiver.HandleChunk(meta.NodeID(i), m)
+			}
+			p.messages = nil
+		}
+	}
+	totalBytes := 0
+	for _, p := range pairs {
+		totalBytes += p.sentBytes
+	}
+	if totalBytes < memoryBytes || totalBytes > memoryBytes*3/2 {
+		t.Fatalf("%d senders have sent %d bytes, expected %d, plus at most one chunk each", senderCount, totalBytes, memoryBytes)
+	}
+}
+
 // Each new connection delays its first chunk by several round trips.
 func TestLateChunkDoesNotShrinkTheWindowForTheOthers(t *testing.T) {
 	p := newTestPair(t)

@@ -17,6 +17,8 @@ const (
 	entryCost      = 256
 	// maxDecodedCount is the number of a stream's chunks that are decoded ahead.
 	maxDecodedCount = 3
+	// minMemoryBytes is the lower bound of Receiver.MemoryBytes. It lets two senders fill a long link.
+	minMemoryBytes = 8 << 20
 	// idleTimeout is how long a stream without work is remembered.
 	idleTimeout = 2 * maxReplyTimeout
 )
@@ -194,7 +196,7 @@ func (r *Receiver) sendAcknowledgement(st *incomingStream) {
 			activeCount++
 		}
 	}
-	m.maxWindowBytes = r.MemoryBytes / activeCount
+	m.maxWindowBytes = max(r.MemoryBytes, minMemoryBytes) / activeCount
 	r.Send(st.sender, m.appendTo(nil))
 }
 

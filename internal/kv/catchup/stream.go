@@ -23,6 +23,8 @@ type stream struct {
 	inflight          []sentChunk
 	inflightBytes     int64
 	acknowledgedCount int
+	// grantedBytes is the receiver's limit on inflightBytes. It is zero until the first acknowledgement.
+	grantedBytes int64
 	// waitingSince applies while inflight is not empty.
 	waitingSince hlc.Instant
 	timeout      time.Duration
@@ -45,7 +47,8 @@ func (st *stream) recordArrival(index int, now hlc.Instant) {
 }
 
 func (st *stream) isOpen() bool {
-	return st.window.IsOpen() && st.inflightBytes < st.window.GetMaxBytes()
+	isGranted := st.grantedBytes == 0 || st.inflightBytes < st.grantedBytes
+	return isGranted && st.window.IsOpen() && st.inflightBytes < st.window.GetMaxBytes()
 }
 
 func (q *queue) restartStream(id snapshot.TransferID) {
@@ -151,7 +154,8 @@ func (s *Sender) HandleReply(from meta.NodeID, m *Message) {
 			s.finishRange(q, batch.RangeID, false)
 		}
 	}
-	st.window.SetMemoryBytes(min(m.maxWindowBytes, s.GetLimits().WindowBytes/int64(len(s.queues))))
+	st.grantedBytes = m.maxWindowBytes
+	st.window.SetMemoryBytes(min(st.grantedBytes, s.GetLimits().WindowBytes/int64(len(s.queues))))
 	for _, sequence := range m.arrived {
 		if index := sequence - st.acknowledgedCount; index >= 0 && index < len(st.inflight) {
 			st.recordArrival(index, now)

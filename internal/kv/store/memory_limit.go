@@ -13,6 +13,7 @@ func (s *Store) LimitMemory(limits MemoryLimits) {
 	s.config.RetainedLogBytes, s.config.CopiedRecordBytes, s.config.PendingBytes = limits.RetainedLogBytes, limits.CopiedRecordBytes, limits.PendingBytes
 	s.flow.window.MinBytes = limits.MinWindowBytes
 	s.outgoing.MemoryBytes, s.incoming.MemoryBytes = limits.IncomingSnapshotBytes, limits.IncomingSnapshotBytes
+	s.config.IncomingSnapshotBytes, s.streams.MemoryBytes = limits.IncomingSnapshotBytes, limits.IncomingSnapshotBytes
 }
 
 // SetMemoryShortage limits the rate of writes until it is called with nil. It is safe for concurrent use.
