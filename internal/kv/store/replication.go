@@ -140,7 +140,13 @@ func (rp *replicator) divertToCatchUp(r *localReplica, sender meta.Replica, e *e
 	if follower == nil || !reply.Reject && !r.group.IsPaused(sender.ID) || !rp.needsCatchUp(r, follower, index) {
 		return false
 	}
-	rp.startCatchUp(r, follower)
+	// The stream's last acknowledgement takes another connection, and overtakes the replies to its appends. A heartbeat gets the current index.
+	isOvertaken := reply.Type == raftpb.MsgAppResp && !reply.Reject && !follower.IsCatchingUp && index < follower.CatchUpIndex
+	if isOvertaken {
+		rp.scheduler.wakeAfter(r, retransmitTimeout)
+	} else {
+		rp.startCatchUp(r, follower)
+	}
 	return true
 }
 

@@ -85,6 +85,26 @@ func TestCatchUpSendsOnlyTheMissedBytesAfterTheRetention(t *testing.T) {
 	})
 }
 
+func TestCatchUpNeedsNoSnapshotWhenItsAcknowledgementOvertakesTheReplies(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newStreamParameters(1), func(s *scenario) {
+		s.writeAllKeys(1)
+		s.runFor(time.Second)
+		s.stopMachine(s.follower)
+		missedBytes, initialBytes := s.writeAllKeys(8), s.sentBytes[meta.ChannelSnapshot]
+		s.follower.startProcess()
+		s.waitForStreamedEntries()
+		s.follower.visitLinks(s.holder, raftChannel, func(l *link) { l.extraDelay = 200 * time.Millisecond })
+		for range 40 {
+			s.startStreamedPut()
+			s.runFor(20 * time.Millisecond)
+		}
+		s.requireCatchUpWithoutSnapshots()
+		sentBytes := s.sentBytes[meta.ChannelSnapshot] - initialBytes
+		oracle.Require(sentBytes < missedBytes*2, "the catch-up has sent %d bytes for %d missed ones", sentBytes, missedBytes)
+	})
+}
+
 func TestCatchUpReplaysSplitsAndTransactions(t *testing.T) {
 	t.Parallel()
 	runScenario(t, newStreamParameters(2), func(s *scenario) {
