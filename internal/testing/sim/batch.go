@@ -19,6 +19,8 @@ type Batch struct {
 	MaxFailureCount int
 	// HidesPauses adds pauses that no clock shows, after which a wrong staleness is counted and does not fail the seed.
 	HidesPauses bool
+	// HasQueueDelays makes threads report random queue delays during the fault phases, which postpones the replicas' timers.
+	HasQueueDelays bool
 	// FavorsTransactions gives every run several ranges, frequent transactions and more time between faults.
 	FavorsTransactions bool
 	// FavorsHotKeys is FavorsTransactions with many blind puts and additions of few keys, which share their locks.

@@ -8,6 +8,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 )
 
+// CounterQueueDelay counts the times that a thread has drawn its queue delay.
+const CounterQueueDelay Counter = "queue delay drawn"
+
 // thread is one event loop of a process. It implements eventloop.Executor.
 type thread struct {
 	owner   *process
@@ -18,6 +21,8 @@ type thread struct {
 	deadline hlc.Instant
 	// hasFailedSync is true once a sync of the thread's log has reported an error.
 	hasFailedSync bool
+	// queueDelay is only reported: a pass takes no simulated time, and runs all tasks.
+	queueDelay time.Duration
 }
 
 // Post implements eventloop.Executor.
@@ -34,8 +39,19 @@ func (t *thread) Dispatch(task func()) { t.Post(task) }
 // PostPriorityTask implements eventloop.Executor.
 func (t *thread) PostPriorityTask(task func()) { t.Post(task) }
 
-// GetQueueDelay implements eventloop.Executor. A pass takes no simulated time, and runs all tasks.
-func (t *thread) GetQueueDelay() time.Duration { return 0 }
+// GetQueueDelay implements eventloop.Executor.
+func (t *thread) GetQueueDelay() time.Duration { return t.queueDelay }
+
+// drawQueueDelay changes the reported delay in one of 20 passes. The longest exceeds the store's timer wheel.
+func (t *thread) drawQueueDelay() {
+	switch s := t.owner.machine.simulation; {
+	case !s.hasQueueDelays || !s.isInjectingFaults:
+		t.queueDelay = 0
+	case s.random.drawChance(5):
+		t.queueDelay = s.random.drawSkewedDuration(drawElement(s.random, 0, time.Second, 20*time.Second), 6)
+		s.counts[CounterQueueDelay]++
+	}
+}
 
 // Go implements eventloop.Executor. The task runs atomically, possibly much later.
 func (t *thread) Go(task func()) {
@@ -52,6 +68,7 @@ func (t *thread) runIteration() {
 	s := t.owner.machine.simulation
 	batch, changeCount, reading := t.tasks, s.model.CountRangeChanges(), t.owner.readClock()
 	t.tasks = t.spareTasks[:0]
+	t.drawQueueDelay()
 	for _, task := range batch {
 		task()
 	}
@@ -72,6 +89,10 @@ func (t *thread) runIteration() {
 	}
 	if s.model.CountRangeChanges() > changeCount {
 		s.injectFaultAfterChange(t.owner)
+	}
+	if t.queueDelay > 0 {
+		// A postponed timer leaves next in the past, and a real thread would be busy with its queue.
+		next = max(next, t.owner.machine.clock.ReadMonotonic().Add(10*time.Millisecond))
 	}
 	if t.deadline == 0 || next < t.deadline {
 		t.setTimer(next)

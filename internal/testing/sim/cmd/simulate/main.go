@@ -26,6 +26,7 @@ func main() {
 	flag.IntVar(&batch.WorkerCount, "workers", runtime.GOMAXPROCS(0), "number of seeds that run at a time")
 	flag.IntVar(&batch.MaxFailureCount, "max-failures", 10, "number of failures after which to stop")
 	flag.BoolVar(&batch.HidesPauses, "hide-pauses", false, "add pauses that no clock shows, and only count the wrong staleness that follows")
+	flag.BoolVar(&batch.HasQueueDelays, "queue-delays", false, "postpone the replicas' timers by up to 20 s during faults")
 	flag.BoolVar(&batch.FavorsTransactions, "transactions", false, "run more transactions and fewer faults")
 	flag.BoolVar(&batch.FavorsHotKeys, "hot-keys", false, "like -transactions, with blind puts and additions that share locks")
 	flag.BoolVar(&batch.FavorsPausesAndRestores, "pauses-and-restores", false, "make most faults pauses, suspensions, old disks and power losses")
