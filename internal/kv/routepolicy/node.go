@@ -32,8 +32,9 @@ const (
 	initialWindow = 16
 	// A node that recovers twice within flappingInterval may be a slow one.
 	flappingInterval = 30 * time.Second
-	// fullCost ranks a node that is full or saturated after all others, and closedCost a full one of another region after those.
-	fullCost, closedCost = time.Hour, 2 * time.Hour
+	// fullCost ranks a node that is full or saturated after all others. A full one of another region follows those,
+	// with closedCost if it is cold or still slow, and otherwise with recoveringCost.
+	fullCost, recoveringCost, closedCost = time.Hour, 2 * time.Hour, 3 * time.Hour
 )
 
 // Node is a client's estimate of one node. The zero value is a healthy node. It is safe for concurrent use.
@@ -48,6 +49,8 @@ type Node struct {
 	coldUntil atomic.Int64
 	// slowAt is the last Update that has found the node slow, or zero.
 	slowAt atomic.Int64
+	// isSlow is the result of the last Update.
+	isSlow atomic.Bool
 	// latency is what a read should expect, in nanoseconds. It is valid until sampleLifetime after updatedAt.
 	latency, updatedAt atomic.Int64
 
@@ -81,8 +84,11 @@ func (n *Node) GetCost(distance Distance, countReads func() int, shared *Congest
 	window, isRemote := int(n.window.Load()), distance.Bias == 0
 	isFull := n.IsCold(now) || window != 0 && countReads() >= window && (isRemote || !shared.isDelayEverywhere())
 	switch {
-	case isFull && isRemote:
+	case isFull && isRemote && (n.IsCold(now) || n.isSlow.Load()):
 		return closedCost + distance.RoundTrip
+	case isFull && isRemote:
+		// The window of a node that gets few reads falls to one, and then says nothing about its capacity.
+		return recoveringCost + distance.RoundTrip
 	case isFull, isRemote && n.isSaturated(shared, now):
 		return fullCost + cmp.Or(distance.Bias, distance.RoundTrip)
 	case distance.Bias != 0:
@@ -183,7 +189,7 @@ func (n *Node) Update(distance Distance, shared *Congestion, now hlc.Instant) {
 	if observed.lateCount == 0 && observed.replyCount == observed.onTimeCount {
 		n.timelyLatencies.addSample(observed.worstLatency, now)
 	}
-	if !observed.isSlow() {
+	if n.isSlow.Store(observed.isSlow()); !observed.isSlow() {
 		n.slowSince = 0
 	} else {
 		n.slowSince = cmp.Or(n.slowSince, now)

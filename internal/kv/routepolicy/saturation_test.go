@@ -32,3 +32,31 @@ func TestOverloadedRegionAvoidsOnlySlowRemoteNodes(t *testing.T) {
 		t.Errorf("the slow node is not probed again after %s", sampleLifetime)
 	}
 }
+
+func TestRemoteNodeTakesRefusedReadsBeyondItsWindowOnlyWhileItIsTimely(t *testing.T) {
+	var node Node
+	var shared Congestion
+	now, distance := hlc.Instant(time.Hour), Distance{RoundTrip: AssumedRoundTrip}
+	expectAcceptance := func(state string, isExpected bool) {
+		t.Helper()
+		cost := node.GetCost(distance, func() int { return maxWindow }, &shared, now)
+		if AcceptsRefusedRead(cost) != isExpected || HasCapacity(cost) {
+			t.Errorf("a full, %s node accepts a refused read: %t, and a hedge: %t; expected %t and false", state, AcceptsRefusedRead(cost), HasCapacity(cost), isExpected)
+		}
+	}
+	shared.RecordLocalOverload(now)
+	node.RecordOverload()
+	node.Update(distance, &shared, now)
+	expectAcceptance("slow", false)
+
+	now = now.Add(controlInterval)
+	node.Update(distance, &shared, now)
+	expectAcceptance("unresponsive", false)
+
+	node.exchangeReport(observation{onTimeCount: 1, replyCount: 1, totalLatency: AssumedRoundTrip, worstLatency: AssumedRoundTrip}, distance, &shared)
+	node.Update(distance, &shared, now)
+	expectAcceptance("timely", true)
+
+	node.RecordCold(now)
+	expectAcceptance("cold", false)
+}
