@@ -73,4 +73,48 @@ In virtual time, with a local node at a fifth of the load and distant ones that 
 | **Unless the client has failed reads for 600 ms** | None in 150 runs | Over 250 ms in 4 runs of 150, up to 363 |
 
 With stalls of 250 ms the chosen rule fails about 100 reads, and in 3 runs of 150 as many as before. That also happened in one run of 240 with stalls of 120 ms. The queue that the excess builds delays pings, which raises the shared delay and with it the windows. Ignoring that delay, or those pings, did not shorten the waits.
-The tests of floods now repeat a measurement that exceeds its limit. None of this has run on real machines.
+None of this had run on real machines.
+
+## Independent test
+
+An independent tester (a model) found no wrong answer, and three faults. The tests of floods had been changed to repeat a measurement that exceeded its limit; they measure once again.
+
+**A flood counted as the client's own delay.** A ping was ignored only behind 512 reads of its connection. One behind 300 raised the shared delay to 50 or 95 ms, which lengthened every permitted queue for seconds.
+Pings of a node that has had a limit within the last second are now ignored. The table has 160 runs in virtual time per row; the old code's rare failures, up to 495 ms and 1.2 s, came in other runs.
+
+| Variant | Longest wait in the third second: median, worst | A write with one retry: median, worst |
+|---|---|---|
+| Before | 194, 222 ms | 548, 686 ms |
+| Rate of answers averaged instead of its peak | 204, 860 ms | 349, 578 ms |
+| **Those pings ignored** | 156, 215 ms | 148, 430 ms |
+| Both | 200, 226 ms | 160, 558 ms |
+
+**Reads failed beside an idle node**, in 6 of 2,400 runs with stalls of 120 ms. A distant node that had stalled got few reads, so its window fell to one. When the other stalled next, a refused read had no target, and no budget for a retry.
+A distant node whose last answers were on time now takes refused reads beyond its window, unless the overload is lasting. With stalls of 250 ms, 3 runs of 30 failed up to 452 of 100,000 reads, instead of 22 runs and up to 12,159.
+Keeping an underused window from falling helped little (18 runs). Nine real machines had shown such failures in a burst; the fix has not run there.
+
+**Each freed slot of the disk queue woke every waiting worker**, and new misses overtook them. Waiting sets now get the slots in order. With a simulated disk, one run each:
+
+| Disk reads a second; waiters | CPU time per load | p99 |
+|---|---|---|
+| 10,000; 2,000 | 33 to 17 µs | 541 to 227 ms |
+| 80,000; 2,000 | 19 to 8 µs | 102 to 64 ms |
+| 80,000; 10,000 | 47 to 9 µs | 1,862 to 214 ms |
+
+**The slice without steal**, with periods of 15 s after 15 s, alternately. "Before" lacks these changes, and also the contemporary ones to storage and admission, so the tick's own share is not isolated.
+
+| Cluster | Thousand reads per CPU-second | p50, ms | p99, ms |
+|---|---|---|---|
+| One node, before | 34.7, 38.5 | 1.7, 1.6 | 9.3, 5.7 |
+| One node, after | 42.6, 45.4 | 2.3, 2.2 | **15.0**, 6.8 |
+| Three nodes, before (failed requests in each run; the last had 9% steal) | 26.9, 25.1, 19.2 | 1.8, 1.9, 1.8 | 299, 1,049, 5,001 |
+| Three nodes, after (none failed) | 43.3, 36.0, 39.2 | 2.4, 2.2, 2.2 | **11.4**, **31.9**, 7.1 |
+
+The median rises by about half a millisecond, as expected of the tick. Three runs of five miss the p99 of 10 ms, by more than the one millisecond that a tick adds.
+
+**Faults.** Four nodes of 256 and of 128 MiB, with evicted files, served 2.8 M checked reads through kills, pauses, splits, replaced replicas, collection, expiries and deleted intervals.
+A frozen and then killed node cost a read at most 129 ms. In a build whose disk reads hung for 12 s, no request failed, a read took at most 173 ms, and the node's cached reads at most 12 ms.
+A real hung device was not tried, and short reads and I/O errors only through the existing tests.
+
+**A period without writes** is a lack of CPU time, and older than these changes. Two single nodes shared three cores with their generators and other tests. The earlier build got 0.18 cores, and served no write and 149 reads a second for 20 s.
+This one got 0.34, and served 756 writes and 37,000 reads a second; in another such run, 49 writes. Both failed reads with `not_closed`, so their stores fell behind. No profile was taken.
