@@ -447,4 +447,21 @@ At commit 8c525252, `--seed 2 --rate 300 --duration 4m --faults 'suspend|step al
 
 The audit now starts watches from now, through Go and gRPC, and reads a key in a `Transact` just after its write. One full run had 23,000 observations of watches and 16,000 of transactions.
 It showed 33 missed writes, all of gRPC watches whose keepalive had preceded their start. The API did not say that such a response starts nothing. It does now, the recorder omits it, and the same record then has no such violation.
-The audit still has no check of delayed administrative commands, of rollbacks to sealed snapshots, or of backups.
+
+## Aggregates and additions
+
+A quarter of the ledger's transactions are now additions to two accounts, and half of its reads are aggregates, through all interfaces. The check sums the acknowledged additions in timestamp order, and computes each group from that.
+One full run had 1,235 additions and 2,116 aggregates, without a violation. Expiry and confirmed clock steps still have no check.
+
+An independent tester (a model) classified the violations of the two runs before, and of two new ones:
+
+| Violation | Class |
+|---|---|
+| Reads after a pause that no clock shows | [Impossible](bugs/resumed-clock.md#what-cannot-be-detected). In both new runs, each was answered by a suspended node while it was still cut off |
+| Two exports that took slow wall clocks for such a pause | [Impossible without a wrong answer](bugs/slow-wall-clock-refuses-bounded-reads-after-two-minutes.md) |
+| Three reads that were 0.7 s too recent after a pause | A bug of the check, which allowed 0.5 s where the manual promises 1 s and 4%. It keeps 0.5 s in a healthy cluster, and for reads that are too old |
+| Late and failed requests after a forward step of most clocks | A bug of the product. [Its entry](bugs/stopped-time-looks-like-a-cut.md) has the failed attempts, and no further one was made |
+| The same beside a saturated node | Bugs of the product, which are known issues. Not examined further |
+| A few late requests beside a delayed, paused or killed node | Not traced. The machine had a load average of 50 to 90 |
+
+The audit still counts the impossible ones as violations, so a full run fails even without a bug.
