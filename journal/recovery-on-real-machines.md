@@ -38,7 +38,7 @@ Three nodes with 25,000 ranges and the generator shared three cores of a busy ma
 
 In the three runs with metrics, the slow node started 12,600 campaigns before, and 8,400 after, for about 8,000 leases. The two late writes were not traced.
 
-The estimate is zero in the simulation, whose threads are never behind. So only unit tests and these runs cover it.
+The simulation's threads are never behind. `simulate -queue-delays` makes them report a delay.
 
 ### 450 nodes
 
@@ -74,7 +74,7 @@ One of three nodes, 146 ms from both others, missed 306 MB, under 12,000 writes 
 |---|---|---|
 | Until it is ready | 15.1, 16.5, 16.0 s | 11.8, 11.8, 14.9 s |
 | Bytes sent until then, over bytes missed | 1.38, 1.36, 1.19 | 1.22, 1.28, 1.28 |
-| Snapshots, whose cause was not traced | 35, 42, 16 | 43, 72, 26 |
+| Snapshots, [since fixed](#independent-test) | 35, 42, 16 | 43, 72, 26 |
 
 What stands in the way of 6 s: a node gets its epoch and its first chunk 1.5 s after the return, and TCP needs another 1.5 to 2 s to fill a link of 146 ms.
 The receiver then writes each byte to its log and to a sorted run, so 490 MB take 3.5 s on those disks.
@@ -104,3 +104,25 @@ That p99 was 2 to 9 ms before the replacement, on a busy machine. In a smaller r
 |---|---|
 | The ramp | The full rate takes 8 s above. With large ranges at 146 ms it takes as long, and 2 GB took 15.3 s before the change of the transport and 18.6 s after, in one run each. Snapshots still have cumulative replies |
 | The throttle | With large ranges, nodes of 8 cores and simulated round trips, one run reached 1,400 MB/s after 4 s, and was cut short. Another moved 4.7 GB at 571 MB/s once steady, and 361 overall. Its far sender's p99 went from 1.2 to 2.5 ms, so it fell from 262 to 35 MiB/s. Clients' p99 went from 6 to 11 ms to at most 14 |
+
+## Independent test
+
+An independent tester (a model) found no loss or wrong answer, and two bugs. All runs were on one busy machine.
+
+| Bug | Cause | Before | After |
+|---|---|---|---|
+| A stalled receiver got more than it had granted | Each sender ignored a grant below 4 MiB, and windows now grow while nothing is applied | 88 MB from 20 senders for a limit of 16 MiB, in a unit test. 22 MB in a cluster of 12 nodes with `--memory 128MiB` | At most 24 MiB, and 7 MB |
+| Needless snapshots in each catch-up | The stream's last acknowledgement overtook the replies to its appends. A late one showed an index below the log, for a range that had left the queue | 98 snapshots, all after a finished stream; ready after 12.0 s | None; 10.7 s. One run each, over 146 ms |
+
+A grant is still a share of the streams that are active at that moment. Senders that start one after another can therefore exceed the limit a few times over.
+
+| Tried | Result |
+|---|---|
+| 2,000 seeds whose threads report delays of up to 20 s; 500 of them with more pauses, restores and transactions | All passed |
+| Failover of 3,000 ranges under 60,000 reads and 40,000 writes a second, until all leases are writable | 2.7 to 3.5 s in 12 runs. With the delay forced to zero, 2.7 to 3.4 s in 6. Before this entry's changes, 2.6 to 3.1 s in 6 |
+| Kills and pauses of senders and receivers during catch-ups, and kills during a replacement, some without boot markers, under checked load | No violation and no failed read |
+| Returns and replacements in a cluster with 9720c0a7, in both directions | No violation and no failed request |
+| Senders limited to 1.5 MB/s each | A catch-up of 24 MB took 17 s, and a replacement of 68 MB 48 s. No request failed |
+| Replacement of 1.5 GB in 100 ranges at 146 ms, with the new and the old choice of a connection, alternately | 23.8, 20.3, 19.0 s against 24.5, 20.4, 23.2 s. So that choice does not explain the 18.6 s above, which is within this spread |
+
+Not tried: real machines, the loss of unsynced writes outside the simulation, and a slow link that several senders share.
