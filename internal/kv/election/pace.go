@@ -13,6 +13,8 @@ const (
 	movesPerTick = 512
 	// A transfer counts as several moves, which allows about 5,000 a second, or 32 per tick of a node that is short of CPU time.
 	movesPerTransfer, movesPerStarvedTransfer = 4, 16
+	// A thread that misses stalledTickCount ticks at a time no longer finishes its writes within their timeout.
+	stalledTickCount = 12
 	// campaignDuration is a generous estimate of the thread time, on all replicas, from a campaign until the range serves.
 	campaignDuration = 500 * time.Microsecond
 	// directCampaignDuration is the same without a Raft node.
@@ -31,6 +33,8 @@ const (
 type Pace struct {
 	// requestCount is the number of moves requested in this tick.
 	requestCount int
+	// isStalled is true if this tick has begun stalledTickCount or more after the one before it.
+	isStalled bool
 	// busyUntil estimates when the first campaigns of all ranges will have finished.
 	busyUntil hlc.Instant
 	// exchangesSince and exchangesUntil delimit the period of ExpectExchanges.
@@ -39,8 +43,9 @@ type Pace struct {
 	openCampaignCount int
 }
 
-// StartTick renews the allowance of moves.
-func (p *Pace) StartTick() {
+// StartTick renews the allowance of moves, elapsedTickCount after its last call.
+func (p *Pace) StartTick(elapsedTickCount int) {
+	p.isStalled = elapsedTickCount >= stalledTickCount
 	p.requestCount, p.openCampaignCount = 0, max(p.openCampaignCount-lostCampaignsPerTick, 0)
 }
 
@@ -64,9 +69,10 @@ func (p *Pace) RequestMove(hasWaitingRequests bool) (delay time.Duration, isGran
 }
 
 // RequestTransfer is RequestMove for a lease that is served meanwhile, and so can wait longer.
+// On a node that is short of CPU time, only a stall lets waiting requests bypass it. One allowance per pass would then take minutes.
 func (p *Pace) RequestTransfer(hasWaitingRequests, isShortOfCPU bool) (delay time.Duration, isGranted bool) {
 	if isShortOfCPU {
-		return p.requestMoves(movesPerStarvedTransfer, false)
+		return p.requestMoves(movesPerStarvedTransfer, hasWaitingRequests && p.isStalled)
 	}
 	return p.requestMoves(movesPerTransfer, hasWaitingRequests)
 }

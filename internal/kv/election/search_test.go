@@ -22,7 +22,7 @@ func waitForAction(s *Search, node *Node, r Range, pace *Pace) Action {
 			return action
 		}
 		node.Now = wakeAt
-		pace.StartTick()
+		pace.StartTick(1)
 	}
 }
 

@@ -97,8 +97,8 @@ func (w *timerWheel) expireTimers(now hlc.Instant, wake func(*localReplica)) {
 		w.slots[t%wheelSize] = nil
 	}
 	if w.current < last {
+		w.pace.StartTick(int(last - w.current))
 		w.current = last
-		w.pace.StartTick()
 	}
 }
 

@@ -233,7 +233,8 @@ func (ls *leaseManager) shedLeadership(r *localReplica) {
 // Writes would queue behind a burst of them, most of all on a node that is short of CPU time.
 func (ls *leaseManager) admitTransfer(r *localReplica) bool {
 	degradation := ls.health.detector.GetDegradation()
-	delay, isGranted := ls.scheduler.pace.RequestTransfer(r.waiting != nil, degradation != nil && degradation.Cause == peerhealth.CauseCPU)
+	isShortOfCPU := degradation != nil && degradation.Cause == peerhealth.CauseCPU
+	delay, isGranted := ls.scheduler.pace.RequestTransfer(r.waiting != nil || isShortOfCPU && r.leader.proposals.GetLength() > 0, isShortOfCPU)
 	if !isGranted {
 		ls.scheduler.wakeAfter(r, delay)
 	}
