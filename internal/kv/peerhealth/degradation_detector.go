@@ -1,6 +1,7 @@
 package peerhealth
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -22,9 +23,9 @@ const (
 	maxProbation = 10 * time.Minute
 	// relapseWindow is how long after a recovery a degradation is a relapse.
 	relapseWindow = 10 * time.Minute
-	// A node whose timers are fullShedRatio times as late as its peers' sheds all its leases in one interval, and at a tenth of
-	// that ratio a hundredth of them. Its peers count as at least minPeerLateness.
-	fullShedRatio, minPeerLateness = 45, 2 * time.Millisecond
+	// A node whose timers are fullShedRatio times as late as its peers' sheds all its leases in one interval. The share falls with
+	// shedExponent, to 1% at the ratio of a burst of load, which is about 4. Its peers count as at least minPeerLateness.
+	fullShedRatio, shedExponent, minPeerLateness = 14, 4, 2 * time.Millisecond
 )
 
 // DegradationDetector decides whether its own node is degraded, by comparing the node's service with that of its peers (journal/degraded-nodes.md).
@@ -90,7 +91,7 @@ func computeShedStep(sustained *Degradation) float64 {
 		return 1
 	}
 	severity := float64(sustained.Measured) / float64(fullShedRatio*max(sustained.PeerMedian, minPeerLateness))
-	return severity * severity
+	return math.Pow(severity, shedExponent)
 }
 
 // GetImpairedAt returns when IsImpaired last became true.

@@ -189,6 +189,7 @@ func TestLeasesLeaveALateNodeAsFastAsItIsWorseThanItsPeers(t *testing.T) {
 	}{
 		{"burst", 65 * time.Millisecond, 15 * time.Millisecond, 0.1, 0.3},
 		{"starved node", 90 * time.Millisecond, time.Millisecond, 1, 1},
+		{"starved node among busy peers", 90 * time.Millisecond, 12 * time.Millisecond, 1, 1},
 	} {
 		n := newEvaluatedNode(4)
 		n.setStatuses(4, Status{Service: Service{CauseCPU: test.peerLateness}})
