@@ -2,6 +2,7 @@ package router_test
 
 import (
 	"errors"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -181,5 +182,22 @@ func TestWritesOfAFloodDoNotQueueForTheRetryBudget(t *testing.T) {
 		}
 		time.Sleep(500 * time.Millisecond)
 		expectAtMost(t, "writes that still wait", writeCount/2-shedCount.Load(), 3000)
+	})
+}
+
+// The batch exceeds the node's limit, so it succeeds only if its refused writes may wait.
+func TestBatchWaitsForCapacitySoonAfterAFloodHasDrained(t *testing.T) {
+	const floodWriteCount, batchLength, nodeLimit = 20_000, 1000, 200
+	runInVirtualTime(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster) {
+		db := dialNode(t, cluster, 1)
+		limitWrites(cluster.GetNode(1), nodeLimit, 100*time.Millisecond, func(int64) {})
+		writeRows(t.Context(), db, 0, 1)
+		var flood sync.WaitGroup
+		for range floodWriteCount / batchLength {
+			flood.Go(func() { writeRows(t.Context(), db, 0, batchLength) })
+		}
+		flood.Wait()
+		time.Sleep(600 * time.Millisecond)
+		expectEqual(t, "failed writes of the later batch", writeRows(t.Context(), db, 0, batchLength), 0)
 	})
 }

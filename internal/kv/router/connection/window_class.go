@@ -18,6 +18,8 @@ const (
 	maxWaitingCount = 16 << 10
 	minFloodDelay   = time.Second
 	floodDuration   = 2 * time.Second
+	// A flood of writes or commits ends drainedFloodDuration after all of them have been answered, unless a further one is refused.
+	drainedFloodDuration = 500 * time.Millisecond
 	// Within failoverDuration of a node's failure, the other nodes have taken its leases.
 	failoverDuration = 4 * time.Second
 	// In a flood, 1/floodQueueDivisor of the limit may wait. That keeps the window full, and more would only delay each answer.
@@ -90,6 +92,16 @@ func (l *classLimiter) getFloodQueueLimitLocked() float64 {
 
 func (l *classLimiter) extendFloodLocked(now hlc.Instant) {
 	l.floodEndsAt.Store(int64(now.Add(floodDuration)))
+}
+
+// shortenFloodLocked follows the answer to the last request of class on this node.
+func (l *classLimiter) shortenFloodLocked(class Class) {
+	pool := l.node.pool
+	endsAt := int64(pool.config.Time.ReadMonotonic().Add(drainedFloodDuration))
+	l.floodEndsAt.Store(min(l.floodEndsAt.Load(), endsAt))
+	if overflowEndsAt := pool.overflowEndsAt[class].Load(); overflowEndsAt > endsAt && pool.waitingCounts[class].Load() == 0 {
+		pool.overflowEndsAt[class].CompareAndSwap(overflowEndsAt, endsAt)
+	}
 }
 
 func (l *classLimiter) grantTicket(ticket *Ticket) {
@@ -206,6 +218,9 @@ func (l *classLimiter) releaseTicket(ticket *Ticket, isAnswered bool) {
 	}
 	if isAnswered && remainingCost == 0 && l.queue.Len() == 0 {
 		l.isLimited.Store(false)
+		if !ticket.Class.isRead() {
+			l.shortenFloodLocked(ticket.Class)
+		}
 	}
 	l.grantAndUnlock()
 }
