@@ -72,7 +72,7 @@ Writes and small reads carry no deadline.
 At full size, a threefold burst made the timers of half of the nodes 50 to 125 ms late, three to six times as late as their peers'. Each passed on all its leases, also during its probation.
 A node with a tenth of its CPU time measured 98 ms against 2 ms. So the ratio tells the two apart, and the duration does not.
 
-Each interval above the limit now moves (ratio / 45)² of the leases: 4% a second at a ratio of four, and all at once at 45. They go only to a peer whose timers are a third as late, and for every cause they stop once it has ended.
+Each interval above the limit at first moved (ratio / 45)² of the leases: 4% a second at a ratio of four, and all at once at 45. [The test below](#independent-test) made that curve steeper. They go only to a peer whose timers are a third as late, and for every cause they stop once it has ended.
 `leases-oscillate-under-load` passed once, with 227 transfers and no failed read. **The full-size burst was not repeated**, so only a unit test shows the gradual move.
 
 ## The scenarios
@@ -82,3 +82,32 @@ Each interval above the limit now moves (ratio / 45)² of the leases: 4% a secon
 
 In the failed run, the paused node lost its epoch. 70 ms after it had resumed, it logged that its epoch was not extended because its peers could not reach it.
 They had asked for the end of that epoch during the pause, and it ended 0.9 s later. Why the request outlasted the pause was not traced.
+
+## Independent test
+
+An independent tester (a model) compared the deleted mechanisms with their replacements, and ran reproductions and scenarios on a very busy machine. It saw no loss or wrong answer.
+
+| Finding | Cause | Change | Evidence |
+|---|---|---|---|
+| A pause of 1.5 s ended an epoch | The peers had taken leases, so the epoch was [awaited](late-leaseholders.md). One heartbeat from the paused node's send queue, or a repeat sent before it had read a queued answer, ended the extensions for good | One late heartbeat is only refused. A gap in the heartbeats is no delay of the answers | The new test failed in 4 of 20 cases before. It fits the failed run's logs, which do not name the heartbeat |
+| One client with a fast clock disabled the rule for wide commits until a restart | The newest priority never fell | The attempt's expiration bounds it | Found by reading; a unit test |
+| A count over 1,000 ranges failed | Optional parts took the replica's memory before the first 32 arrived | All parts of a wide batch are optional | 12 of 500 runs of its test failed, then none of 500 |
+| A batch was refused 2 s after an overload | The client's flood lasted 2 s beyond the backlog's last refusal | It ends 500 ms after the last answer | In the new test, 800 of 1,000 writes failed before. The benchmark: one of two runs before, none of three after |
+| A starved node passed on 72 leases in 4 s | The allowance of transfers was renewed once per pass, and passes took a second | After a pass of 300 ms, ranges with writes in progress are not paced | Below |
+| It shed 3 to 6% per interval beside peers that were 9 to 12 ms late | The ratio is then only 7 to 10 | (ratio / 14)⁴, which is the same at a burst's ratio of about four | Below |
+
+Failed writes in the phase `slow`, rehearsed on three nodes with 24,000 ranges:
+
+| Machine | Before | After |
+|---|---|---|
+| Six shared cores, load average 70 to 110 | 13,536; 21,998; 23,679. The build before the gradual moves: 4,627 | 28,684, at a ratio of three. With only the unpaced transfers: 18,425 |
+| The same, load average 20 to 50 | 1,416 | 2,289; 0 |
+| 32 cores, at 150,000, 225,000 and 300,000 reads a second; only the unpaced transfers | 3,552; 23,874; 29,360 | 6,459; 12,556; 18,310, and 2,416; 10,528; 21,916 |
+
+Three further runs on 32 cores lost 178 to 513 CPU-seconds to their host. The two before the change failed 15,000 to 251,000 writes per rehearsal, and the one after it 22,000 to 221,000.
+**The gain is within the noise, and the issue remains.** Beside busy peers the ratio cannot tell a starved node from a burst, so gradual moves probably cost writes there.
+The store's delay cannot either: it reached 3.6 s in the burst at full size. That burst was not repeated.
+
+A cached read and a plain write cost what they did. Old and new ran at once on one core, three times: 180 to 195 ns per read for both, and the writes within 1%.
+`TestBacklogOfAFailoverFailsNoCommit` now takes at most 2.75 s per commit (16 runs), and passed nine of nine runs with its timeout cut from 5 to 4 s.
+`leases-move-to-lagging-follower` failed once, with a put of 2,088 ms and one takeover, on cores that other tests shared. That was not traced.
