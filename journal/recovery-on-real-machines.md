@@ -52,6 +52,34 @@ These are 450 processes on one machine of 32 cores, with `GOMAXPROCS=2`, after a
 In the second run, passes of the leader's thread took up to 1.8 s. The dumps show no single long step: they were in `copyLeases` most often, and otherwise in lookups, lease hints and the decoding of requests.
 Each new leader gets all lease hints again, and so meets the same load. Not built: a longer election timeout for the first seconds after an outage of the group, and a time limit for `copyLeases`.
 
+#### Why the leader changes
+
+The case with 250,000 ranges was repeated at 5764ef6f, without stack dumps, and with at most 5% steal. **The ten terms did not recur.** The nodes started 3 s after the kill.
+The last column assumes that the generator's first second began at the kill. It began no earlier, so the times may be too low.
+
+| Build | System leaders in each run | Start of the last failed request, after the restart |
+|---|---|---|
+| 5764ef6f | 2, 2, 2 | **15**, 7, 6 s |
+| The same, without `copyLeases` for a leader's first 9 s, or while tasks are queued | 2, 2 | 6, 9 s |
+| 5764ef6f, with `nice -n 12` for all nodes but the five members | 1 | 5 s |
+| 9720c0a7, **without load**: its generator was still listing ranges at the kill, and exited | 3, 3, 2, 2 | Not measured |
+
+So the change of the leader is no regression: 9720c0a7 has it even without clients. Whether requests fail for longer than with that build is not known.
+
+**The leader's process gets too little CPU time.** The machine is 73 to 100% busy in the first 10 s, and the kernel shares it among 450 processes. The measured build logged each gap of over 350 ms between two ticks.
+In the five gaps of over 600 ms (764 to 1,430 ms), the process got 145 to 200 ms of CPU time, which is 0.11 to 0.22 cores. The tick that contains `copyLeases` took at most 2 ms of three of them, and 113 and 247 ms of the others.
+With a higher priority, the one leader still had a gap of 569 ms, at 0.5 cores, which is close to the election timeout of 600 ms.
+
+**`copyLeases` was a wrong guess.** It took under 0.41 s of the 15 s in a profile of the five members, and pausing it saved no election. Loading the directory at the start took 2.5 s, and handling requests 1.6 s.
+
+| Option | Result |
+|---|---|
+| Pause `copyLeases` | Not kept: see the table |
+| Store each range's ID beside its lease, so that a search of a page decodes nothing | Not kept. In one run each of `BenchmarkGroup`, lookups took 0.82 s instead of 0.89, and hints 1.26 instead of 1.38, which is within the noise |
+| A longer election timeout for the first seconds after an outage of the group | Not built. It is the next to try, and would delay a failover in those seconds |
+
+`BenchmarkGroup` with 450 agents shows the same work in both builds, in one run each: 0.80 s for the lookups at 9720c0a7 and 0.88 s now, and 1.45 and 1.44 s for the hints.
+
 ## A catch-up
 
 **The 1.75 times the missed bytes were a flaw of the report.** It counted all snapshots until the end of the run, and replicas moved for two minutes after the region's return, mostly off full disks.
