@@ -111,7 +111,7 @@ The machines lost up to 3 of 8 cores to steal, and their disks of 24 GB wrote 26
 | HTTP with TLS, at 20,000 reads | **69% are answered**, with a p99 of 12 s | Not traced; the generators fell seconds behind |
 | A rolling upgrade from 0.6, with its clients and `finalize` | **No request fails.** 78 s for nine nodes with 4.6 GB each | |
 | Standbys are turned on, without load | 145 s to copy 4.6 GB to each node | One node then [compacted 46 GB](bugs/rewrites-cancel-compactions.md) |
-| A rolling restart with standbys | 99.95% hits; no request fails | |
+| A rolling restart with standbys | 99.95% hits; no request fails before the last seconds | |
 
 - **My mistakes.** I stopped the nodes before the generators of the last run had read their keys back, so a lost write could have gone unnoticed there; 1,407 writes failed in its last seconds, probably for that reason. A run of the pipeline with TLS started late, and has no result.
 - **The disks were too small for the later runs.** 11.4 GB of rows took 16 to 22 GB, and nodes were degraded for lack of space in five runs, which moved leases and replicas.
@@ -123,3 +123,30 @@ The machines lost up to 3 of 8 cores to steal, and their disks of 24 GB wrote 26
 1. What is the ratio to release 0.6 when the builds alternate? The idle build's data waits in the tmpfs that limits a server's memory.
 2. Do reads still fail in the burst and beside a slow node? What do scans, a catch-up and a replacement cost now?
 3. Do TCP's buffers limit the load?
+
+**Method.** Commit 6ff4a923 with its release profile, and release 0.6, both with the new generators and one ascending stream per loader. It took 75 core-hours. The machines lost up to 4 of 8 cores to steal. **No checked answer was wrong.**
+A turn is a run of 30 s, and then one of 40 s. Between turns all nodes were killed, the large files changed places, and the page cache was emptied.
+
+| Turn | Release | Reads per CPU-second, in both runs | Follower hits in the second | Its read p99 |
+|---|---|---|---|---|
+| 1, after its load | 0.7 | 40,700; **44,100** | 99.47% | 34 ms |
+| 2, after its load | 0.6 | 23,800; **26,600** | 97.76% | 68 ms |
+| 3 | 0.7 | None; **30,900** | 95.25%, and 3,471 reads fail | 72 ms |
+| 4 | 0.6 | 23,200; **25,400** | 99.26% | 37 ms |
+| 5 | 0.7 | 26,100; **34,400** | 99.49% | 58 ms |
+| 6 | 0.6 | No result | | |
+
+**The ratio is 1.66 after a load, and 1.2 to 1.35 after a restart. Twice is missed.** Release 0.6 is also much faster here than on the 30 machines, so part of the earlier 1.88 came from its overload or from those machines.
+- Turn 3 lacks its first run, because I started it too late, so its cache was colder. In turn 6 a node of 0.6 was still not ready when I gave the machines back. So there are two turns of 0.6 instead of three.
+- Only 0.7 went through a burst, a slow node and scans before its later turns. Its tables then held 16 GB instead of 13, and rewrites and compactions took 8% of the CPU time.
+
+| Run of 0.7 | Earlier build, on other machines | Now | What limits it |
+|---|---|---|---|
+| Load | 176 s | 160 s (0.6: 166 s); limit 28 s | The busiest connection of the 146 ms link lacked send buffer for 28% of the time |
+| Three times the mix: failed reads | 127,000 | 60,000 of 57 M; 95% hits | Clients still refused reads beside a node with 3.6 stolen cores. A distant node's window had fallen to 1, which 9db9d12f fixes; not repeated |
+| A node runs for a tenth of the time: failed reads; writes | 50,000; 4,000 | None; 4,150 | Its leases leave too slowly |
+| The dashboard's mix, per CPU-second | 17,700 | 27,300; 297 reads fail | |
+| Scans of 100 rows, per CPU-second | 613 | 1,003 | |
+| A region is cut off for 24 s: until it has caught up; bytes over missed bytes | 8 s; 1.1 | 10 s; 1.01; no request fails | |
+| A node is down for 20 s at three times the mix | 80,000 reads fail | **1.5 M reads are refused**, and the node is not ready after 25 s | A second node of that region lost 4 cores to steal, and the same client windows refused the reads. One generator also failed to send 2.9 M |
+| A disk is replaced | Unfinished after 140 s | **Unfinished after 112 s**, at 125 MB/s | Not traced. The gain on one machine did not carry over |
