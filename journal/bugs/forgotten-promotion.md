@@ -22,6 +22,9 @@ L and Z commit the promotion of H without the third voter A, and then a write wi
 
 My first version counted only the candidates that it awaited, and so omitted an excluded one. A unit test of the model's second counterexample showed that.
 
+An independent tester (a model) then lost the put with one old disk: L boots on it, and Z is lost and decommissioned. Z gives no answer, so it did not count toward the quorum, and L did not ask H.
+A voter that is written off now counts like one with a check, also when a learner decides whether it can have been promoted. `TestOldDiskBesideADecommissionedVoterKeepsAPutAfterAnUnlistedPromotion` failed before.
+
 **Cost.** If a quorum of a range reboots together, it also waits for a learner or standby whose node has just failed or stays down, and it needs another round of requests. A promotion needs the system group, as its assignment does.
 
 ## What remains
@@ -30,4 +33,5 @@ My first version counted only the candidates that it awaited, and so omitted an 
   L, Z and A receive the same messages in both. The first is a power loss of two nodes, after which they must continue. So no rule prevents the loss without state outside the group, which the directory is for ranges. A wait for all known nodes would not find H either.
 - **H has only logged its promotion.** It cannot be elected then, so its log is ignored like any learner's. L and Z are then a majority of the voters that anyone knows of, and they have lost their disks.
   A wait for H would never end after a power loss in which the promotion has not committed. Only copying a learner's log to a voter would keep those entries, which was not tried.
+- **H's region becomes read-only after the promotion.** L and Z then do not ask H. Asking every non-voter would let a read-only region that is down stop a restart of the voters, and no descriptor says which non-voters were added as candidates.
 - Before cluster version 9, an answer does not say that its sender has a check.

@@ -156,17 +156,17 @@ func (c *Check) HasAllReports(verifiers []meta.Replica) bool {
 }
 
 // ListAwaited returns the verifiers that have given no answer and the voters that have given no final one, or none if the others suffice.
-func (c *Check) ListAwaited(verifiers []meta.Replica, hasUnappliedEntries bool) (awaited []meta.NodeID) {
+func (c *Check) ListAwaited(verifiers []meta.Replica, getNode GetNodeFunc, hasUnappliedEntries bool) (awaited []meta.NodeID) {
 	for _, member := range verifiers {
 		if !c.HasReport(member.NodeID) || member.IsVoter() && !c.HasFinalAnswer(member.NodeID) {
 			awaited = append(awaited, member.NodeID)
 		}
 	}
-	// A learner has never counted, unless the voters that are awaited or may be on old disks can have promoted it among themselves.
+	// A learner has never counted, unless the voters that are awaited or may have lost their state can have promoted it among themselves.
 	// But a leader that counts on its forgotten acknowledgement could make it commit unapplied entries of another term.
 	mayHaveBeenPromoted := slices.ContainsFunc(c.listDescriptors(), func(descriptor *meta.Descriptor) bool {
 		return descriptor.HasQuorum(func(member meta.Replica) bool {
-			return slices.Contains(awaited, member.NodeID) || c.isChecking(member.NodeID)
+			return slices.Contains(awaited, member.NodeID) || c.mayHaveLostState(member.NodeID, getNode)
 		})
 	})
 	if c.MayVote() || mayHaveBeenPromoted || hasUnappliedEntries {

@@ -27,7 +27,7 @@ func TestAwaitedVerifiersFollowTheReportedDescriptors(t *testing.T) {
 	requireAwaited := func(excluded meta.NodeID, expected ...meta.NodeID) {
 		t.Helper()
 		verifiers := c.ListVerifiers(getNodeOfFive, func(nodeID meta.NodeID) bool { return nodeID == excluded })
-		if actual := c.ListAwaited(verifiers, false); !slices.Equal(actual, expected) {
+		if actual := c.ListAwaited(verifiers, getNodeOfFive, false); !slices.Equal(actual, expected) {
 			t.Fatalf("at generation %d the awaited nodes are %v, expected %v", c.GetDescriptorVersion(), actual, expected)
 		}
 	}

@@ -10,9 +10,17 @@ import (
 // A leader promotes only a replica that the directory lists, so the check knows every candidate, and asks it for its descriptors.
 // See journal/bugs/forgotten-promotion.md.
 
-// listPromotionCandidates returns nil unless the replica and the verifiers that have a check are a quorum.
+// mayHaveLostState reports whether a verifier may be on an old disk, or has been written off with its disk.
+func (c *Check) mayHaveLostState(nodeID meta.NodeID, getNode GetNodeFunc) bool {
+	record, _ := getNode(nodeID)
+	return c.isChecking(nodeID) || record.IsRevocationEffective()
+}
+
+// listPromotionCandidates returns nil unless the replica and the voters that may have lost their state are a quorum.
 func (c *Check) listPromotionCandidates(getNode GetNodeFunc) (candidates []meta.Replica) {
-	mayBeOld := func(member meta.Replica) bool { return member.NodeID == c.self.NodeID || c.isChecking(member.NodeID) }
+	mayBeOld := func(member meta.Replica) bool {
+		return member.NodeID == c.self.NodeID || c.mayHaveLostState(member.NodeID, getNode)
+	}
 	for _, descriptor := range c.listDescriptors() {
 		for _, member := range descriptor.Replicas {
 			if member.IsVoter() || slices.Contains(c.destroyedIDs, member.ID) || !descriptor.HasQuorum(mayBeOld) {

@@ -21,7 +21,7 @@ func TestOnlyAFinalAnswerCountsAmongFiveVoters(t *testing.T) {
 		{VerifierStatus{Phase: PhaseCollected, Term: 4}, false, false, 3},
 	} {
 		c.AddAnswer(2, Report{Term: 1}, step.status, log)
-		isAwaited, isAhead := slices.Contains(c.ListAwaited(verifiers, false), 2), slices.Contains(c.ListAhead(log.GetLastPosition()), 2)
+		isAwaited, isAhead := slices.Contains(c.ListAwaited(verifiers, getNodeOfFive, false), 2), slices.Contains(c.ListAhead(log.GetLastPosition()), 2)
 		if isAwaited != step.isAwaited || isAhead != step.isAhead || c.GetTerm() != step.expectedTerm {
 			t.Errorf("after answer %d isAwaited is %t, isAhead is %t and the term is %d, expected %+v", index, isAwaited, isAhead, c.GetTerm(), step)
 		}
@@ -34,7 +34,7 @@ func TestOnlyAFinalAnswerCountsAmongFiveVoters(t *testing.T) {
 func TestAnyAnswerCountsAmongThreeVoters(t *testing.T) {
 	c := NewCheck(meta.Replica{NodeID: 1, ID: 1}, 1, newDescriptor(1, 1, 2, 3))
 	c.AddAnswer(2, Report{Term: 1}, VerifierStatus{Phase: PhaseCollecting}, testLog{1})
-	if awaited := c.ListAwaited(c.ListVerifiers(getNodeOfFive, func(meta.NodeID) bool { return false }), false); !slices.Equal(awaited, []meta.NodeID{3}) {
+	if awaited := c.ListAwaited(c.ListVerifiers(getNodeOfFive, func(meta.NodeID) bool { return false }), getNodeOfFive, false); !slices.Equal(awaited, []meta.NodeID{3}) {
 		t.Errorf("the awaited nodes are %v, expected [3]", awaited)
 	}
 }
@@ -59,8 +59,21 @@ func TestLearnerWaitsWhileOldDisksCanHavePromotedIt(t *testing.T) {
 		c := NewCheck(learner, 1, descriptor)
 		c.AddAnswer(1, Report{Term: 1}, VerifierStatus{Phase: phase}, testLog{1})
 		c.AddAnswer(3, Report{Term: 1}, VerifierStatus{Phase: PhaseEnded}, testLog{1})
-		if awaited := c.ListAwaited(c.ListVerifiers(getNodeOfFive, func(meta.NodeID) bool { return false }), false); !slices.Equal(awaited, expected) {
+		if awaited := c.ListAwaited(c.ListVerifiers(getNodeOfFive, func(meta.NodeID) bool { return false }), getNodeOfFive, false); !slices.Equal(awaited, expected) {
 			t.Errorf("beside a verifier in phase %d the awaited nodes are %v, expected %v", phase, awaited, expected)
 		}
+	}
+}
+
+func TestLearnerWaitsForAVoterThatCanHavePromotedItWithARevokedOne(t *testing.T) {
+	learner, descriptor := meta.Replica{NodeID: 4, ID: 4, Role: meta.RoleLearner}, newDescriptor(1, 1, 2, 3)
+	descriptor.Replicas = append(descriptor.Replicas, learner)
+	getNode := func(nodeID meta.NodeID) (meta.NodeRecord, bool) {
+		return meta.NodeRecord{ID: nodeID, Epoch: 2, IsLive: nodeID != 1, IsRevoked: nodeID == 1}, nodeID <= 4
+	}
+	c := NewCheck(learner, 1, descriptor)
+	c.AddAnswer(3, Report{Term: 1}, VerifierStatus{Phase: PhaseEnded}, testLog{1})
+	if awaited := c.ListAwaited(c.ListVerifiers(getNode, func(meta.NodeID) bool { return false }), getNode, false); !slices.Equal(awaited, []meta.NodeID{2}) {
+		t.Errorf("the awaited nodes are %v, expected node 2", awaited)
 	}
 }

@@ -165,8 +165,8 @@ func (wc *restartChecks) listVerifiers(r *localReplica) []meta.Replica {
 	})
 }
 
-func (r *localReplica) listAwaited(verifiers []meta.Replica) []meta.NodeID {
-	return r.check.ListAwaited(verifiers, r.group.GetLastIndex() > r.state.AppliedIndex)
+func (wc *restartChecks) listAwaited(r *localReplica, verifiers []meta.Replica) []meta.NodeID {
+	return r.check.ListAwaited(verifiers, wc.deps.Cluster.GetNode, r.group.GetLastIndex() > r.state.AppliedIndex)
 }
 
 // advanceCheck reports whether the replica may take part in Raft.
@@ -177,7 +177,7 @@ func (wc *restartChecks) advanceCheck(r *localReplica) bool {
 	verifiers := wc.listVerifiers(r)
 	c.RestrictReports(verifiers)
 	if !c.hasPassed {
-		if awaited := r.listAwaited(verifiers); len(awaited) > 0 && !wc.useCertificates(r, verifiers) || wc.needsDirectoryEntry(c) {
+		if awaited := wc.listAwaited(r, verifiers); len(awaited) > 0 && !wc.useCertificates(r, verifiers) || wc.needsDirectoryEntry(c) {
 			wc.recordAwaited(r, awaited)
 			wc.requestReports(r, verifiers)
 			return false

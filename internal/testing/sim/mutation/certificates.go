@@ -32,6 +32,8 @@ var certificateMutations = []Mutation{
 		newEdit("kv/store/restart_check_certificates.go", "if !ce.exclusions.IsExcluded(p.ID) {", "if true {")),
 	newMutation("Two old disks do not ask the learner that they may have promoted", inPackage("testing/sim", "TestTwoOldDisksFromBeforeAnUnlistedPromotionKeepAPut"),
 		newEdit("kv/restartcheck/promotion.go", "!record.IsReadOnly", "record.IsReadOnly")),
+	newMutation("An old disk does not ask the learner that it may have promoted with a decommissioned voter", inPackage("testing/sim", "TestOldDiskBesideADecommissionedVoterKeepsAPutAfterAnUnlistedPromotion"),
+		newEdit("kv/restartcheck/promotion.go", "record.IsRevocationEffective()", "record.ID == 0")),
 	newMutation("An old disk that excludes a learner takes a provisional answer of another", inPackage("kv/store", "TestCheckAwaitsALearnerThatAQuorumOfOldDisksMayHavePromoted"),
 		newEdit("kv/store/restart_check.go", "c.CountPromotionCandidates(wc.deps.Cluster.GetNode)", "")),
 	newMutation("A learner is promoted before the directory lists it", inPackage("testing/sim", "TestPromotionWaitsUntilTheDirectoryListsTheLearner"),

@@ -30,7 +30,7 @@ var oldDiskMutations = []Mutation{
 	newMutation("An old disk among five voters that lacks its replica gives a final answer", inPackage("testing/sim", "TestOldDiskWithoutItsReplicaAsksTheKeeperAmongFiveVoters"),
 		newEdit("kv/store/restart_check_early.go", "m.check.HasAllReports(verifiers)", "true")),
 	newMutation("A learner on an old disk believes another old disk that it was not promoted", inPackage("kv/restartcheck", "TestLearnerWaitsWhileOldDisksCanHavePromotedIt"),
-		newEdit("kv/restartcheck/check.go", " || c.isChecking(member.NodeID)", "")),
+		newEdit("kv/restartcheck/check.go", " || c.mayHaveLostState(member.NodeID, getNode)", "")),
 	newMutation("An old disk relies on an answer from before the removal of a voter that may have led", checkAfterRemoval,
 		newEdit("kv/restartcheck/removal.go", "status.Phase != PhaseUnknown &&", "false &&")),
 	newMutation("An old disk relies on an exclusion after the removal of a voter that may have led", checkAfterRemoval,
