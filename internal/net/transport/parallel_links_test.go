@@ -31,6 +31,8 @@ func TestOnlyLargeSnapshotMessagesOverflowIntoParallelLinks(t *testing.T) {
 		}
 		go recipient.acceptConnections()
 		testkit.WaitUntil(t, testTimeout, "all messages arrive", func() bool { return len(channels) == messageCount })
+		// No message waits for a parallel link, so its connection can be accepted after the last one.
+		testkit.WaitUntil(t, testTimeout, "all connections are accepted", func() bool { return recipient.acceptCount.Load() >= test.connectionCount })
 		if actual := recipient.acceptCount.Load(); actual != test.connectionCount {
 			t.Errorf("%+v: the sender opened %d connections", test, actual)
 		}
